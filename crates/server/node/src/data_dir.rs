@@ -13,10 +13,12 @@ use crate::{config::NodeConfig, place::Place, process};
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 8;
+const VERSION: u32 = 9;
 const IDENTITY: &str = "identity";
 const PLACE: &str = "place";
 const VIEW: &str = "view";
+/// A node cannot start without a view, and an older one would bring revoked credentials back.
+const SPARE_VIEW: &str = "view-spare";
 
 #[derive(Clone)]
 pub struct DataDir(pub PathBuf);
@@ -45,8 +47,12 @@ impl DataDir {
     }
 
     pub(crate) fn reopen(&self, config: &NodeConfig) -> Result<Found, Failure> {
-        self.take_over(&Self(config.founding_data.clone()))?;
-        match self.find(config) {
+        // A crash may have interrupted the setting aside of data, and what is left must pass for nothing else.
+        let unmarked = tollgate_storage::check_unmarked(&self.0);
+        if unmarked.is_ok() {
+            self.take_over(&Self(config.founding_data.clone()))?;
+        }
+        match unmarked.and_then(|()| self.find(config)) {
             Err(failure) if failure.kind == FailureKind::Corrupt => {
                 let aside = tollgate_storage::set_aside(&self.0)?;
                 tracing::error!(aside = %aside.display(), "{failure}. Setting it aside, and joining as a new node");
@@ -60,13 +66,13 @@ impl DataDir {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
         match load(&self.0.join(PLACE))? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
-            None if has_been_opened(&self.0) => Err(damaged("the place file is missing")),
+            None if has_been_opened(&self.0)? => Err(damaged("the place file is missing")),
             _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
         }
     }
 
     pub(crate) fn open(&self, config: &NodeConfig) -> Result<Storage, Failure> {
-        if !has_been_opened(&self.0) {
+        if !has_been_opened(&self.0)? {
             self.bind()?;
         }
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
@@ -80,9 +86,9 @@ impl DataDir {
     /// `tollgate init` cannot write to the disk where a founding node will keep its data. So at the first
     /// start, the identity moves from the node's folder to the configured data directory.
     fn take_over(&self, founding: &Self) -> Result<(), Failure> {
-        let is_unused = !self.0.join(IDENTITY).exists() && !has_been_opened(&self.0);
+        let is_unused = !self.0.join(IDENTITY).try_exists()? && !has_been_opened(&self.0)?;
         if is_unused
-            && !has_been_opened(&founding.0)
+            && !has_been_opened(&founding.0)?
             && let Some(join_info) = founding.load()?
         {
             self.stamp(&join_info)?;
@@ -98,15 +104,22 @@ impl DataDir {
     /// `None` if the directory has never been assigned to a node.
     pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let Some((node, genesis)) = load(&self.0.join(IDENTITY))? else {
-            let used = has_been_opened(&self.0);
+            let used = has_been_opened(&self.0)?;
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
-        let view = load(&self.0.join(VIEW))?.ok_or_else(|| damaged("the view file is missing"))?;
+        let view = match load(&self.0.join(VIEW)) {
+            Ok(Some(view)) => view,
+            Err(failure) if failure.kind != FailureKind::Corrupt => return Err(failure),
+            _ => {
+                tracing::warn!("the saved view of the cluster is damaged or missing. Using its spare");
+                load(&self.0.join(SPARE_VIEW))?.ok_or_else(|| damaged("the view file is missing"))?
+            }
+        };
         Ok(Some(JoinInfo { node, genesis, view }))
     }
 
     pub(crate) fn save_view(&self, view: &View) -> Result<(), Failure> {
-        save(&self.0.join(VIEW), view)
+        [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), view))
     }
 }
 

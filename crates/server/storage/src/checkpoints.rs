@@ -26,6 +26,7 @@ use crate::{
     failure::{At, Failure, Result},
     history::{CheckpointAge, CheckpointAges},
     sealed::{SealedFile, Writer},
+    small_file,
 };
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -85,7 +86,7 @@ impl Checkpoints {
     pub fn open(data_dir: &Path, is_new: bool, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
         let (dir, list) = (&data_dir.join(CHECKPOINTS), data_dir.join(CHECKPOINTED));
         let listed: Option<BTreeSet<GroupId>> =
-            if is_new && !list.exists() { None } else { Some(SealedFile::open(&list, FORMAT_VERSION)?.1) };
+            if is_new && !dir::exists(&list)? { None } else { Some(small_file::load_record(&list)?) };
         let groups: HashMap<_, _> = groups.map(|group| (path_of(dir, group), group)).collect();
         let mut by_group = HashMap::new();
         for path in dir::list(dir)? {
@@ -116,7 +117,7 @@ impl Checkpoints {
 
     fn save_list(&self) -> Result<()> {
         let groups: BTreeSet<GroupId> = self.by_group.lock().keys().copied().collect();
-        Writer::create(&self.list, FORMAT_VERSION)?.seal(&groups).map(drop)
+        small_file::save_record(&self.list, &groups)
     }
 
     pub fn get(&self, group: GroupId) -> Option<Arc<CheckpointFile>> {

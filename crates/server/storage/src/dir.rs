@@ -9,8 +9,7 @@ use std::{
 use crate::failure::{At, Failure, FailureKind, Result};
 
 /// While this file exists the directory cannot be opened. It holds the reason, as text.
-const MARKER: &str = "DAMAGED";
-const SET_ASIDE: &str = "set-aside";
+pub const MARKER: &str = "DAMAGED";
 
 /// Locks the directory against other processes until the returned file is dropped.
 pub fn lock(dir: &Path) -> Result<File> {
@@ -36,6 +35,11 @@ pub fn sync(dir: &Path) -> Result<()> {
     File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
 }
 
+/// Unlike [`Path::exists`], this does not take a failed `stat` for a missing file.
+pub fn exists(path: &Path) -> Result<bool> {
+    path.try_exists().at(path)
+}
+
 pub fn list(dir: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(dir).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).at(dir)
 }
@@ -45,15 +49,16 @@ pub fn size_bytes(dir: &Path) -> u64 {
     list(dir).unwrap_or_default().iter().flat_map(fs::metadata).map(|file| file.len()).sum()
 }
 
-/// Makes every later [`crate::Storage::open`] fail as corrupt, until [`set_aside`] is called.
+/// Makes every later [`crate::Storage::open`] fail as corrupt, until [`crate::set_aside`] is called.
 pub fn mark_damaged(dir: &Path, reason: &str) -> Result<()> {
     let marker = dir.join(MARKER);
-    if !marker.exists() {
+    if !exists(&marker)? {
         fs::write(&marker, reason).at(&marker)?;
     }
     sync(dir)
 }
 
+/// Fails as corrupt if the directory has been marked as damaged.
 pub fn check_unmarked(dir: &Path) -> Result<()> {
     let marker = dir.join(MARKER);
     match fs::read(&marker) {
@@ -61,28 +66,4 @@ pub fn check_unmarked(dir: &Path) -> Result<()> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error).at(&marker),
     }
-}
-
-/// Moves everything in `dir` into a folder inside it, which it returns, so that the node can start empty.
-/// Whatever was set aside before is deleted.
-pub fn set_aside(dir: &Path) -> Result<PathBuf> {
-    let _lock = lock(dir)?;
-    let (aside, marker) = (dir.join(SET_ASIDE), dir.join(MARKER));
-    if aside.exists() {
-        fs::remove_dir_all(&aside).at(&aside)?;
-    }
-    create(&aside)?;
-
-    // The marker is written first and moved last, so that a half-moved directory is never opened.
-    mark_damaged(dir, "the data was being set aside")?;
-    for path in list(dir)? {
-        let name = path.file_name().expect("a listed file has a name");
-        if name != MARKER && name != SET_ASIDE && name != "lost+found" {
-            fs::rename(&path, aside.join(name)).at(&path)?;
-        }
-    }
-    sync(dir)?;
-    fs::rename(&marker, aside.join(MARKER)).at(&marker)?;
-    sync(dir)?;
-    Ok(aside)
 }

@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use parking_lot::Mutex;
 use tollgate_topology::Incarnation;
 
-use crate::failure::{At, Failure, Result};
-use crate::{DOUBTS, FORMAT_VERSION, small_file};
+use crate::failure::Result;
+use crate::{DOUBTS, small_file};
 
 pub struct Doubts {
     path: PathBuf,
@@ -20,11 +20,9 @@ impl Doubts {
     pub fn open(data_dir: &Path, is_new: bool) -> Result<Self> {
         let path = data_dir.join(DOUBTS);
         if is_new {
-            small_file::save(&path, FORMAT_VERSION, &0u64.to_le_bytes())?;
+            small_file::save_record(&path, &0u64)?;
         }
-        let bytes = small_file::load(&path, FORMAT_VERSION)?;
-        let bytes = bytes.ok_or_else(|| Failure::corrupt("this file is missing")).at(&path)?;
-        let count = AtomicU64::new(borsh::from_slice(&bytes).at(&path)?);
+        let count = AtomicU64::new(small_file::load_record(&path)?);
         Ok(Self { path, count, last_cause: Mutex::new(None) })
     }
 
@@ -39,7 +37,7 @@ impl Doubts {
             *last_cause = other_start;
             // No replica may save a count that a power cut could take back.
             let count = self.count() + 1;
-            small_file::save(&self.path, FORMAT_VERSION, &count.to_le_bytes())?;
+            small_file::save_record(&self.path, &count)?;
             self.count.store(count, SeqCst);
         }
         Ok(())

@@ -1,9 +1,12 @@
-//! Sealed files, the format of everything but the log: written once, checksummed throughout, and put in place
+//! Sealed files, the format of checkpoints, pages and history: written once, checksummed throughout, and put in place
 //! atomically.
 //!
-//! A file is a sequence of frames, each followed by its CRC-32. The first holds a magic word and the version.
-//! Then come the caller's frames, then a summary that says where those are, and last an end mark with the
-//! summary's offset. A frame's offset seeds its checksum, so a frame in the wrong place fails too.
+//! A file is a sequence of frames, each followed by its checksum. The first holds a magic word, the version and a random
+//! key. Then come the caller's frames, then a summary that says where those are, and last an end mark with the
+//! summary's offset.
+//!
+//! Clients choose much of what these files hold, and could choose a block that has the same CRC as zeros. So the
+//! checksum is a hash with the file's key. It also covers the frame's offset, so a frame in the wrong place fails too.
 
 use std::{
     fs::{self, File},
@@ -14,26 +17,26 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use siphasher::sip::SipHasher13;
 
 use crate::{
     deleted, dir,
     failure::{At, Failure, FailureKind, Result},
 };
 
-const MAGIC: [u8; 8] = *b"tollgate";
-const CHECKSUM_BYTES: u64 = 4;
+pub const MAGIC: [u8; 8] = *b"tollgate";
+const CHECKSUM_BYTES: u64 = 8;
+const KEY_OFFSET: u64 = 12;
 const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 
 /// Where the caller's first frame starts.
-pub const BODY_OFFSET: u64 = 12 + CHECKSUM_BYTES;
+pub const BODY_OFFSET: u64 = KEY_OFFSET + 8 + CHECKSUM_BYTES;
 
 /// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size.
 const WRITE_STEP_BYTES: usize = 2 << 20;
 
-fn checksum(offset: u64, frame: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
-    let mut hasher = crc32fast::Hasher::new_with_initial(offset as u32);
-    hasher.update(frame);
-    hasher.finalize().to_le_bytes()
+fn checksum(key: u64, offset: u64, frame: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
+    SipHasher13::new_with_keys(key, offset).hash(frame).to_le_bytes()
 }
 
 pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
@@ -51,9 +54,11 @@ impl Writer {
     pub fn create(path: &Path, version: u32) -> Result<Self> {
         let temporary = path.with_added_extension("new");
         let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
-        let file = SealedFile { file: file.at(&temporary)?, path: temporary, bytes: 0, unfinished: true };
+        let key = rand::random();
+        let file =
+            SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
         let mut writer = Self { file, path: path.to_owned(), unwritten: Vec::new() };
-        writer.append(&encode(&(MAGIC, version)))?;
+        writer.append(&encode(&(MAGIC, version, key)))?;
         Ok(writer)
     }
 
@@ -61,7 +66,7 @@ impl Writer {
     pub fn append(&mut self, frame: &[u8]) -> Result<Range<u64>> {
         let offset = self.file.bytes;
         self.unwritten.extend_from_slice(frame);
-        self.unwritten.extend_from_slice(&checksum(offset, frame));
+        self.unwritten.extend_from_slice(&checksum(self.file.key, offset, frame));
         self.file.bytes += SealedFile::framed(frame.len());
         if self.unwritten.len() >= WRITE_STEP_BYTES {
             self.sync()?;
@@ -92,6 +97,7 @@ impl Writer {
 pub struct SealedFile {
     file: File,
     path: PathBuf,
+    key: u64,
     bytes: u64,
     unfinished: bool,
 }
@@ -101,9 +107,12 @@ impl SealedFile {
     pub fn open<S: BorshDeserialize>(path: &Path, version: u32) -> Result<(Self, S)> {
         let file = File::options().read(true).write(true).open(path).at(path)?;
         let bytes = file.metadata().at(path)?.len();
-        let file = Self { file, path: path.to_owned(), bytes, unfinished: false };
+        let mut key = [0; 8];
+        file.read_exact_at(&mut key, KEY_OFFSET).at(path)?;
+        let file =
+            Self { file, path: path.to_owned(), key: u64::from_le_bytes(key), bytes, unfinished: false };
 
-        let (magic, found): ([u8; 8], u32) = file.decode(0..BODY_OFFSET)?;
+        let (magic, found, _key): ([u8; 8], u32, u64) = file.decode(0..BODY_OFFSET)?;
         if magic != MAGIC {
             return Err(file.damage("this is not a file of Tollgate's"));
         }
@@ -129,7 +138,7 @@ impl SealedFile {
         let mut frame = vec![0; (place.end - place.start) as usize];
         self.file.read_exact_at(&mut frame, place.start).at(&self.path)?;
         let length = frame.len() - CHECKSUM_BYTES as usize;
-        if frame[length..] != checksum(place.start, &frame[..length]) {
+        if frame[length..] != checksum(self.key, place.start, &frame[..length]) {
             return Err(self.damage(&format!("bytes {place:?} fail their checksum")));
         }
         frame.truncate(length);

@@ -1,21 +1,83 @@
 //! Files that are saved and loaded whole, such as a node's identity: atomic, checksummed and versioned.
+//!
+//! They belong to no replica, so losing one would cost the node all its replicas. Each therefore holds its contents
+//! twice, in different blocks of the disk, and either copy is enough.
+//!
+//! A copy is a header and the contents, each followed by its CRC-32, and then zeros to the end of a block. The header
+//! has been the same in every version, so that any build can tell that a file is another's.
 
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    io::{ErrorKind, Write},
+    path::Path,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    failure::{At, Result},
-    sealed::{SealedFile, Writer},
+    FORMAT_VERSION, dir,
+    failure::{At, Failure, FailureKind, Result},
+    sealed::{MAGIC, encode},
 };
+
+const BLOCK_BYTES: usize = 4096;
 
 /// Replaces the file, atomically and durably.
 pub fn save(path: &Path, version: u32, bytes: &[u8]) -> Result<()> {
-    Writer::create(path, version)?.seal(&bytes).map(drop)
+    let mut copy = [checked(&(MAGIC, version)), checked(&bytes)].concat();
+    copy.resize(copy.len().next_multiple_of(BLOCK_BYTES), 0);
+    let temporary = path.with_added_extension("new");
+    let write = |mut file: File| file.write_all(&copy.repeat(2)).and_then(|()| file.sync_data());
+    File::create(&temporary).and_then(write).at(&temporary)?;
+    fs::rename(&temporary, path).at(path)?;
+    dir::sync_parent(path)
 }
 
 /// `None` if there is no such file.
 pub fn load(path: &Path, version: u32) -> Result<Option<Vec<u8>>> {
-    if !path.try_exists().at(path)? {
-        return Ok(None);
+    let file = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        file => file.at(path)?,
+    };
+    for mut copy in [&file[..], &file[file.len() / 2..]] {
+        match take_checked::<([u8; 8], u32)>(&mut copy) {
+            Some((MAGIC, found)) if found != version => {
+                let message = format!("its version is {found}, and this build reads only {version}");
+                return Err(Failure::new(FailureKind::Version, message)).at(path);
+            }
+            Some((MAGIC, _)) => {
+                if let Some(bytes) = take_checked(&mut copy) {
+                    return Ok(Some(bytes));
+                }
+            }
+            _ => {}
+        }
+        tracing::warn!(file = %path.display(), "one of the two copies in this file is damaged");
     }
-    SealedFile::open(path, version).map(|(_, bytes)| Some(bytes))
+    Err(Failure::corrupt("both its copies fail their checksums")).at(path)
+}
+
+/// Saves one of this crate's own records.
+pub(crate) fn save_record(path: &Path, record: &impl BorshSerialize) -> Result<()> {
+    save(path, FORMAT_VERSION, &encode(record))
+}
+
+/// Loads one of this crate's own records, which must exist.
+pub(crate) fn load_record<T: BorshDeserialize>(path: &Path) -> Result<T> {
+    let bytes =
+        load(path, FORMAT_VERSION)?.ok_or_else(|| Failure::corrupt("this file is missing")).at(path)?;
+    borsh::from_slice(&bytes).at(path)
+}
+
+fn checked(value: &impl BorshSerialize) -> Vec<u8> {
+    let mut bytes = encode(value);
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    bytes
+}
+
+fn take_checked<T: BorshDeserialize>(bytes: &mut &[u8]) -> Option<T> {
+    let start = *bytes;
+    let value = T::deserialize(bytes).ok()?;
+    let checksum = crc32fast::hash(&start[..start.len() - bytes.len()]);
+    (u32::deserialize(bytes).ok()? == checksum).then_some(value)
 }

@@ -10,7 +10,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite};
+use tollgate_multiraft::disk::{Disk, DiskJob, LogWrite, Piece};
 use tollgate_storage::FailureKind;
 use tollgate_topology::IdRange;
 
@@ -80,6 +80,17 @@ fn a_damaged_checkpoint_is_not_loaded() {
     assert!(node.disk.load_checkpoint(shard(0), &mut |piece| assert_eq!(piece, [1; 300])).is_err());
     drop(node);
     assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+}
+
+#[test]
+fn no_checkpoint_can_be_made_so_that_a_block_of_zeros_in_it_goes_unnoticed() {
+    for at in 1024..1032 {
+        let dir = tempdir().unwrap();
+        let node = TestStorage::open(dir.path()).unwrap();
+        node.checkpoint(shard(0), header(1, IdRange::ALL), &[Piece::State(invisible_to_crc(4096))]).unwrap();
+        Damage::Zero { at, length: 512 }.apply(&files(&dir.path().join("checkpoints"))[0]);
+        assert_eq!(node.snapshot(shard(0), 1).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+    }
 }
 
 /// A backup of a running node can be like this, if its files are copied one after another.

@@ -102,14 +102,15 @@ fn a_torn_write_is_dropped_whole() {
     let file = "log/0000000000000001.raftlog";
     TestStorage::open(dir.path()).unwrap().log(model.step(&mut random)).unwrap();
     let node = TestStorage::open(dir.path()).unwrap();
-    let synced_before = fs::read(dir.path().join("synced")).unwrap();
+    let records = ["synced", "last-write-0", "last-write-1"].map(|name| dir.path().join(name));
+    let records_before = records.each_ref().map(|path| fs::read(path).unwrap());
     let written_before = node.storage.stats().log_written_bytes;
     node.log(vec![LogWrite::State(shard(20), vec![1]), LogWrite::Append(shard(21), vec![entry(1, 1, 200)])])
         .unwrap();
     let torn_bytes = (node.storage.stats().log_written_bytes - written_before) as usize;
     drop(node);
-    // A write that is torn was never recorded as synced.
-    fs::write(dir.path().join("synced"), synced_before).unwrap();
+    // A write that is torn was never recorded as synced. If its copy were whole, it would be put back.
+    records.iter().zip(records_before).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     let whole = fs::read(dir.path().join(file)).unwrap();
 
     // A power cut may keep any part of the write: its start, its end, or both without the middle.

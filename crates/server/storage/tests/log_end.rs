@@ -8,7 +8,7 @@ use std::{
 };
 
 use tempfile::{TempDir, tempdir};
-use tollgate_multiraft::disk::LogWrite;
+use tollgate_multiraft::disk::{Entry, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions};
 
 use crate::harness::*;
@@ -16,6 +16,7 @@ use crate::harness::*;
 mod harness;
 
 const FILE: &str = "log/0000000000000001.raftlog";
+const RECORDS: [&str; 3] = ["synced", "last-write-0", "last-write-1"];
 const BLOCK_BYTES: usize = 4096;
 
 /// What the node finds when it opens a log.
@@ -23,22 +24,23 @@ const BLOCK_BYTES: usize = 4096;
 enum StartOutcome {
     Damage,
     /// It holds this many of the entries.
-    Entries {
-        count: usize,
-        is_torn: bool,
-    },
+    Entries(usize),
 }
 
 /// A log with one entry in each write, as a killed process leaves it.
 struct Log {
     dir: TempDir,
     bytes: Vec<u8>,
-    /// Before the first entry and after each: the log's contents, its length, and the file `synced`.
-    stages: Vec<(ExpectedLog, usize, Vec<u8>)>,
+    /// Before the first entry and after each: the log's contents, its length, and the files of [`RECORDS`].
+    stages: Vec<(ExpectedLog, usize, [Vec<u8>; 3])>,
 }
 
 impl Log {
     fn write(entry_sizes: &[usize]) -> Self {
+        Self::write_entries((1..).zip(entry_sizes).map(|(index, &bytes)| entry(index, 1, bytes)).collect())
+    }
+
+    fn write_entries(all: Vec<Entry>) -> Self {
         let (live, dir) = (tempdir().unwrap(), tempdir().unwrap());
         // Closing a log frees the room that was set aside, which shows where its first write ends.
         let empty = tempdir().unwrap();
@@ -48,14 +50,14 @@ impl Log {
         let node = open(live.path()).unwrap();
         node.host(shard(0));
         let (mut entries, mut stages) = (Vec::new(), Vec::new());
-        for index in 0..=entry_sizes.len() {
+        for index in 0..=all.len() {
             if index > 0 {
-                entries.push(entry(index as u64, 1, entry_sizes[index - 1]));
+                entries.push(all[index - 1].clone());
                 node.log(vec![LogWrite::Append(shard(0), entries[index - 1..].to_vec())]).unwrap();
             }
             let length = empty_bytes + node.storage.stats().log_written_bytes as usize;
             let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
-            stages.push((model, length, fs::read(live.path().join("synced")).unwrap()));
+            stages.push((model, length, RECORDS.map(|name| fs::read(live.path().join(name)).unwrap())));
         }
         copy_dir(live.path(), dir.path());
         Self { bytes: fs::read(dir.path().join(FILE)).unwrap(), dir, stages }
@@ -72,13 +74,21 @@ impl Log {
         bytes
     }
 
-    /// A copy in which the log holds `bytes`, and `synced` has recorded only so many entries. To storage, a copy is
-    /// like a disk after a reboot.
+    /// A copy in which the log holds `bytes`, and in which only so many entries have been acknowledged.
     fn copy(&self, bytes: &[u8], recorded: usize) -> TempDir {
         let copy = tempdir().unwrap();
         copy_dir(self.dir.path(), copy.path());
         fs::write(copy.path().join(FILE), bytes).unwrap();
-        fs::write(copy.path().join("synced"), &self.stages[recorded].2).unwrap();
+        for (name, bytes) in RECORDS.iter().zip(&self.stages[recorded].2) {
+            fs::write(copy.path().join(name), bytes).unwrap();
+        }
+        copy
+    }
+
+    /// Like [`Self::copy`], after a power cut has taken all that was written to `synced` and not synced.
+    fn after_power_cut(&self, bytes: &[u8], recorded: usize) -> TempDir {
+        let copy = self.copy(bytes, recorded);
+        fs::write(copy.path().join("synced"), &self.stages[0].2[0]).unwrap();
         copy
     }
 
@@ -92,10 +102,8 @@ impl Log {
             let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
             let count =
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
-            Ok(StartOutcome::Entries {
-                count: count.expect("it was never so"),
-                is_torn: node.storage.doubts() > 0,
-            })
+            assert_eq!(node.storage.doubts(), 0, "a sound log is in doubt");
+            Ok(StartOutcome::Entries(count.expect("it was never so")))
         };
         on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
             assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
@@ -113,10 +121,7 @@ fn after_a_crash_no_flip_loses_a_write_unreported() {
     let log = Log::write(&[10, 10]);
     for at in 0..log.place(2).end + 20 {
         let found = log.start_on(&log.flipped(at), 2);
-        assert!(
-            matches!(found, StartOutcome::Damage | StartOutcome::Entries { count: 2, .. }),
-            "{found:?} at {at}"
-        );
+        assert!(matches!(found, StartOutcome::Damage | StartOutcome::Entries(2)), "{found:?} at {at}");
     }
 }
 
@@ -132,8 +137,8 @@ fn after_a_crash_every_cut_is_damage() {
 #[test]
 fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
     let log = Log::write(&[10, 10]);
-    for at in 0..log.stages[2].2.len() {
-        let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2.clone());
+    for at in 0..log.stages[2].2[0].len() {
+        let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2[0].clone());
         synced[at] ^= 1;
         fs::write(copy.path().join("synced"), synced).unwrap();
         assert_eq!(log.start(copy.path()), StartOutcome::Damage, "at {at}");
@@ -157,23 +162,60 @@ fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
 #[test]
 fn a_half_written_record_of_syncs_is_not_damage() {
     let log = Log::write(&[10, 10]);
-    let (old, new) = (&log.stages[1].2, &log.stages[2].2);
+    let (old, new) = (&log.stages[1].2[0], &log.stages[2].2[0]);
     for at in 0..new.len() {
         let copy = log.copy(&log.bytes, 2);
         fs::write(copy.path().join("synced"), [&new[..at], &old[at..]].concat()).unwrap();
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false }, "at {at}");
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries(2), "at {at}");
     }
 }
 
-/// The power failed before `synced` had reached the disk, and then a bit flipped too.
+/// The power failed before `synced` had reached the disk, and then the log was damaged too.
 #[test]
-fn after_a_power_cut_a_flip_is_damage_if_a_write_follows_and_is_never_silent() {
+fn after_a_power_cut_no_damage_to_the_log_loses_an_acknowledged_write_unreported() {
     let log = Log::write(&[10, 10]);
     for at in log.place(1).start..log.place(2).end {
-        let found = log.start_on(&log.flipped(at), 0);
-        let is_in_doubt =
-            log.place(2).contains(&at) && found == StartOutcome::Entries { count: 1, is_torn: true };
-        assert!(found == StartOutcome::Damage || is_in_doubt, "{found:?} at {at}");
+        let mut zeroed = log.bytes.clone();
+        zeroed[at..].fill(0);
+        let lost_ends = [zeroed, log.bytes[..at].to_vec()].into_iter().filter(|_| at % 16 == 0);
+        for bytes in lost_ends.chain([log.flipped(at)]) {
+            let found = log.start(log.after_power_cut(&bytes, 2).path());
+            let is_reported = log.place(1).contains(&at) && found == StartOutcome::Damage;
+            assert!(found == StartOutcome::Entries(2) || is_reported, "{found:?} at {at}");
+        }
+    }
+}
+
+/// The second write was under way, so the log and its copy may each have any part of it.
+#[test]
+fn a_torn_copy_is_not_damage_and_the_copy_before_it_still_counts() {
+    let log = Log::write(&[10, 10]);
+    let (before, after) = (&log.stages[1].2, &log.stages[2].2);
+    let turn = (1..RECORDS.len()).find(|&turn| before[turn] != after[turn]).unwrap();
+    for at in (0..after[turn].len()).step_by(7) {
+        let torn = [&after[turn][..at], before[turn].get(at..).unwrap_or_default()].concat();
+        let start_on = |length: usize| {
+            let copy = log.after_power_cut(&log.bytes[..length], 1);
+            fs::write(copy.path().join(RECORDS[turn]), &torn).unwrap();
+            log.start(copy.path())
+        };
+        // The old bytes may happen to complete it.
+        if !torn.starts_with(&after[turn]) {
+            assert_eq!(start_on(log.place(2).end), StartOutcome::Entries(2), "at {at}");
+            assert_eq!(start_on(log.place(2).end - 10), StartOutcome::Entries(1), "at {at}");
+            assert_eq!(start_on(log.place(1).start), StartOutcome::Entries(1), "at {at}");
+        }
+    }
+}
+
+#[test]
+fn no_entry_can_be_made_so_that_a_torn_write_of_it_passes_for_whole() {
+    let log =
+        Log::write_entries(vec![entry(1, 1, 10), Entry { data: invisible_to_crc(4096), ..entry(2, 1, 0) }]);
+    for at in (log.place(2).start + 1024..).take(8) {
+        let mut torn = log.bytes.clone();
+        torn[at..at + 512].fill(0);
+        assert_eq!(log.start_on(&torn, 1), StartOutcome::Entries(1), "at {at}");
     }
 }
 
@@ -188,30 +230,22 @@ fn a_power_cut_that_drops_any_blocks_of_the_last_write_is_not_damage() {
             let mut bytes = log.bytes.clone();
             let lost = blocks.iter().enumerate().filter(|(number, _)| dropped >> number & 1 == 1);
             lost.for_each(|(_, block)| bytes[block.clone()].fill(fill));
-            let is_torn = bytes[start..].iter().any(|&byte| byte != 0);
-            assert_eq!(
-                log.start_on(&bytes, recorded),
-                StartOutcome::Entries { count: 2, is_torn },
-                "{dropped:b}"
-            );
+            assert_eq!(log.start_on(&bytes, recorded), StartOutcome::Entries(2), "{dropped:b}");
         }
     }
     for block in &blocks[1..] {
-        assert_eq!(
-            log.start_on(&log.bytes[..block.start], 2),
-            StartOutcome::Entries { count: 2, is_torn: true }
-        );
+        assert_eq!(log.start_on(&log.bytes[..block.start], 2), StartOutcome::Entries(2));
     }
 }
 
 #[test]
-fn a_torn_write_counts_as_one_doubt_for_good() {
+fn a_write_that_is_torn_by_a_power_cut_costs_nothing() {
     let log = Log::write(&[10, 10]);
-    assert_eq!(log.start_on(&log.bytes, 0), StartOutcome::Entries { count: 2, is_torn: false });
+    assert_eq!(log.start_on(&log.bytes, 0), StartOutcome::Entries(2));
 
-    let copy = log.copy(&log.bytes[..log.place(2).end - 10], 1);
+    let copy = log.after_power_cut(&log.bytes[..log.place(2).end - 10], 1);
     for _start in 0..3 {
-        assert_eq!(on_new_thread(|| open(copy.path()).unwrap().storage.doubts()), 1);
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries(1));
     }
 }
 
@@ -220,14 +254,14 @@ fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
     let log = Log::write(&[10, 10]);
     let copy = log.copy(&log.bytes, 2);
     for _kill in 0..2 {
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false });
+        assert_eq!(log.start(copy.path()), StartOutcome::Entries(2));
         let mut bytes = fs::read(copy.path().join(FILE)).unwrap();
         // A write may itself end in zeros.
         bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 8);
         bytes.extend_from_slice(&log.bytes[log.place(2)][..40]);
         fs::write(copy.path().join(FILE), bytes).unwrap();
     }
-    assert_eq!(log.start(copy.path()), StartOutcome::Entries { count: 2, is_torn: false });
+    assert_eq!(log.start(copy.path()), StartOutcome::Entries(2));
 }
 
 #[test]
@@ -254,13 +288,9 @@ fn the_zeros_ahead_of_the_log_are_neither_damage_nor_a_torn_write_and_hide_no_fl
         }
         let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
         let mut log =
-            Log { dir: tempdir().unwrap(), bytes: Vec::new(), stages: vec![(model, 0, Vec::new())] };
+            Log { dir: tempdir().unwrap(), bytes: Vec::new(), stages: vec![(model, 0, Default::default())] };
         copy_dir(live.path(), log.dir.path());
-        assert_eq!(
-            log.start(log.dir.path()),
-            StartOutcome::Entries { count: 0, is_torn: false },
-            "at {index}"
-        );
+        assert_eq!(log.start(log.dir.path()), StartOutcome::Entries(0), "at {index}");
 
         log.dir = tempdir().unwrap();
         copy_dir(live.path(), log.dir.path());

@@ -29,16 +29,42 @@ async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
     cluster.assert_spent(&coins).await;
 }
 
+/// The writes of the payment read as zeros, and a power cut has taken all that was not synced.
 #[tokio::test]
-async fn a_node_with_a_torn_write_takes_no_vouch_until_it_has_caught_up() {
-    let (cluster, coins) = spend_and_damage(true, tear).await;
-    await_words(&cluster, "takes no vouch").await;
-    expect_refusals_until_caught_up(cluster, &coins).await;
+async fn writes_that_vanish_after_a_power_cut_are_put_back_or_missed() {
+    let (mut cluster, coins) =
+        spend_and_damage(true, |log, before_payment| log[before_payment..].fill(0)).await;
+    let has_noticed = async || {
+        let log = cluster.local.node(HARMED).log_tail(1000);
+        let has_started_again = log.matches("starting name").count() == 2;
+        [log.contains("Setting it aside"), has_started_again].iter().position(|&it| it)
+    };
+    let partner = match eventually("the node to judge its log", has_noticed).await {
+        0 => {
+            cluster.local.node_mut(ABSENT).start().unwrap();
+            ABSENT
+        }
+        _ => HARMED,
+    };
+    for node in [partner, BEHIND] {
+        eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
+    }
+    cluster.clients.remove(ABSENT + HARMED - partner);
+    cluster.assert_spent(&coins).await;
+}
+
+#[tokio::test]
+async fn a_write_that_is_torn_by_a_power_cut_costs_nothing() {
+    expect_no_cost_of_a_torn_write(true).await;
 }
 
 #[tokio::test]
 async fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
-    let (mut cluster, coins) = spend_and_damage(false, tear).await;
+    expect_no_cost_of_a_torn_write(false).await;
+}
+
+async fn expect_no_cost_of_a_torn_write(cuts_power: bool) {
+    let (mut cluster, coins) = spend_and_damage(cuts_power, tear).await;
     await_words(&cluster, "cutting off the unreadable end").await;
     for node in [HARMED, BEHIND] {
         eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
@@ -120,13 +146,16 @@ fn tear(log: &mut Vec<u8>, _: usize) {
 
 /// `damage` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
 async fn spend_and_damage(
-    reboots: bool,
+    cuts_power: bool,
     damage: impl FnOnce(&mut Vec<u8>, usize),
 ) -> (TestCluster, Vec<Input>) {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(3).await;
     cluster.local.node_mut(BEHIND).kill();
     let path: PathBuf = cluster.local.node(HARMED).data_dir().join("log/0000000000000001.raftlog");
+    // This file is not synced with each write, so a power cut can set it back.
+    let synced = cluster.local.node(HARMED).data_dir().join("synced");
+    let synced_before = fs::read(&synced).unwrap();
     let before_payment = used_bytes(&fs::read(&path).unwrap());
     cluster.via(ABSENT).submit(&cluster.spend(&coins)).await.unwrap();
     cluster.local.kill_all();
@@ -134,11 +163,8 @@ async fn spend_and_damage(
     let mut log = fs::read(&path).unwrap();
     damage(&mut log, before_payment);
     fs::write(&path, log).unwrap();
-    if reboots {
-        // A copy of this file has another place in the page cache, as the file itself has after a reboot.
-        let synced = cluster.local.node(HARMED).data_dir().join("synced");
-        fs::copy(&synced, synced.with_extension("copy")).unwrap();
-        fs::rename(synced.with_extension("copy"), synced).unwrap();
+    if cuts_power {
+        fs::write(synced, synced_before).unwrap();
     }
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
     (cluster, coins)

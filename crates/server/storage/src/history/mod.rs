@@ -44,9 +44,9 @@ use self::{
     runs::{Forgotten, Runs},
 };
 use crate::{
-    FORMAT_VERSION, dir,
+    dir,
     failure::{At, Failure, Result},
-    sealed::{SealedFile, Writer},
+    small_file,
 };
 
 const MANIFEST: &str = "manifest";
@@ -78,7 +78,7 @@ struct Manifest {
 
 impl Manifest {
     fn save(&self, dir: &Path) -> Result<()> {
-        Writer::create(&dir.join(MANIFEST), FORMAT_VERSION)?.seal(self).map(drop)
+        small_file::save_record(&dir.join(MANIFEST), self)
     }
 }
 
@@ -97,11 +97,11 @@ impl HistoryStore {
     /// Fails as corrupt if the manifest lacks rows that the checkpoints rely on, because one of them was rolled back.
     pub fn open(dir: &Path, is_new: bool, checkpoints: &CheckpointAges) -> Result<Self> {
         let manifest_path = dir.join(MANIFEST);
-        if is_new && !manifest_path.exists() {
+        if is_new && !dir::exists(&manifest_path)? {
             Manifest::default().save(dir)?;
         }
-        let (_, Manifest { edition, next_number, runs, forgotten, freed_for }) =
-            SealedFile::open(&manifest_path, FORMAT_VERSION)?;
+        let Manifest { edition, next_number, runs, forgotten, freed_for } =
+            small_file::load_record(&manifest_path)?;
         for (group, age) in checkpoints {
             if edition < age.history_edition {
                 return Err(Failure::corrupt("the history is older than a checkpoint")).at(dir);

@@ -1,0 +1,198 @@
+//! Runs storage in a child process whose system calls fail, are slow or are watched. See `harness/calls.c`.
+
+#![cfg(target_os = "linux")]
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    env, fs,
+    path::{Path, PathBuf},
+    process::Command,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+};
+
+use tempfile::{TempDir, tempdir};
+use tollgate_multiraft::disk::{Disk, LogWrite};
+use tollgate_storage::{FailureKind, StorageOptions, check_unmarked, set_aside};
+
+use crate::harness::{sample::SampleData, *};
+
+mod harness;
+
+/// The compiled library.
+struct Shim(TempDir);
+
+impl Shim {
+    fn build() -> Self {
+        let dir = tempdir().unwrap();
+        fs::write(dir.path().join("calls.c"), include_str!("harness/calls.c")).unwrap();
+        let arguments = ["-shared", "-fPIC", "-o", "calls.so", "calls.c"];
+        assert!(Command::new("cc").current_dir(&dir).args(arguments).status().unwrap().success());
+        Self(dir)
+    }
+
+    /// Runs one of the child's tasks on `data`, and returns what it printed. It may be killed, but must not fail.
+    fn run(&self, task: &str, data: &Path, (setting, value): (&str, usize)) -> String {
+        let child = Command::new(env::current_exe().unwrap())
+            .args(["--ignored", "--nocapture", "child"])
+            .env("LD_PRELOAD", self.0.path().join("calls.so"))
+            .env("DATA", data.canonicalize().unwrap())
+            .env("TASK", task)
+            .env(setting, value.to_string())
+            .output()
+            .unwrap();
+        let printed = String::from_utf8_lossy(&[child.stdout, child.stderr].concat()).into_owned();
+        assert!(matches!(child.status.code(), Some(0) | None), "{printed}");
+        printed
+    }
+}
+
+#[test]
+#[ignore = "the child process of the other tests"]
+fn child() {
+    let (Ok(task), Some(data)) = (env::var("TASK"), env::var_os("DATA").map(PathBuf::from)) else { return };
+    match task.as_str() {
+        "open" => {
+            let failure = TestStorage::open(&data).err();
+            assert!(failure.as_ref().is_none_or(|it| it.kind == FailureKind::Io), "{failure:?}");
+        }
+        "set aside" => drop(set_aside(&data).unwrap()),
+        "read during purges" => read_during_purges(&data),
+        "purge much" => purge_much(&data),
+        "log" => {
+            let node = TestStorage::open_with(&data, StorageOptions::default()).unwrap();
+            for (index, bytes) in [(1, 10), (2, 2 << 20), (3, 10)] {
+                println!("\nbegin");
+                node.log(vec![LogWrite::Append(shard(0), vec![entry(index, 1, bytes)])]).unwrap();
+                println!("\nacknowledged");
+            }
+        }
+        _ => panic!("there is no task {task}"),
+    }
+}
+
+#[test]
+fn no_failed_read_or_stat_of_a_start_costs_any_data() {
+    let (shim, sound) = (Shim::build(), tempdir().unwrap());
+    let sample = SampleData::write(sound.path());
+    for call in 1.. {
+        let copy = tempdir().unwrap();
+        copy_dir(sound.path(), copy.path());
+        let printed = shim.run("open", copy.path(), ("FAIL_READ", call));
+        assert!(!sample.check(copy.path()), "the disk counts as damaged: {printed}");
+        if !printed.contains("interfered") {
+            return assert!(call > 30, "a start made only {call} calls");
+        }
+    }
+}
+
+#[test]
+fn data_that_is_set_aside_survives_any_interruptions_and_any_later_setting_aside() {
+    let (shim, dir, mut written) = (Shim::build(), tempdir().unwrap(), BTreeSet::new());
+    for step in 1.. {
+        let names = ["identity", "log/1", "log/2", "view"];
+        for name in names {
+            fs::create_dir_all(dir.path().join("log")).unwrap();
+            fs::write(dir.path().join(name), format!("{name} of disk {step}")).unwrap();
+            written.insert(format!("{name} of disk {step}"));
+        }
+        if !shim.run("set aside", dir.path(), ("DIE_AT", step)).contains("interfered") {
+            return assert!(step > names.len());
+        }
+        // The node finishes the job only if it finds the marker. Its second attempt is interrupted too.
+        if check_unmarked(dir.path()).is_err() {
+            shim.run("set aside", dir.path(), ("DIE_AT", step % 3 + 1));
+        }
+        if check_unmarked(dir.path()).is_err() {
+            set_aside(dir.path()).unwrap();
+        }
+
+        let mut kept = files(dir.path());
+        kept.retain(|path| !path.ends_with("DAMAGED"));
+        assert_eq!(BTreeSet::from_iter(kept.iter().map(|it| fs::read_to_string(it).unwrap())), written);
+        let folder = if step == 1 { "set-aside".into() } else { format!("set-aside-{step}") };
+        for name in names {
+            let found = fs::read_to_string(dir.path().join(&folder).join(name)).unwrap();
+            assert_eq!(found, format!("{name} of disk {step}"));
+        }
+    }
+}
+
+#[test]
+fn a_read_that_races_with_purges_is_not_taken_for_damage() {
+    Shim::build().run("read during purges", tempdir().unwrap().path(), ("SLOW_READS", 1));
+}
+
+/// Reads old entries, as a leader does for a follower that is behind, while purges keep moving them.
+fn read_during_purges(data: &Path) {
+    const LAST: u64 = 150;
+    let node = TestStorage::open_with(data, StorageOptions { log_file_bytes: 4 << 10, ..TINY }).unwrap();
+    let (quiet, busy, last) = (shard(0), shard(1), AtomicU64::new(1));
+    node.log(vec![LogWrite::State(busy, vec![1]), LogWrite::Append(quiet, vec![entry(1, 1, 10)])]).unwrap();
+    thread::scope(|scope| {
+        let read = || {
+            while let last @ ..LAST = last.load(SeqCst) {
+                assert_eq!(node.disk.entries(quiet, 1, last + 1, 1 << 20).len() as u64, last);
+            }
+        };
+        thread::Builder::new().name("reader".into()).spawn_scoped(scope, read).unwrap();
+        for index in 2..=LAST {
+            let writes = vec![
+                LogWrite::Append(quiet, vec![entry(index, 1, 10)]),
+                LogWrite::Append(busy, vec![entry(index, 1, 4_000)]),
+                LogWrite::Truncate(busy, index),
+            ];
+            let logged = node.log(writes);
+            last.store(if logged.is_ok() { index } else { LAST }, SeqCst);
+            logged.unwrap();
+        }
+    });
+}
+
+/// Recovery checks the entries of only a file's last record, so a power cut must not be able to tear an earlier one.
+#[test]
+fn a_purge_syncs_each_record_before_it_writes_the_next() {
+    let printed = Shim::build().run("purge much", tempdir().unwrap().path(), ("TRACE", 1));
+    let (mut unsynced, mut records) = (HashSet::new(), 0);
+    for line in printed.lines().filter(|line| line.ends_with(".rewrite")) {
+        match line.splitn(3, ' ').collect::<Vec<_>>()[..] {
+            ["sync", _, file] => drop(unsynced.remove(file)),
+            // That is the file's header.
+            ["write", "0", _] => {}
+            ["write", _, file] => {
+                assert!(unsynced.insert(file), "two records of {file} were unsynced at once");
+                records += 1;
+            }
+            _ => panic!("{line}"),
+        }
+    }
+    assert!(records > 3, "the purges wrote only {records} records");
+}
+
+/// Makes one purge copy more entries than the engine puts into one record.
+fn purge_much(data: &Path) {
+    let node = TestStorage::open_with(data, StorageOptions { log_file_bytes: 1 << 20, ..TINY }).unwrap();
+    node.log(vec![LogWrite::Append(shard(0), (1..=10).map(|index| entry(index, 1, 90_000)).collect())])
+        .unwrap();
+    let mut index = 0;
+    eventually("the first file is purged", || {
+        index += 1;
+        let append = LogWrite::Append(shard(1), vec![entry(index, 1, 1 << 20)]);
+        node.log(vec![append, LogWrite::Truncate(shard(1), index)]).unwrap();
+        !data.join("log/0000000000000001.raftlog").exists()
+    });
+}
+
+/// Otherwise, if a power cut followed and the log's end were damaged, nothing would show that the write is missing.
+#[test]
+fn a_write_is_acknowledged_only_once_a_second_file_has_synced_it() {
+    let printed = Shim::build().run("log", tempdir().unwrap().path(), ("TRACE", 1));
+    let writes = printed.split("\nbegin\n").skip(1).map(|it| it.split("\nacknowledged\n").next().unwrap());
+    let synced = Vec::from_iter(writes.map(|write| {
+        let files =
+            write.lines().filter(|it| it.starts_with("sync")).flat_map(|it| it.rsplit(['/', '.']).next());
+        Vec::from_iter(BTreeSet::from_iter(files))
+    }));
+    // The second write is too large to be copied.
+    assert_eq!(synced, [["last-write-0", "raftlog"], ["raftlog", "synced"], ["last-write-0", "raftlog"]]);
+}
