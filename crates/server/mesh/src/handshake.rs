@@ -23,6 +23,8 @@ use tollgate_payment::LedgerId;
 use tollgate_pki::{ANY_NODE, Certificate, Identity};
 use tollgate_topology::NodeId;
 
+use crate::handshake_thread;
+
 /// Covers the messages inside frames too: raise it whenever any of them changes.
 pub const WIRE_VERSION: u16 = 19;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
@@ -104,7 +106,14 @@ impl HandshakeReply {
 
 impl TlsSession {
     pub async fn dial(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
-        let socket = connect(from, address).await?;
+        let mut session =
+            handshake_thread::run(Self::shake_hands(identity.clone(), from, address.into())).await?;
+        handshake_thread::take_over(session.stream.get_mut().0)?;
+        Ok(session)
+    }
+
+    async fn shake_hands(identity: Identity, from: IpAddr, address: String) -> io::Result<Self> {
+        let socket = connect(from, &address).await?;
         socket.set_nodelay(true)?;
         let name = ServerName::try_from(ANY_NODE).expect("it is a host name");
         let handshake = TlsConnector::from(identity.peer_client_config()).connect(name, socket);

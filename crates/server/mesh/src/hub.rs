@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::Notify,
-    task::{AbortHandle, coop},
+    task::coop,
     time::{Instant, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
@@ -88,8 +88,12 @@ impl Hub {
     }
 
     /// Runs `task` until [`Hub::stop`].
-    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        self.runtime.spawn(self.stopped.child_token().run_until_cancelled_owned(task)).abort_handle()
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_on(&self.runtime, task);
+    }
+
+    pub fn spawn_on(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        runtime.spawn(self.stopped.child_token().run_until_cancelled_owned(task));
     }
 
     pub fn stop(&self) {
@@ -174,7 +178,7 @@ impl Hub {
                     link.keepalive.lock().wrote_messages();
                     self.write(&link, peer.node, frames);
                 }
-                Flush::Dial(address) => _ = self.spawn(self.clone().dial(peer.clone(), address)),
+                Flush::Dial(address) => self.spawn(self.clone().dial(peer.clone(), address)),
                 Flush::Nothing => {}
             }
         }

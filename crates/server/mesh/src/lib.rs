@@ -18,6 +18,7 @@ mod config;
 pub mod frame;
 mod grid;
 mod handshake;
+mod handshake_thread;
 mod hub;
 mod keepalive;
 mod lifecycle;
@@ -29,6 +30,7 @@ mod receive;
 mod relay;
 mod round;
 mod stats;
+mod waiting_room;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::{io, pin::Pin, vec};
@@ -39,6 +41,7 @@ pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
 pub use handshake::{CallSession, WIRE_VERSION, call};
+pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use pacer::MAX_ROUND_WAIT;
 pub use round::Round;
@@ -75,7 +78,7 @@ pub struct Mesh {
 }
 
 impl Mesh {
-    /// Serves `listener` on the current tokio runtime.
+    /// Serves `listener`. Links and calls run on the current tokio runtime, once their handshakes are over.
     pub fn start(
         config: MeshConfig,
         listener: TcpListener,
@@ -83,7 +86,7 @@ impl Mesh {
         handler: Arc<dyn Handler>,
     ) -> io::Result<Self> {
         let hub = Arc::new(Hub::new(config, listener.local_addr()?.ip(), identity, handler));
-        hub.spawn(port::serve(hub.clone(), listener));
+        port::open(&hub, listener)?;
         hub.spawn(hub.clone().flush_when_due());
         Ok(Self { hub })
     }

@@ -7,6 +7,7 @@ use std::{fmt::Display, fs, path::Path, thread};
 use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
+use tollgate_mesh::HANDSHAKE_THREAD;
 use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::Timestamp;
 
@@ -62,7 +63,10 @@ pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
 pub fn die_with_any_task() {
     panic::set_hook(Box::new(|panic| {
         tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
-        if matches!(thread::current().name(), Some(NETWORK_THREAD | API_THREAD | ARCHIVE_THREAD)) {
+        if matches!(
+            thread::current().name(),
+            Some(NETWORK_THREAD | HANDSHAKE_THREAD | API_THREAD | ARCHIVE_THREAD)
+        ) {
             die("a task has panicked");
         }
     }));

@@ -10,7 +10,9 @@ use rcgen::{
     KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SerialNumber,
 };
 
-use crate::{ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, credentials::Pair, files};
+use crate::{
+    ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, credentials::Pair, files, pass,
+};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 20 * 365;
@@ -58,9 +60,12 @@ impl Authority {
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
         // Without `ClientAuth` the API's key cannot dial a peer, and without `ANY_NODE` it cannot answer one.
         let hosts = hosts.iter().filter(|host| !host.eq_ignore_ascii_case(ANY_NODE)).cloned().collect();
+        let mut node =
+            self.sign(params(name, vec![ANY_NODE.into()], expires)?, vec![ServerAuth, ClientAuth])?;
+        node.key_pem += &pass::section(self.issuer.key());
         Ok(Credentials {
             authority_pem: self.certificate_pem.clone(),
-            node: self.sign(params(name, vec![ANY_NODE.into()], expires)?, vec![ServerAuth, ClientAuth])?,
+            node,
             api: self.sign(params(name, hosts, expires)?, vec![ServerAuth])?,
         })
     }

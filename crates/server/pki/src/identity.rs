@@ -9,7 +9,7 @@ use std::{
 
 use rustls::{
     ClientConfig, CommonState, ServerConfig,
-    client::Resumption,
+    client::{Resumption, WebPkiServerVerifier, danger::ServerCertVerifier},
     pki_types::UnixTime,
     server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier},
     sign::{CertifiedKey, SingleCertAndKey},
@@ -18,7 +18,8 @@ use rustls::{
 use tokio::sync::watch;
 use tollgate_topology::NodeId;
 
-use crate::{Certificate, Credentials, Error, PeerRejection, certificate::expiry, provider};
+use crate::leaf_only::LeafOnly;
+use crate::{Certificate, Credentials, Error, PeerRejection, certificate::expiry, pass, provider};
 
 /// Timers do not follow the wall clock, so a wait for a certificate's expiry reads the clock again this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
@@ -109,6 +110,13 @@ impl Identity {
         self.current.borrow().peer_client.clone()
     }
 
+    /// Whether the first bytes of a connection to the peer port hold the secret that nodes put in their ClientHello. That
+    /// costs next to nothing to check, and earns the connection only a place ahead of strangers.
+    pub fn shows_pass(&self, first_bytes: &[u8]) -> bool {
+        let is_shown = |pass: &Vec<u8>| first_bytes.windows(pass.len()).any(|bytes| bytes == pass);
+        self.peer_client_config().alpn_protocols.iter().any(is_shown)
+    }
+
     /// The certificate that a peer proved in a finished handshake, unless it is revoked.
     pub fn admit(&self, session: &CommonState) -> Result<Certificate, PeerRejection> {
         let der = session.peer_certificates().and_then(<[_]>::first);
@@ -173,14 +181,20 @@ impl Configs {
         let shown = Arc::new(SingleCertAndKey::from(key));
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier)
+            .with_client_cert_verifier(Arc::new(LeafOnly(verifier)))
             .with_cert_resolver(shown.clone());
         server.send_tls13_tickets = 0;
+        let verifier: Arc<dyn ServerCertVerifier> =
+            WebPkiServerVerifier::builder_with_provider(roots, provider())
+                .build()
+                .map_err(|_| Error::Malformed("authority's certificate"))?;
         let mut client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots)
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(LeafOnly(verifier)))
             .with_client_cert_resolver(shown);
         client.resumption = Resumption::disabled();
+        client.alpn_protocols.extend(pass::read(&credentials.node.key_pem));
 
         let certificate = credentials.certificate()?;
         let expires = certificate.expires.min(api_expires);

@@ -13,6 +13,8 @@ mod credentials;
 mod error;
 mod files;
 mod identity;
+mod leaf_only;
+mod pass;
 
 use std::sync::Arc;
 

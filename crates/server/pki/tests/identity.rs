@@ -1,5 +1,7 @@
 //! Credentials on disk and in use. The mesh's tests cover the peer port.
 
+mod forged_chain;
+
 use std::{
     fs,
     os::unix::fs::PermissionsExt,
@@ -7,6 +9,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use rustix::time::{ClockId, clock_gettime};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     pki_types::{CertificateDer, pem::PemObject},
@@ -14,7 +17,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Authority, Certificate,
-    Credentials, Identity, NODE_KEY_FILE, PeerRejection,
+    Credentials, Identity, NODE_KEY_FILE, PeerRejection, provider,
 };
 use tollgate_topology::NodeId;
 
@@ -113,4 +116,47 @@ async fn an_admitted_peer_is_refused_once_its_certificate_expires() {
     let peer =
         Certificate { expires: SystemTime::now() + Duration::from_millis(20), ..identity.certificate() };
     assert_eq!(identity.until_refused(&peer, NodeId(1)).await, PeerRejection::Expired("n1".into()));
+}
+
+/// The processor time that both ends spend on a handshake which fails.
+async fn cost_of_refusal(client: Arc<ClientConfig>, server: Arc<ServerConfig>) -> Duration {
+    let cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let ((near, far), began) = (tokio::io::duplex(1 << 20), cpu_time());
+    let (client, server) = tokio::join!(
+        TlsConnector::from(client).connect(ANY_NODE.try_into().unwrap(), near),
+        TlsAcceptor::from(server).accept(far),
+    );
+    assert!(client.is_err() || server.is_err());
+    cpu_time() - began
+}
+
+#[tokio::test]
+async fn a_long_chain_of_forged_certificates_is_refused_without_a_search() {
+    let authority = Authority::generate().unwrap();
+    let (identity, chain) = (Identity::new(&issue(&authority, "n1")).unwrap(), forged_chain::forged_chain());
+    let mut dialler = ClientConfig::clone(&identity.peer_client_config());
+    dialler.client_auth_cert_resolver = chain.clone();
+    let listener = ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let listener = listener.unwrap().with_no_client_auth().with_cert_resolver(chain);
+    for (client, server) in
+        [(dialler.into(), identity.peer_server_config()), (identity.peer_client_config(), listener.into())]
+    {
+        // It takes a millisecond or two, and the search takes seconds.
+        let cost = cost_of_refusal(client, server).await;
+        assert!(cost < Duration::from_millis(200), "refusing it took {cost:?}");
+    }
+}
+
+#[test]
+fn the_nodes_of_one_authority_share_a_pass_that_is_in_no_public_file() {
+    let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+    authority.save(folder.path()).unwrap();
+    issue(&Authority::load(folder.path()).unwrap(), "later").save(folder.path()).unwrap();
+    let identity = Identity::new(&issue(&authority, "first")).unwrap();
+    let foreign = Identity::new(&issue(&Authority::generate().unwrap(), "foreign")).unwrap();
+    for file in fs::read_dir(folder.path()).unwrap().map(Result::unwrap) {
+        let bytes = fs::read(file.path()).unwrap();
+        assert_eq!(identity.shows_pass(&bytes), file.file_name() == NODE_KEY_FILE, "{file:?}");
+        assert!(!foreign.shows_pass(&bytes));
+    }
 }

@@ -5,6 +5,7 @@
 
 mod anonymous;
 mod payer;
+mod peer_port;
 
 use std::time::Duration;
 
@@ -22,13 +23,15 @@ use crate::harness::Harness;
 
 pub const SCENARIO: Scenario = Scenario {
     adjust: |spec| spec.secure = true,
-    ..scenario("hostile-client", "Attack the public port with no token, and the ledger with one", |harness| {
+    ..scenario("hostile-client", "Attack both ports with no token, and the ledger with one", |harness| {
         Box::pin(play(harness))
     })
 };
 
 const FLOOD: FigureNames = [Some("flood_bystanders_p99_ms"), Some("flood_hot_shard_bystanders_p99_ms")];
 const UNREAD: FigureNames = [Some("unread_bystanders_p99_ms"), Some("unread_hot_shard_bystanders_p99_ms")];
+const PEER_PORT: FigureNames =
+    [Some("peer_port_bystanders_p99_ms"), Some("peer_port_hot_shard_bystanders_p99_ms")];
 const CHILDREN: FigureNames =
     [Some("children_bystanders_p99_ms"), Some("children_hot_shard_bystanders_p99_ms")];
 const DUST: FigureNames = [Some("dust_bystanders_p99_ms"), Some("dust_hot_shard_bystanders_p99_ms")];
@@ -59,6 +62,10 @@ async fn play(harness: &mut Harness) -> Result<()> {
         harness.fail(Promise::Scenario, "unread responses hold too much of a node's memory");
     }
     drop(sampler);
+
+    let ((authority, ports), replayers) = (peer_port::targets(harness)?, 1 + harness.hot_rate as usize / 200);
+    harness.fault(format_args!("forged chains, and replays on {replayers} connections, at each peer port"));
+    background.during(PEER_PORT, peer_port::attack(authority, ports, replayers, time)).await?;
 
     let linked = payer::ChainWithChildren::prepare(harness, &clients, &mut slot).await?;
     harness.fault("children that each wait for 2,048 parents");
