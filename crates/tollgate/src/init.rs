@@ -18,17 +18,21 @@ use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node, 
 
 const ADMIN: &str = "admin";
 const ARCHIVE: &str = "archive";
+const MIRROR: &str = "archive-mirror";
+const MIRRORS: &str = "archive_mirrors";
+const IS_REPLICATED: &str = "archive_is_replicated";
 /// How many seeds each node is given: enough that one of them is very likely to be up.
 const SEEDS: usize = 9;
 
 const EXAMPLES: &str = r#"Examples:
   tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north \
-    --archive s3://payments/ledger
+    --archive s3://payments/ledger --archive-mirror s3://payments-mirror/ledger
   tollgate init --from cluster.toml
 
 cluster.toml:
   replicas = 3
   archive = "/mnt/shared/tollgate"
+  archive_mirrors = ["/mnt/other/tollgate"]
   memory_limit = "24GiB"    # any key of node.toml, for every node
 
   [cluster]                 # as in `tollgate configure`
@@ -59,8 +63,15 @@ pub struct Args {
     /// come from the AWS_* variables, here and on each node [default: `archive` in --out, for one machine]
     #[arg(long, value_name = "URL|DIR")]
     archive: Option<String>,
+    /// A second store, which gets every file too, so that the loss of one store loses nothing. It may be repeated
+    /// [default: `archive-mirror` in --out, if the archive is there too]
+    #[arg(long, value_name = "URL|DIR")]
+    archive_mirror: Vec<String>,
+    /// State that the archive's store keeps several copies by itself, as a versioned S3 bucket does, and needs no mirror
+    #[arg(long)]
+    archive_is_replicated: bool,
     /// For measurements only: encode every payment for the archive and then throw it away, for the ledger's whole life
-    #[arg(long, hide = true, conflicts_with = "archive")]
+    #[arg(long, hide = true, conflicts_with_all = ["archive", "archive_mirror"])]
     discard_all_payment_records: bool,
     /// Copies of each shard: 1, 3 or 5 [default: 3]
     #[arg(long)]
@@ -114,13 +125,14 @@ pub fn run(args: Args) -> Result<()> {
         plan.cluster,
     )?;
     genesis.discards_payments = args.discard_all_payment_records;
-    let archive = NodeConfig::from_table(plan.shared.clone())?.archive_location()?;
+    let shared = NodeConfig::from_table(plan.shared.clone())?;
     ensure!(
-        archive.is_none() || !genesis.discards_payments,
+        shared.archive.is_none() || !genesis.discards_payments,
         "a cluster that discards its records has no `archive`"
     );
-    if let Some(archive) = &archive {
-        block_on(archive.found(&genesis))?;
+    let stores = if genesis.discards_payments { Vec::new() } else { shared.required_archive()? };
+    for store in &stores {
+        block_on(store.found(&genesis))?;
     }
 
     let authority = Authority::generate()?;
@@ -135,7 +147,7 @@ pub fn run(args: Args) -> Result<()> {
     plan.shared.entry("seeds").or_insert_with(|| seeds(&genesis, None));
     write_text(&admin.join(SHARED_SETTINGS), &plan.shared.to_string())?;
     write_founders(&args.out, founders, &genesis, &authority)?;
-    explain(&args.out, &genesis, archive);
+    explain(&args.out, &genesis, &stores);
     Ok(())
 }
 
@@ -153,19 +165,39 @@ impl ClusterPlan {
         if args.allow_insecure_api {
             merge(&mut plan.shared, toml::toml! { secure = false allow_insecure_api = true });
         }
-        let named = plan.shared.get(ARCHIVE).and_then(Value::as_str).map(String::from);
-        let default =
-            (!args.discard_all_payment_records).then(|| args.out.join(ARCHIVE).display().to_string());
-        if let Some(mut archive) = args.archive.clone().or(named).or(default) {
-            // Each node would read a relative path from its own folder.
-            if !archive.contains("://") {
-                archive =
-                    std::path::absolute(&archive).context("bad setting `archive`")?.display().to_string();
-            }
-            plan.shared.insert(ARCHIVE.into(), archive.into());
-        }
+        plan.choose_stores(args)?;
         plan.shared.entry("secure").or_insert(true.into());
         Ok(plan)
+    }
+
+    fn choose_stores(&mut self, args: &Args) -> Result<()> {
+        let shared = &mut self.shared;
+        shared.extend(args.archive.clone().map(|archive| (ARCHIVE.into(), archive.into())));
+        shared.extend(args.archive_is_replicated.then(|| (IS_REPLICATED.into(), true.into())));
+        if !args.archive_mirror.is_empty() {
+            shared.insert(MIRRORS.into(), args.archive_mirror.clone().into());
+        }
+        if !shared.contains_key(ARCHIVE) && !args.discard_all_payment_records {
+            let beside_nodes = |name| args.out.join(name).display().to_string();
+            shared.insert(ARCHIVE.into(), beside_nodes(ARCHIVE).into());
+            if shared.get(IS_REPLICATED) != Some(&true.into()) {
+                shared.entry(MIRRORS).or_insert_with(|| vec![beside_nodes(MIRROR)].into());
+            }
+        }
+        for (key, value) in shared.iter_mut().filter(|(key, _)| [ARCHIVE, MIRRORS].contains(&key.as_str())) {
+            let stores = match value {
+                Value::Array(stores) => &mut stores[..],
+                store => std::slice::from_mut(store),
+            };
+            // Each node would read a relative path from its own folder.
+            for store in stores {
+                if let Some(path) = store.as_str().filter(|store| !store.contains("://")) {
+                    let path = std::path::absolute(path).with_context(|| format!("bad setting `{key}`"))?;
+                    *store = path.display().to_string().into();
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -183,7 +215,7 @@ impl Founder {
         let name = settings.remove("name").or_else(|| settings.get("host").cloned());
         let name = name.as_ref().and_then(Value::as_str).context("each node needs a `name` or a `host`")?;
         check_name(name)?;
-        ensure!(![ADMIN, ARCHIVE].contains(&name), "a node cannot be called {name}");
+        ensure!(![ADMIN, ARCHIVE, MIRROR].contains(&name), "a node cannot be called {name}");
         let config = NodeConfig::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
         Ok(Self { name: name.into(), settings, config })
     }
@@ -213,15 +245,19 @@ fn seeds(genesis: &Genesis, but: Option<&str>) -> Value {
     Vec::from_iter(others.take(SEEDS).map(|profile| profile.peer_address.as_str())).into()
 }
 
-fn explain(out: &Path, genesis: &Genesis, archive: Option<ArchiveLocation>) {
-    let archive = match archive {
-        Some(ArchiveLocation::Directory(path)) => {
-            format!("Its archive is {}, which every node must share.", path.display())
+fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) {
+    let describe = |(number, store): (usize, &ArchiveLocation)| {
+        let role = if number == 0 { "Its archive" } else { "A mirror of the archive" };
+        match store {
+            ArchiveLocation::Directory(_) => format!("{role} is {store}, which every node must share."),
+            ArchiveLocation::S3 { .. } => {
+                format!("{role} is {store}. Each node needs credentials for it in its environment.")
+            }
         }
-        Some(bucket) => {
-            format!("Its archive is {bucket}. Each node needs credentials for it in its environment.")
-        }
-        None => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
+    };
+    let archive = match stores {
+        [] => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
+        stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
     };
     let (out, first) = (out.display(), &genesis.nodes[0].profile);
     println!(

@@ -23,6 +23,11 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]
   log_file_size        the size of one file of the Raft log [default: 32MiB]
   archive              s3://BUCKET/PREFIX, or a directory that all nodes share; `tollgate init` sets it
+  archive_mirrors      a list of more such stores, each of which gets every file too; one is required
+  archive_is_replicated
+                       true if `archive` keeps several copies by itself, and so needs no mirror
+  archive_mirror_options
+                       those of archive_options that are different for the mirrors
   archive_options      for S3: archive_options.endpoint, .region, .allow_http; never credentials
   archive_interval_s   the seconds between a shard's uploads to the archive [default: 10]
   feed_rate            bytes of payments a second that the node reads for the feed [default: 64MiB]

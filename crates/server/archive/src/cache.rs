@@ -39,6 +39,10 @@ impl<T> Cache<T> {
         Some(value)
     }
 
+    pub fn clear(&self) {
+        *self.state.lock() = Generations { young: HashMap::new(), old: HashMap::new(), young_bytes: 0 };
+    }
+
     pub fn insert(&self, key: &str, value: Arc<T>, bytes: usize) {
         let cost = bytes + ENTRY_BYTES;
         if cost > self.generation_bytes {

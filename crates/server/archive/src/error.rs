@@ -32,6 +32,11 @@ pub enum Error {
     NotShared { node: String },
     #[error("this node cannot tell whether it shares its archive until {nodes} have looked")]
     Unconfirmed { nodes: String },
+    #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
+    Untrusted,
+    /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.
+    #[error("the archive is an old copy, or has lost a file: no store has {what}")]
+    Gap { what: String },
     #[error("this store cannot hold the archive: {0}")]
     Unsuitable(String),
     #[error("the archive refuses this: {0}")]
@@ -47,6 +52,7 @@ impl Error {
                 | Self::Unreadable { .. }
                 | Self::Slow { .. }
                 | Self::Busy
+                | Self::Untrusted
                 | Self::Unconfirmed { .. }
         )
     }

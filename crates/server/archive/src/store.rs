@@ -134,11 +134,17 @@ impl Store {
 
     /// The names of all objects below `folder`, in no order.
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let (mut objects, mut names) = (self.objects.list(Some(&Path::from(folder))), Vec::new());
+        let mut names = Vec::new();
+        self.visit(folder, |name, _| names.push(name)).await.map(|()| names)
+    }
+
+    /// Gives the name and size of each object below `folder`, in no order.
+    pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
+        let mut objects = self.objects.list(Some(&Path::from(folder)));
         while let Some(object) = self.read(folder, objects.try_next()).await?.flatten() {
-            names.push(object.location.into());
+            visit(object.location.into(), object.size);
         }
-        Ok(names)
+        Ok(())
     }
 
     /// The folders directly in `folder` whose names are numbers, in order.

@@ -75,6 +75,7 @@ impl Archive {
             let end = compute(move || stored.is_prefix_of(&from, &records).then_some(stored.header.end));
             end.await.ok_or_else(|| Error::Mismatch { name: name.clone() })?
         };
+        self.note_last_segment(from);
         self.confirm(&Written::Segment { start: from, end }).await.map(|()| Appended::TrimTo(end))
     }
 

@@ -62,7 +62,7 @@ impl Archive {
     pub fn sealed_walk(&self, extent: &Extent) -> Option<Walk> {
         let newest = extent.horizon.0.checked_sub(1)?;
         let expiry = rand::random_range(self.ledger().founded().min(newest)..=newest);
-        Some(Walk::at(sealed_at(FineRange::from(extent.range).first, expiry)))
+        Some(Walk::at(DueFile::Sealed(sealed_at(FineRange::from(extent.range).first, expiry))))
     }
 
     /// Checks the file at which the walk stands. Returns the next place, and about how many bytes of rows were read.
@@ -128,17 +128,18 @@ impl Archive {
         let bytes = rows.ok_or_else(|| Error::missing(&name))? * size_of::<AcceptedId>();
         let (range, covered_from) = (FineRange::from(extent.range), covered_from.max(coverage.span.start));
         let next = if coverage.range.last < range.last {
-            Walk { file: sealed_at(coverage.range.last + 1, id.expiry().0), covered_from }
+            Walk { file: DueFile::Sealed(sealed_at(coverage.range.last + 1, id.expiry().0)), covered_from }
         } else {
             let below = if covered_from > 0 { covered_from } else { extent.horizon.0 };
-            Walk::at(sealed_at(range.first, below.saturating_sub(1)))
+            Walk::at(DueFile::Sealed(sealed_at(range.first, below.saturating_sub(1))))
         };
         Ok((next, bytes))
     }
 }
 
-fn sealed_at(place: u64, expiry: u32) -> DueFile {
+/// An ID that only stands for its first eight bytes and its expiry.
+pub(crate) fn sealed_at(place: u64, expiry: u32) -> PaymentId {
     let mut id = PaymentId([0; 32]);
     id.0[..8].copy_from_slice(&place.to_be_bytes());
-    DueFile::Sealed(id.with_expiry(Expiry(expiry)))
+    id.with_expiry(Expiry(expiry))
 }

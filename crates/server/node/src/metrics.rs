@@ -272,6 +272,11 @@ impl Snapshot {
             "Archived files that it has read back",
             archive.verified_files,
         )?;
+        page.counter(
+            "archive_restored_files",
+            "Files that it has copied to a store which lacked them",
+            archive.restored_files,
+        )?;
         let fed = self.node.feed.read_bytes().map(counted);
         page.family("feed_read_bytes", "What this node has read for the feed", "source", fed)?;
         let seals = [("succeeded", archive.seals), ("failed", archive.failed_seals)];

@@ -181,7 +181,8 @@ impl Service for Node {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum PeerCall {
     Join(join::JoinRequest),
-    CheckProbe(Option<Probe>),
+    /// The number of a store of the archive, and what the caller has left in it.
+    CheckProbe(u32, Option<Probe>),
     SoundReplicas,
     ReadSpool(SpoolQuery),
 }
@@ -202,8 +203,8 @@ impl Handler for PeerHandler {
         Box::pin(async move {
             match borsh::from_slice(&request) {
                 Ok(PeerCall::Join(request)) => join::answer(&self.lanes, &caller, request).await,
-                Ok(PeerCall::CheckProbe(probe)) => {
-                    borsh::to_vec(&self.archive.sees(probe).await).expect("a vector takes any bytes")
+                Ok(PeerCall::CheckProbe(store, probe)) => {
+                    borsh::to_vec(&self.archive.sees(store, probe).await).expect("a vector takes any bytes")
                 }
                 Ok(PeerCall::SoundReplicas) => match self.node.get() {
                     Some(node) => {

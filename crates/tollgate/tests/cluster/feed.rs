@@ -157,7 +157,11 @@ async fn a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond
     eventually("the archive to have every payment", is_archived).await;
     cluster.local.kill_all();
     let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(cut), ids_from: 0 });
-    archive.begin_epoch(&Epoch { number: 1, predecessor, ..archive.epoch().clone() }).await.unwrap();
+    let second_epoch = Epoch { number: 1, predecessor, ..archive.epoch().clone() };
+    for store in cluster.local.archive_dirs().map(|path| Store::directory(&path).unwrap()) {
+        let archive = Archive::open(store, cluster.ledger.id, 0, ArchiveLimits::default()).await.unwrap();
+        archive.begin_epoch(&second_epoch).await.unwrap();
+    }
     for node in cluster.local.nodes() {
         let data = DataDir(node.data_dir());
         let mut founding = data.load().unwrap().unwrap();

@@ -41,7 +41,9 @@ impl LocalCluster {
         fs::write(&plan, cluster.plan()?)?;
         let mut init = cluster.command();
         init.arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir);
-        init.args(cluster.spec.archive.iter().flat_map(|archive| ["--archive", archive]));
+        if let Some([archive, mirror]) = &cluster.spec.archive {
+            init.args(["--archive", archive, "--archive-mirror", mirror]);
+        }
         init.args(cluster.spec.discards_payments.then_some("--discard-all-payment-records"));
         run(init.envs(cluster.spec.env.iter().filter(|(name, _)| name.starts_with("AWS_")).cloned()))?;
         cluster.save()?;
@@ -155,6 +157,11 @@ impl LocalCluster {
     /// The archive, unless the [`Spec`] names another or discards the payments.
     pub fn archive_dir(&self) -> PathBuf {
         self.dir.join("archive")
+    }
+
+    /// Both stores of that archive.
+    pub fn archive_dirs(&self) -> [PathBuf; 2] {
+        [self.archive_dir(), self.dir.join("archive-mirror")]
     }
 
     /// The certificate that clients of a secure cluster trust.

@@ -24,8 +24,8 @@ pub struct Spec {
     pub addresses: Addresses,
     /// Keys of `node.toml` and their values, for every node.
     pub settings: Vec<(String, String)>,
-    /// The archive's URL or directory, if not a folder beside the nodes'.
-    pub archive: Option<String>,
+    /// The URLs or directories of the archive and its mirror, if not two folders beside the nodes'.
+    pub archive: Option<[String; 2]>,
     /// For measurements only: the cluster encodes its payments for the archive, and then throws them away.
     pub discards_payments: bool,
     /// Environment variables, for every node.

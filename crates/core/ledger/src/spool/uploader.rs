@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tollgate_archive_rules::StreamCursor;
 use tollgate_multiraft::disk::History;
+use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
 
@@ -42,6 +43,8 @@ impl Default for UploadTuning {
 #[derive(Debug, Clone)]
 pub struct Upload {
     pub from: SpoolFront,
+    /// The archive must have the sealed IDs up to here, or it is an old copy.
+    pub horizon: Expiry,
     pub slice: SpoolSlice,
 }
 
@@ -115,7 +118,7 @@ impl Uploader {
             }
         };
         self.is_under_way = true;
-        Some(UploadStep::Upload(Upload { from: spool.front(), slice }))
+        Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice }))
     }
 
     /// Returns the trim to be logged, if there is one.

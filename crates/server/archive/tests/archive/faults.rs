@@ -158,8 +158,8 @@ async fn the_test_of_a_store_passes_a_directory_and_s3() {
 async fn a_look_alike_directory_is_not_shared() {
     let (site, look_alike) = (TestArchive::directory().await, TestArchive::directory().await);
     let stranger = look_alike.open().await;
-    stranger.leave_probe(NodeId(1)).await.unwrap();
-    let probe = site.open().await.leave_probe(NodeId(1)).await.unwrap();
+    stranger.leave_probe(NodeId(1), 0).await.unwrap();
+    let probe = site.open().await.leave_probe(NodeId(1), 0).await.unwrap();
     site.open().await.check_probe(probe).await.unwrap();
     assert!(matches!(stranger.check_probe(probe).await, Err(Error::NotShared { .. })));
 }

@@ -4,6 +4,7 @@ mod duckdb;
 mod faults;
 mod follow;
 mod ids;
+mod mirrors;
 mod programs;
 mod streams;
 mod support;

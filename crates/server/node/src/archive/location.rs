@@ -1,7 +1,7 @@
 //! Where the archive is, as the settings give it, and founding it there.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Archive, ArchiveManifest, Creates, Store};
@@ -38,6 +38,20 @@ impl ArchiveLocation {
             "bad setting `archive`: credentials do not belong in the URL; {advice}"
         );
         Ok(Self::S3 { url: archive.into(), options: options.clone() })
+    }
+
+    /// Whether one of the two lies within the other, as far as their names show.
+    pub(crate) fn overlaps(&self, other: &Self) -> bool {
+        let (one, other) = match (self, other) {
+            (Self::Directory(one), Self::Directory(other)) => (one.as_path(), other.as_path()),
+            (Self::S3 { url: one, options }, Self::S3 { url: other, options: others })
+                if options == others =>
+            {
+                (Path::new(one), Path::new(other))
+            }
+            _ => return false,
+        };
+        one.starts_with(other) || other.starts_with(one)
     }
 
     /// It may block, if the directory is on a file server that does not answer.

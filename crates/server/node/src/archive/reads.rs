@@ -6,11 +6,11 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use tollgate_archive::{Accepted, Error, Lookup};
+use tollgate_archive::{Accepted, Error, Lookup, Mirrors};
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
@@ -78,12 +78,21 @@ pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, 
     });
 }
 
+/// A node that has just started has yet to confirm its stores, and a read should wait for that and not fail.
+async fn confirmed(node: &Node) -> &Mirrors {
+    let (stores, began) = (&node.archive.stores, Instant::now());
+    while stores.any().is_none() && began.elapsed() < TURN_WITHIN {
+        sleep(SHORTEST_TURN).await;
+    }
+    stores
+}
+
 /// `None` if the archive does not say.
 pub(super) async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
-    let lookup = node.archive.get()?.lookup(&payment).await;
+    let lookup = confirmed(node).await.lookup(&payment).await;
     match &lookup {
         // A cluster that discards its payments has no sealed files, and that is no fault.
-        Ok(Lookup::Unknown) if node.archive.location.is_some() => {
+        Ok(Lookup::Unknown) if !node.archive.discards() => {
             let why = format!("no sealed file covers {payment}");
             node.archive.health.note_failed_read(FailedRead { payment, serial: None, why })
         }
@@ -95,7 +104,7 @@ pub(super) async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
 
 /// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.
 pub(super) async fn fetch(node: &Node, payment: PaymentId, serial: u64) -> Option<Option<Accepted>> {
-    let fetched = node.archive.get()?.fetch(&payment, serial).await;
+    let fetched = confirmed(node).await.fetch(&payment, serial).await;
     fetched.inspect_err(|error| note_error(node, payment, Some(serial), error)).ok()
 }
 

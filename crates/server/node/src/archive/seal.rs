@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tollgate_archive::AcceptedId;
+use tollgate_archive::{AcceptedId, Writer};
 use tollgate_lane::SealOutcome;
 use tollgate_multiraft::disk::ExpiredRows;
 
@@ -16,14 +16,9 @@ pub fn start_seal(node: &Arc<Node>, mut expired: ExpiredRows) {
         let (group, range, expiries) = (*group, *range, expired.expiries.start.0..expired.expiries.end.0);
         let rows = std::mem::take(&mut expired.rows).into_iter();
         let ids = rows.map(|(id, record)| AcceptedId { id, serial: record.serial, outputs: record.outputs });
-        let is_sealed = match node.archive.get() {
-            Some(archive) => {
-                let sealed = archive.seal(range, expiries, ids.collect()).await;
-                node.archive.health.note_seal(group, sealed.as_ref().err());
-                sealed.is_ok()
-            }
-            None => false,
-        };
-        node.lanes.finish_seal(group, SealOutcome::of(&expired, is_sealed));
+        let writer = Writer { node: node.id, group };
+        let sealed = node.archive.stores.seal(writer, range, expiries, ids.collect()).await;
+        node.archive.health.note_seal(group, sealed.as_ref().err());
+        node.lanes.finish_seal(group, SealOutcome::of(&expired, sealed.is_ok()));
     });
 }

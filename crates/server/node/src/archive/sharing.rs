@@ -1,78 +1,163 @@
-//! Making sure that this node's archive is the one that the others use.
+//! Making sure that each of this node's stores is the one that the others use.
 //!
 //! A directory that is not shared looks healthy if it began as a copy of the right one, and yet each node would keep
-//! its own part of the payments. So a node leaves a random number there, which a majority of a panel must see. Every
-//! node asks the same panel, so two nodes that pass have a witness in common. It does this before it first writes to a
-//! location, at every start, and whenever something casts doubt on its archive.
+//! its own part of the payments. It may even be the archive of a cluster that was started from a backup, and deny
+//! payments that this one has accepted. So a node leaves a random number in each store, which a majority of a panel
+//! must see. Every node asks the same panel, so two nodes that pass have a witness in common.
 //!
-//! No record's safety rests on this check, since every file has witnesses of its own. The check tells which node is
-//! at fault, so that it raises an alarm and lets others lead.
+//! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
+//! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use tokio::time::timeout;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
 use tollgate_archive::{Error, Probe};
-use tollgate_directory::NodeRecord;
+use tollgate_directory::{Genesis, NodeRecord};
 use tollgate_durable::Readers;
 
+use super::health::Work;
 use super::{ArchiveLocation, NodeArchive};
 use crate::node::{Node, PeerCall};
 
-/// The panel is this many of the oldest nodes.
+/// The panel is this many of the oldest nodes, taken from each zone in turn.
 const PANEL: usize = 5;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
-/// The file in the data directory that names the location which has passed.
+/// Without a limit, a mount that hangs would never count as lost.
+const PROBE_WITHIN: Duration = Duration::from_secs(30);
+/// The pause after a check that passed. Doubt shortens it, but not below the least.
+const USUAL_PAUSE: Duration = Duration::from_secs(10);
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a check that failed grows from the first to the longest.
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// The file in the data directory that names the locations which have passed, one on each line.
 const CHECKED: &str = "archive-checked";
 
 pub(super) fn is_known(data_dir: &Path, location: &ArchiveLocation) -> bool {
-    std::fs::read_to_string(data_dir.join(CHECKED)).is_ok_and(|checked| checked == format!("{location:?}"))
+    let checked = std::fs::read_to_string(data_dir.join(CHECKED)).unwrap_or_default();
+    checked.lines().any(|line| line == format!("{location:?}"))
 }
 
 /// Without the file, the node would refuse to start during an outage of the archive.
-pub(super) fn remember(data_dir: &Path, location: &ArchiveLocation) {
+fn remember(data_dir: &Path, locations: &[ArchiveLocation]) {
+    if locations.iter().all(|location| is_known(data_dir, location)) {
+        return;
+    }
+    let lines = String::from_iter(locations.iter().map(|location| format!("{location:?}\n")));
     let path = data_dir.join(CHECKED);
-    if let Err(error) = tollgate_durable::write(&path, Readers::Anyone, format!("{location:?}")) {
+    if let Err(error) = tollgate_durable::write(&path, Readers::Anyone, lines) {
         tracing::warn!(%error, "cannot write {}", path.display());
     }
 }
 
-/// The names of the panel's nodes, by their answer.
-pub(super) struct Answers {
-    seeing: Vec<String>,
-    /// These have an archive that works, and no such probe in it.
+/// Opens one store, and then checks it for ever.
+pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc<Genesis>) {
+    let NodeArchive { stores, locations, health, .. } = &*node.archive;
+    let (mut pause, mut was_alone, mut is_remembered) = (FIRST_RETRY, false, false);
+    loop {
+        let (result, is_alone) = check(&node, number, &genesis).await;
+        // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
+        // ended during the check, and a panel that then falls silent changes nothing.
+        if result.is_ok() || (is_alone && was_alone) {
+            node.lanes.set_unfit_to_lead(health.note_alone(number, result.is_err()));
+        }
+        was_alone = is_alone;
+        if let Err(error) = result {
+            health.note_store_failure(number, locations.get(number), &error);
+            sleep(pause).await;
+            pause = (pause * 3 / 2).min(LONGEST_RETRY);
+            continue;
+        }
+        health.note_over(Work::Connect(number));
+        if stores.are_all_confirmed() && !std::mem::replace(&mut is_remembered, true) {
+            remember(&node.config.data_dir, locations);
+        }
+        sleep(LEAST_PAUSE).await;
+        _ = timeout(USUAL_PAUSE - LEAST_PAUSE, stores.stores()[number].doubted()).await;
+        pause = FIRST_RETRY;
+    }
+}
+
+/// Also returns whether the other nodes have a store that this one does not reach.
+async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Error>, bool) {
+    let (stores, store) = (&node.archive.stores, &node.archive.stores.stores()[number]);
+    let probing = async {
+        node.archive.open(number, genesis).await?;
+        stores.leave_probe(store, node.id).await
+    };
+    let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
+    let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    let answers = match node.archive.discards() {
+        true => Answers { size: 1, seeing: 1, ..Answers::default() },
+        false => ask_panel(node, number, probed.as_ref().ok().copied()).await,
+    };
+    let result = match probed {
+        Ok(probe) if answers.is_confirmed() => {
+            store.confirm(probe).await;
+            Ok(())
+        }
+        // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
+        Ok(_) if answers.blind.is_empty() && store.check_unchanged().await.is_ok() => Ok(()),
+        Ok(_) => {
+            store.distrust();
+            Err(answers.complaint())
+        }
+        Err(error @ Error::Unsuitable(_)) => {
+            store.distrust();
+            Err(error)
+        }
+        // A store that cannot be written may still be read.
+        Err(error) => Err(error),
+    };
+    (result, answers.has_other_archive())
+}
+
+/// What the panel's nodes have said.
+#[derive(Default)]
+struct Answers {
+    size: usize,
+    seeing: usize,
+    /// The names of those that have a store that works, and no such probe in it.
     blind: Vec<String>,
     silent: Vec<String>,
 }
 
 impl Answers {
-    /// Whether most of the panel uses an archive that this node does not reach.
-    pub fn has_other_archive(&self) -> bool {
-        self.blind.len() >= self.seeing.len() + self.silent.len()
+    fn is_confirmed(&self) -> bool {
+        2 * self.seeing > self.size
     }
 
-    /// Whether any node of the panel uses an archive that this node does not reach.
-    pub fn is_disputed(&self) -> bool {
-        !self.blind.is_empty()
+    /// Whether most of the panel uses a store that this node does not reach.
+    fn has_other_archive(&self) -> bool {
+        2 * self.blind.len() >= self.size
     }
 
-    pub fn into_result(self) -> Result<(), Error> {
-        if self.has_other_archive() {
-            Err(Error::NotShared { node: self.blind.join(", ") })
-        } else if self.seeing.len() > self.blind.len() + self.silent.len() {
-            Ok(())
-        } else {
-            Err(Error::Unconfirmed { nodes: self.silent.join(", ") })
+    fn complaint(&self) -> Error {
+        match self.has_other_archive() {
+            true => Error::NotShared { node: self.blind.join(", ") },
+            false => Error::Unconfirmed { nodes: self.silent.join(", ") },
         }
     }
 }
 
-/// `probe` is `None` if this node could not leave one.
-pub(super) async fn ask_panel(node: &Node, probe: Option<Probe>) -> Answers {
-    let request = borsh::to_vec(&PeerCall::CheckProbe(probe)).expect("it is in memory");
+/// The loss of one zone must leave a majority of it.
+fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
+    let mut panel = Vec::from_iter(nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+    let mut older_in_zone = BTreeMap::new();
+    panel
+        .sort_by_cached_key(|it| *older_in_zone.entry(&it.profile.zone).and_modify(|n| *n += 1).or_insert(0));
+    panel.truncate(PANEL);
+    panel
+}
+
+/// `probe` is `None` if this node could not leave one. It waits for no more answers once a majority has seen it.
+async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>) -> Answers {
+    let request = borsh::to_vec(&PeerCall::CheckProbe(number as u32, probe)).expect("it is in memory");
     let view = node.view.borrow().clone();
-    let panel = Vec::from_iter(view.nodes.iter().filter(|it| !it.lifecycle.is_retired()).take(PANEL));
     let from = node.config.peer_ip();
     let sees_probe = async |peer: &NodeRecord| -> Option<bool> {
         if peer.id == node.id {
@@ -81,26 +166,41 @@ pub(super) async fn ask_panel(node: &Node, probe: Option<Probe>) -> Answers {
         let call = tollgate_mesh::call(&node.identity, from, &peer.profile.peer_address, &request);
         borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()?
     };
-    let answers = join_all(panel.iter().map(|peer| sees_probe(peer))).await;
-    let names = |answer| {
-        let peers = panel.iter().zip(&answers).filter(|(_, given)| **given == answer);
-        Vec::from_iter(peers.map(|(peer, _)| peer.profile.name.clone()))
-    };
-    Answers { seeing: names(Some(true)), blind: names(Some(false)), silent: names(None) }
+    let mut asked = FuturesUnordered::new();
+    for peer in panel(&view.nodes) {
+        let answer = sees_probe(peer);
+        asked.push(async move { (peer.profile.name.clone(), answer.await) });
+    }
+    let mut answers = Answers { size: asked.len(), ..Answers::default() };
+    while !answers.is_confirmed()
+        && let Some((name, answer)) = asked.next().await
+    {
+        match answer {
+            Some(true) => answers.seeing += 1,
+            Some(false) => answers.blind.push(name),
+            None => answers.silent.push(name),
+        }
+    }
+    answers.blind.sort();
+    answers.silent.sort();
+    answers
 }
 
 impl NodeArchive {
-    /// Whether another node's probe can be seen from here, or `None` if this node's archive does not work either.
-    pub async fn sees(&self, probe: Option<Probe>) -> Option<bool> {
-        let (archive, _permit) = (self.opened.get()?.clone(), self.witnessing.try_acquire().ok()?);
+    /// Whether another node's probe can be seen from here, or `None` if this node's store does not work either.
+    pub async fn sees(self: &Arc<Self>, number: u32, probe: Option<Probe>) -> Option<bool> {
+        let this = self.clone();
         let look = async move {
-            let Some(probe) = probe else { return archive.check_writable().await.map(|()| false) };
+            let archive = this.stores.stores().get(number as usize)?.opened()?;
+            // Each store has its own, so that one which hangs leaves the others to be confirmed.
+            let _permit = this.looks[number as usize].try_acquire().ok()?;
+            let Some(probe) = probe else { return archive.check_writable().await.ok().map(|()| false) };
             let seen = archive.check_probe(probe).await;
             match archive.check_present().await.and(seen) {
-                Err(Error::NotShared { .. }) => Ok(false),
-                seen => seen.map(|()| true),
+                Err(Error::NotShared { .. }) => Some(false),
+                seen => seen.ok().map(|()| true),
             }
         };
-        self.spawn(look).await.ok()?.ok()
+        self.spawn(look).await.ok()?
     }
 }

@@ -1,15 +1,16 @@
 //! Reading back the archived files of this node's shards, slowly and for ever, and raising an alarm about any that is
-//! lost or damaged.
+//! lost or damaged in every store.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
-use tollgate_archive::{Archive, Depth, DueFile, Extent, Walk};
+use tollgate_archive::{Depth, DueFile, Extent, Mirrors, Verified, Walk};
 use tollgate_lane::ReplicaStats;
 use tollgate_topology::GroupId;
 
+use super::health::FileCheck;
 use crate::node::Node;
 
 /// A shard adds one segment in each interval between uploads, so tying the pace to that keeps the walk ahead of it.
@@ -42,19 +43,21 @@ pub(super) async fn run(node: Arc<Node>) {
     };
     loop {
         sleep(verifier.pause()).await;
-        // A node that has a copy in the archive's place would report every newer file as lost.
-        if let Some(archive) = node.archive.get().filter(|_| node.archive.health.is_connected()) {
-            verifier.round(archive, &node.lanes.stats().await.replicas).await;
-        }
+        verifier.round(&node.archive.stores, &node.lanes.stats().await.replicas).await;
     }
+}
+
+pub(super) fn pause_per_request(node: &Node) -> Duration {
+    (node.config.archive_interval() / FILES_PER_INTERVAL).max(SHORTEST_PAUSE)
 }
 
 impl Verifier {
     fn pause(&self) -> Duration {
-        (self.node.config.archive_interval() / FILES_PER_INTERVAL).max(SHORTEST_PAUSE)
+        pause_per_request(&self.node)
     }
 
-    async fn round(&mut self, archive: &Archive, replicas: &[ReplicaStats]) {
+    async fn round(&mut self, archive: &Mirrors, replicas: &[ReplicaStats]) {
+        let Some(any) = archive.any() else { return };
         let mut walks = std::mem::take(&mut self.walks);
         for ReplicaStats { status, horizon, shard, .. } in replicas {
             let Some(route) = status.route.as_ref().filter(|it| it.group != GroupId::DIRECTORY) else {
@@ -63,10 +66,10 @@ impl Verifier {
             let extent = Extent { range: route.range, archived: shard.spool.archived, horizon: *horizon };
             let [stream, sealed] = walks.remove(&route.group).unwrap_or_default();
             let stream = match stream {
-                None => archive.stream_walk(&extent).await.unwrap_or_default(),
+                None => any.stream_walk(&extent).await.unwrap_or_default(),
                 begun => begun,
             };
-            let sealed = sealed.or_else(|| archive.sealed_walk(&extent));
+            let sealed = sealed.or_else(|| any.sealed_walk(&extent));
             let next = [self.step(archive, stream, extent).await, self.step(archive, sealed, extent).await];
             self.walks.insert(route.group, next);
         }
@@ -74,7 +77,7 @@ impl Verifier {
     }
 
     /// Returns the next place, or `None` if the walk must begin anew elsewhere.
-    async fn step(&mut self, archive: &Archive, walk: Option<Walk>, extent: Extent) -> Option<Walk> {
+    async fn step(&mut self, archive: &Mirrors, walk: Option<Walk>, extent: Extent) -> Option<Walk> {
         let walk = walk?;
         sleep(self.pause()).await;
         match self.verify(archive, walk, &extent, self.may_read_whole()).await {
@@ -91,15 +94,17 @@ impl Verifier {
         }
     }
 
-    async fn look_again(&mut self, archive: &Archive) {
+    async fn look_again(&mut self, archive: &Mirrors) {
         let Some(&(walk, extent)) = self.faults.first() else {
-            return self.node.archive.health.set_lost_file(None);
+            return self.node.archive.health.set_lost_file(FileCheck::ReadBack, None);
         };
         sleep(self.next_whole_read.saturating_duration_since(Instant::now()).max(LOOK_AGAIN_AFTER)).await;
         match self.verify(archive, walk, &extent, Depth::Everything).await {
             Ok(_) => _ = self.faults.remove(0),
             Err(error) if error.is_transient() => {}
-            Err(error) => self.node.archive.health.set_lost_file(Some(error.to_string())),
+            Err(error) => {
+                self.node.archive.health.set_lost_file(FileCheck::ReadBack, Some(error.to_string()))
+            }
         }
     }
 
@@ -109,12 +114,13 @@ impl Verifier {
 
     async fn verify(
         &mut self,
-        archive: &Archive,
+        archive: &Mirrors,
         walk: Walk,
         extent: &Extent,
         depth: Depth,
     ) -> tollgate_archive::Result<Walk> {
-        let (next, bytes) = archive.verify(walk, extent, depth).await?;
+        let Verified { next, bytes, restored } = archive.verify(walk, extent, depth).await?;
+        self.node.archive.health.note_restored(restored);
         self.node.archive.health.note_verified();
         if bytes > 0 {
             self.next_whole_read = Instant::now() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);

@@ -135,14 +135,14 @@ fn next_epoch<'a>(node: &'a Node, cursor: &FeedCursor) -> Result<Option<&'a Epoc
         epoch => {
             let follows =
                 |next: &&Epoch| next.predecessor.as_ref().map(|predecessor| predecessor.epoch) == epoch;
-            let next = archive(node)?.lineage().iter().find(follows);
+            let next = any_store(node)?.lineage().iter().find(follows);
             next.map(Some)
                 .ok_or_else(|| FeedError::RolledBack("a restore has gone back to before its epoch".into()))
         }
     }
 }
 
-fn archive(node: &Node) -> Result<&Archive, FeedError> {
+fn any_store(node: &Node) -> Result<&Archive, FeedError> {
     let unavailable = || FeedError::Unavailable("this node has not reached the archive yet".into());
-    node.archive.get().map(|archive| &**archive).ok_or_else(unavailable)
+    node.archive.stores.any().ok_or_else(unavailable)
 }

@@ -11,7 +11,7 @@ use tollgate_topology::NodeId;
 
 use super::pace::{PacedRead, RecordSource};
 use super::spool::{SpoolAnswer, SpoolQuery, read_here};
-use super::{READ_BYTES, ServedFeedCall, archive, peers, size_of_records};
+use super::{READ_BYTES, ServedFeedCall, peers, size_of_records};
 
 /// How often a stream that has caught up looks for more. It sets both the feed's delay and the size of its batches.
 const POLL_EVERY: Duration = Duration::from_millis(100);
@@ -162,7 +162,7 @@ impl<'a> StreamReader<'a> {
     /// `None` if the archive does not have the next record.
     async fn read_archive(&mut self, read: &mut PacedRead<'_>) -> Result<Option<FeedBatch>, FeedError> {
         let ServedFeedCall { node, filter, cut, .. } = *self.call;
-        let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (archive(node)?, self.place);
+        let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (&node.archive.stores, self.place);
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
         if self.segment.is_none() {
             read.count_search();
@@ -198,6 +198,6 @@ impl<'a> StreamReader<'a> {
         }
         read.count_search();
         let from = StreamCursor { position, ..StreamCursor::origin(node.ledger.id, epoch, range, serial) };
-        Some(self.place.skip_to(&archive(node).ok()?.skip_until(&from, time).await.ok()??, filter))
+        Some(self.place.skip_to(&node.archive.stores.skip_until(&from, time).await.ok()??, filter))
     }
 }

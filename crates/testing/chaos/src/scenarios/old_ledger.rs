@@ -55,13 +55,14 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let passed_by_s = lowest_horizon(harness).await?.saturating_sub(expiry.0);
     harness.report.figure("passed_by_s", passed_by_s.into());
 
-    let (archive, elsewhere) = (harness.cluster.archive_dir(), harness.cluster.dir().join("elsewhere"));
-    std::fs::create_dir(&elsewhere)?;
-    harness.fault("put an empty directory in the archive's place");
-    exchange(&archive, &elsewhere)?;
+    let stores = harness.cluster.archive_dirs().map(|store| (store.with_extension("elsewhere"), store));
+    let exchange_all = || stores.iter().try_for_each(|(elsewhere, store)| exchange(store, elsewhere));
+    stores.iter().try_for_each(|(elsewhere, _)| std::fs::create_dir(elsewhere))?;
+    harness.fault("put an empty directory in the place of each of the archive's stores");
+    exchange_all()?;
     let outage = at_once(&kept, |kept| without_archive(&client, kept)).await;
     harness.note("restore the archive");
-    exchange(&archive, &elsewhere)?;
+    exchange_all()?;
     outage.into_iter().collect::<Result<()>>()?;
 
     for endpoint in harness.traffic.endpoints.clone() {

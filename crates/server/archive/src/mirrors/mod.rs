@@ -1,0 +1,248 @@
+//! One archive in several stores, each of which holds every file.
+//!
+//! A [write](writes) goes to all stores, so a shard drops nothing that only one of them has. A read takes the first
+//! store that can answer. A file that one store has lost is [copied back](repair) from another. None of that needs
+//! agreement, since all who write one name write the same records.
+//!
+//! A path may lead to a copy of a store, or to the store of a cluster that was started from a backup. So a store is
+//! used only while it is *confirmed*: the caller has left a probe in it, and other nodes have seen that probe. A
+//! directory must still hold that probe after each read, since another directory may have been mounted meanwhile.
+
+mod repair;
+mod writes;
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tollgate_archive_rules::{Accepted, Record, StreamCursor};
+use tollgate_payment::PaymentId;
+use tollgate_topology::NodeId;
+
+pub use self::repair::{Comparison, Verified};
+pub use self::writes::Writer;
+use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
+
+/// How long a read waits for one store before it asks the next as well.
+const NEXT_STORE_AFTER: Duration = Duration::from_millis(250);
+/// A node's probes in one store take turns among this many names, so that a new one leaves the confirmed one in place.
+const PROBE_SLOTS: u32 = 16;
+
+/// All stores of one archive. A process should share one, in an `Arc`.
+pub struct Mirrors {
+    stores: Box<[Mirror]>,
+    /// The store that gave the last answer is asked first, so that one which hangs delays few reads.
+    preferred: AtomicUsize,
+}
+
+/// One of the stores.
+#[derive(Default)]
+pub struct Mirror {
+    number: u32,
+    /// A store that is down at a node's start is opened later.
+    archive: OnceLock<Archive>,
+    confirmed: Mutex<Option<Probe>>,
+    doubted: Notify,
+}
+
+impl Mirror {
+    /// The store, whether or not it is confirmed.
+    pub fn opened(&self) -> Option<&Archive> {
+        self.archive.get()
+    }
+
+    pub fn set_opened(&self, archive: Archive) -> &Archive {
+        self.archive.get_or_init(|| archive)
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        self.confirmed.lock().is_some()
+    }
+
+    /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`].
+    pub async fn confirm(&self, probe: Probe) {
+        if let (Err(_), Some(archive)) = (self.check_unchanged().await, self.opened()) {
+            archive.clear_caches();
+        }
+        *self.confirmed.lock() = Some(probe);
+    }
+
+    /// Stops all use of the store until it is confirmed again.
+    pub fn distrust(&self) {
+        *self.confirmed.lock() = None;
+    }
+
+    /// Returns when something suggests that the store should be confirmed again.
+    pub async fn doubted(&self) {
+        self.doubted.notified().await
+    }
+
+    /// Fails unless this is still the store that was confirmed. Only a directory can change under a running node.
+    pub async fn check_unchanged(&self) -> Result<()> {
+        let (archive, probe) = self.trusted()?;
+        if !archive.store.is_directory() {
+            return Ok(());
+        }
+        match archive.check_probe(probe).await {
+            Err(Error::NotShared { .. } | Error::Damaged { .. } | Error::OtherLedger { .. }) => {
+                self.doubted.notify_one();
+                archive.check_present().await.and(Err(Error::Untrusted))
+            }
+            seen => seen,
+        }
+    }
+
+    fn trusted(&self) -> Result<(&Archive, Probe)> {
+        self.opened().zip(*self.confirmed.lock()).ok_or(Error::Untrusted)
+    }
+
+    /// The outcome of a call, unless it may have gone to another store than the confirmed one.
+    async fn call<'a, T, F>(&'a self, call: impl FnOnce(&'a Archive) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let outcome = call(self.trusted()?.0).await;
+        if outcome.as_ref().is_err_and(Error::is_transient) {
+            return outcome;
+        }
+        self.check_unchanged().await.and(outcome)
+    }
+}
+
+impl Mirrors {
+    /// None of the stores is open yet.
+    pub fn new(stores: usize) -> Self {
+        let stores = (0..stores as u32).map(|number| Mirror { number, ..Mirror::default() }).collect();
+        Self { stores, preferred: AtomicUsize::new(0) }
+    }
+
+    pub fn stores(&self) -> &[Mirror] {
+        &self.stores
+    }
+
+    /// A confirmed store, for what is the same in all of them.
+    pub fn any(&self) -> Option<&Archive> {
+        self.stores.iter().find_map(|store| Some(store.trusted().ok()?.0))
+    }
+
+    /// Whether writes can be made, which takes every store.
+    pub fn are_all_confirmed(&self) -> bool {
+        self.stores.iter().all(Mirror::is_confirmed)
+    }
+
+    /// Ends the wait of every [`Mirror::doubted`].
+    pub fn doubt(&self) {
+        self.stores.iter().for_each(|store| store.doubted.notify_one());
+    }
+
+    /// Leaves a new probe in one store, which must be open, for other nodes to look for.
+    pub async fn leave_probe(&self, store: &Mirror, node: NodeId) -> Result<Probe> {
+        let kept = store.confirmed.lock().map_or(0, |probe| probe.slot);
+        let slot = store.number * PROBE_SLOTS + (kept + rand::random_range(1..PROBE_SLOTS)) % PROBE_SLOTS;
+        let probe = store.opened().ok_or(Error::Untrusted)?.leave_probe(node, slot).await?;
+        // A store that hangs must not keep this one from being confirmed.
+        let others = self.stores.iter().filter(|other| other.number != store.number);
+        for other in others.filter_map(Mirror::opened) {
+            if let Ok(Ok(())) = timeout(NEXT_STORE_AFTER, other.check_probe(probe)).await {
+                return Err(Error::Unsuitable("it is the same place as another of the stores".into()));
+            }
+        }
+        Ok(probe)
+    }
+
+    /// Makes a call in every store, and fails unless it succeeds in all.
+    pub async fn on_all<'a, T, F>(&'a self, call: impl Fn(&'a Archive) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.check_all().await?;
+        try_join_all(self.stores.iter().map(|store| store.call(&call))).await
+    }
+
+    /// Fails unless every store is there, and is the one that was confirmed.
+    pub async fn check_all(&self) -> Result<()> {
+        try_join_all(self.stores.iter().map(Mirror::check_unchanged)).await.map(drop)
+    }
+
+    /// The first answer that `is_found`. Failing that, an error if any store gave one, since that store may have what
+    /// the others lack.
+    async fn on_first<'a, T, F>(
+        &'a self,
+        read: impl Fn(&'a Archive) -> F,
+        is_found: fn(&T) -> bool,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (first, count, read) = (self.preferred.load(Relaxed), self.stores.len(), &read);
+        let ask = |number: usize| async move { (number, self.stores[number].call(read).await) };
+        let (mut unasked, mut asked) =
+            ((0..count).map(|turn| (first + turn) % count), FuturesUnordered::new());
+        let mut worst: Option<Result<T>> = None;
+        loop {
+            asked.extend(unasked.next().map(ask));
+            let next = match unasked.len() {
+                0 => Ok(asked.next().await),
+                _ => timeout(NEXT_STORE_AFTER, asked.next()).await,
+            };
+            match next {
+                Ok(Some((number, Ok(answer)))) if is_found(&answer) => {
+                    self.preferred.store(number, Relaxed);
+                    return Ok(answer);
+                }
+                Ok(Some((_, outcome))) => {
+                    let gravity = |it: &Result<T>| it.as_ref().err().map(|error| !error.is_transient());
+                    worst = worst.filter(|worst| gravity(worst) >= gravity(&outcome)).or(Some(outcome));
+                }
+                Ok(None) => return worst.expect("there is a store"),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// See [`Archive::lookup`].
+    pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
+        self.on_first(|store| store.lookup(id), |it| *it != Lookup::Unknown).await
+    }
+
+    /// See [`Archive::fetch`].
+    pub async fn fetch(&self, id: &PaymentId, serial: u64) -> Result<Option<Accepted>> {
+        self.on_first(|store| store.fetch(id, serial), Option::is_some).await
+    }
+
+    /// See [`Archive::segment_holding`].
+    pub async fn segment_holding(
+        &self,
+        epoch: u32,
+        shard: u32,
+        position: u64,
+        serial: u64,
+    ) -> Result<Option<OpenSegment>> {
+        self.on_first(|store| store.segment_holding(epoch, shard, position, serial), Option::is_some).await
+    }
+
+    /// See [`Archive::read_records`].
+    pub async fn read_records(
+        &self,
+        segment: &OpenSegment,
+        position: u64,
+        max_bytes: u64,
+    ) -> Result<(Vec<Record>, u64)> {
+        self.on_first(|store| store.read_records(segment, position, max_bytes), |_| true).await
+    }
+
+    /// See [`Archive::skip_until`]. A store that lacks segments only skips less.
+    pub async fn skip_until(&self, from: &StreamCursor, time: u64) -> Result<Option<Vec<StreamCursor>>> {
+        self.on_first(|store| store.skip_until(from, time), |_| true).await
+    }
+
+    /// See [`Archive::idle_mark_in`].
+    pub async fn idle_mark_in(&self, epoch: u32, shard: u32) -> Result<Option<IdleMark>> {
+        self.on_first(|store| store.idle_mark_in(epoch, shard), Option::is_some).await
+    }
+}

@@ -1,0 +1,188 @@
+//! Finding the files that one store has lost, and copying them from another.
+//!
+//! Comparing listings finds a lost or truncated file at a thousand files a request. Only [reading files back](crate::Walk)
+//! finds damaged rows, or a file that every store has lost. A file that passes its checks is never replaced.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tollgate_archive_rules::{AcceptedId, Epoch, Segment, StreamCursor, names};
+
+use super::Mirrors;
+use crate::archive::{compute, decode_json};
+use crate::{Archive, Depth, DueFile, Error, Extent, Result, Walk, frame, table};
+
+/// A listing may have millions of names, in any order. So it is first summed up in this many buckets, and only the
+/// names in buckets that differ are then held in memory.
+const BUCKETS: usize = 4096;
+/// A comparison looks into as many of those buckets as have about this many names. The next one takes others.
+const MAX_NAMES: usize = 100_000;
+
+/// What a comparison of the stores did.
+#[derive(Debug, Default)]
+pub struct Comparison {
+    /// About how many requests the listings took, at a thousand names each.
+    pub requests: usize,
+    /// The files that some store was given.
+    pub restored: Vec<String>,
+    /// Why some file could not be restored.
+    pub fault: Option<Error>,
+}
+
+/// The outcome of reading one file back from every store.
+#[derive(Debug)]
+pub struct Verified {
+    pub next: Walk,
+    /// About how many bytes of rows were read.
+    pub bytes: usize,
+    pub restored: Vec<String>,
+}
+
+/// What two files of one name must have in common, however they are encoded.
+#[derive(PartialEq)]
+enum Content {
+    Epoch(Epoch),
+    /// An origin, or the end of a segment, whose hash stands for all its records.
+    Cursor(StreamCursor),
+    Ids(Vec<AcceptedId>),
+}
+
+impl Mirrors {
+    /// Compares the names and sizes of the files below `folder`, and restores those that differ.
+    pub async fn compare(&self, folder: &str) -> Result<Comparison> {
+        let hasher = &RandomState::new();
+        let bucket = |name: &str| hasher.hash_one(name) as usize % BUCKETS;
+        let sums = self.on_all(|archive| async move {
+            let mut sums = vec![(0, 0); BUCKETS];
+            let add = |name: String, size| {
+                if names::is_permanent(&name) {
+                    let (count, sum) = &mut sums[bucket(&name)];
+                    (*count, *sum) = (*count + 1, *sum ^ hasher.hash_one((&name, size)));
+                }
+            };
+            archive.store.visit(folder, add).await.map(|()| sums)
+        });
+        let sums: Vec<Vec<(usize, u64)>> = sums.await?;
+        let requests = sums.iter().map(|sums| 1 + sums.iter().map(|it| it.0).sum::<usize>() / 1000).sum();
+        let mut comparison = Comparison { requests, ..Comparison::default() };
+
+        let (mut differing, mut count) = (BTreeSet::new(), 0);
+        for number in (0..BUCKETS).filter(|&it| sums.iter().any(|other| other[it] != sums[0][it])) {
+            if count < MAX_NAMES {
+                count += sums.iter().map(|sums| sums[number].0).sum::<usize>();
+                differing.insert(number);
+            }
+        }
+        if differing.is_empty() {
+            return Ok(comparison);
+        }
+        comparison.requests *= 2;
+        let differing = &differing;
+        let listings = self.on_all(|archive| async move {
+            let mut sizes = BTreeMap::new();
+            let keep = |name: String, size| {
+                if names::is_permanent(&name) && differing.contains(&bucket(&name)) {
+                    sizes.insert(name, size);
+                }
+            };
+            archive.store.visit(folder, keep).await.map(|()| sizes)
+        });
+        let listings = listings.await?;
+        let differs = |name: &&String| listings.iter().any(|it| it.get(*name) != listings[0].get(*name));
+        for name in BTreeSet::from_iter(listings.iter().flat_map(BTreeMap::keys).filter(differs)) {
+            match self.restore(name).await {
+                Ok(has_restored) => comparison.restored.extend(has_restored.then(|| name.to_string())),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => comparison.fault = Some(error),
+            }
+        }
+        Ok(comparison)
+    }
+
+    /// [`Archive::verify`] in every confirmed store. A file that fails in one is restored from another.
+    pub async fn verify(&self, walk: Walk, extent: &Extent, depth: Depth) -> Result<Verified> {
+        let checks = self.stores.iter().map(|store| store.call(|it| it.verify(walk, extent, depth)));
+        let (mut passed, mut faults, mut outage) = (None, Vec::new(), None);
+        for (store, outcome) in self.stores.iter().zip(join_all(checks).await) {
+            match outcome {
+                Ok(outcome) => passed = Some((store, outcome)),
+                Err(error) if error.is_transient() || store.check_unchanged().await.is_err() => {
+                    outage = Some(Error::Busy)
+                }
+                Err(error) => faults.push(error),
+            }
+        }
+        let Some((donor, (next, bytes))) = passed else {
+            return Err(outage.or(faults.pop()).expect("there is a store"));
+        };
+        let mut restored = Vec::new();
+        for fault in faults {
+            let name = match (&fault, walk.file) {
+                (Error::Missing { name } | Error::Damaged { name, .. }, _) if names::is_permanent(name) => {
+                    name.clone()
+                }
+                (Error::Missing { .. }, DueFile::Sealed(id)) => {
+                    names::sealed(&donor.call(|it| it.coverage_of(&id)).await?.ok_or(fault)?)
+                }
+                _ => return Err(fault),
+            };
+            restored.extend(self.restore(&name).await?.then_some(name));
+        }
+        Ok(Verified { next, bytes, restored })
+    }
+
+    /// Gives a file to each store in which it is absent or damaged, and returns whether there was any.
+    pub async fn restore(&self, name: &str) -> Result<bool> {
+        let copies = self.on_all(|archive| async move {
+            match archive.checked_file(name).await {
+                Err(error) if error.is_transient() => Err(error),
+                copy => Ok(copy),
+            }
+        });
+        let copies = copies.await?;
+        let mut sound = copies.iter().flatten().flatten();
+        let Some((file, content)) = sound.next() else {
+            return Err(copies.into_iter().find_map(Result::err).unwrap_or_else(|| Error::missing(name)));
+        };
+        if sound.any(|(_, other)| other != content) {
+            return Err(Error::Mismatch { name: name.into() });
+        }
+        let (file, mut has_restored) = (file.clone(), false);
+        for (store, copy) in self.stores.iter().zip(copies) {
+            has_restored |= match copy {
+                Ok(Some(_)) => false,
+                Ok(None) => store.call(|it| it.store.create(name, file.clone())).await?,
+                Err(Error::Damaged { .. }) => {
+                    store.call(|it| it.store.replace(name, file.clone())).await.map(|()| true)?
+                }
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(has_restored)
+    }
+}
+
+impl Archive {
+    /// A permanent file, with every checksum and hash checked.
+    async fn checked_file(&self, name: &str) -> Result<Option<(Bytes, Content)>> {
+        let Some(file) = self.store.get(name).await? else { return Ok(None) };
+        let (name, ledger) = (name.to_owned(), self.ledger());
+        compute(move || {
+            let content = if name.ends_with(".json") {
+                Content::Epoch(decode_json(&name, Some(ledger), &file)?)
+            } else if !name.ends_with(".parquet") {
+                Content::Cursor(frame::decode(&name, ledger, &file)?)
+            } else if name.contains("/ids/") {
+                Content::Ids(table::decode(&name, ledger, &file)?.1)
+            } else {
+                let (header, payments) = table::decode(&name, ledger, &file)?;
+                Segment { header, payments }.check().map_err(|rule| Error::damaged(&name, rule))?;
+                Content::Cursor(header.end)
+            };
+            Ok(Some((file, content)))
+        })
+        .await
+    }
+}

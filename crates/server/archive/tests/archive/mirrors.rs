@@ -1,0 +1,230 @@
+//! An archive in two stores, which lose files, and for which nodes may mount copies.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+use tollgate_archive::*;
+use tollgate_payment::Expiry;
+use tollgate_topology::{GroupId, IdRange, NodeId};
+
+use crate::support::*;
+
+const SEALED_UNTIL: u32 = EXPIRY + PERIOD;
+
+fn writer(node: u32) -> Writer {
+    Writer { node: NodeId(node), group: GroupId::shard(0, 0) }
+}
+
+/// A node whose stores have all been confirmed.
+async fn node_on(node: u32, stores: &[Store]) -> Mirrors {
+    let mirrors = Mirrors::new(stores.len());
+    for (mirror, store) in mirrors.stores().iter().zip(stores) {
+        mirror.set_opened(Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap());
+        mirror.confirm(mirrors.leave_probe(mirror, NodeId(node)).await.unwrap()).await;
+    }
+    mirrors
+}
+
+struct Sites([TestArchive; 2]);
+
+impl Sites {
+    async fn new() -> Self {
+        Self([TestArchive::directory().await, TestArchive::directory().await])
+    }
+
+    async fn node(&self, node: u32) -> Mirrors {
+        node_on(node, &self.0.each_ref().map(|site| site.store.clone())).await
+    }
+
+    async fn copy(&self) -> Self {
+        let copies = Self::new().await;
+        for (site, copy) in self.0.iter().zip(&copies.0) {
+            assert!(
+                Command::new("cp")
+                    .arg("-a")
+                    .arg(site.root.join("."))
+                    .arg(&copy.root)
+                    .status()
+                    .unwrap()
+                    .success()
+            );
+        }
+        copies
+    }
+
+    fn paths(&self, name: &str) -> [PathBuf; 2] {
+        self.0.each_ref().map(|site| site.root.join(name))
+    }
+}
+
+/// Appends the next ten payments.
+async fn append(node: &Mirrors, by: Writer, from: StreamCursor, horizon: u32) -> Result<StreamCursor> {
+    let records = payments(1, from.serial + 1..=from.serial + 10);
+    let Appended::TrimTo(end) = node.append(by, (from, Expiry(horizon)), records, 0).await? else { panic!() };
+    Ok(end)
+}
+
+async fn seal(node: &Mirrors, expiries: std::ops::Range<u32>, serials: &[u64]) -> Result<()> {
+    let listed = |&serial| AcceptedId { id: id(1, serial, EXPIRY), serial, outputs: 1 };
+    node.seal(writer(1), IdRange::ALL.into(), expiries, serials.iter().map(listed).collect()).await
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = bytes.len() - 20;
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn what_either_store_has_lost_is_read_from_the_other_and_found_by_comparing_listings() {
+    let sites = Sites([TestArchive::directory().await, TestArchive::s3().await]);
+    let node = sites.node(1).await;
+    let second = append(&node, writer(1), origin(), 0).await.unwrap();
+    append(&node, writer(1), second, 0).await.unwrap();
+    seal(&node, 0..SEALED_UNTIL, &[3]).await.unwrap();
+    assert!(node.compare(names::EPOCHS).await.unwrap().restored.is_empty());
+
+    let [lost, cut_short] = [origin(), second].map(|start| names::segment(&start));
+    let sound = fs::read(&sites.paths(&cut_short)[1]).unwrap();
+    fs::remove_file(&sites.paths(&lost)[0]).unwrap();
+    fs::write(&sites.paths(&cut_short)[1], &sound[..10]).unwrap();
+    fs::remove_dir_all(&sites.paths(&names::ids(0))[0]).unwrap();
+    let node = sites.node(1).await;
+    for serial in [3, 13, 4] {
+        assert_eq!(
+            node.fetch(&id(1, serial, EXPIRY), serial).await.unwrap(),
+            Some(payment(1, serial, serial))
+        );
+        assert!(matches!(node.lookup(&id(1, 3, EXPIRY)).await, Ok(Lookup::Accepted(_))));
+    }
+
+    fs::remove_file(&sites.paths(&names::origin(0, 0))[0]).unwrap();
+    let comparison = node.compare(names::EPOCHS).await.unwrap();
+    assert!(comparison.fault.is_none() && comparison.requests == 4, "{comparison:?}");
+    for site in &sites.0 {
+        let alone = site.open().await;
+        assert_eq!(alone.survey(Depth::Everything).await.unwrap().streams[0].end.serial, 20);
+        assert!(alone.fetch(&id(1, 3, EXPIRY), 3).await.unwrap().is_some());
+        assert!(matches!(alone.lookup(&id(1, 3, EXPIRY)).await, Ok(Lookup::Accepted(_))));
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_one() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let end = append(&node, writer(1), origin(), 0).await.unwrap();
+    let extent = Extent { range: IdRange::ALL, archived: Some(end), horizon: Expiry(0) };
+    let walk = node.any().unwrap().stream_walk(&extent).await.unwrap().unwrap();
+    let paths = sites.paths(&names::segment(&origin()));
+    let sound = fs::read(&paths[0]).unwrap();
+    for path in &paths {
+        flip_a_bit(path);
+        assert_eq!(node.verify(walk, &extent, Depth::Everything).await.unwrap().restored.len(), 1);
+        assert_eq!(fs::read(path).unwrap(), sound);
+    }
+    fs::remove_file(&paths[0]).unwrap();
+    flip_a_bit(&paths[1]);
+    assert!(matches!(node.compare(names::EPOCHS).await.unwrap().fault, Some(Error::Damaged { .. })));
+    assert!(!paths[0].exists());
+}
+
+#[tokio::test]
+async fn nothing_is_written_while_one_store_is_away() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let end = append(&node, writer(1), origin(), 0).await.unwrap();
+    fs::remove_dir_all(&sites.0[0].root).unwrap();
+    assert!(append(&node, writer(1), end, 0).await.is_err());
+    assert!(node.fetch(&id(1, 3, EXPIRY), 3).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn old_copies_of_every_store_take_no_segment_and_no_sealed_file() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let second = append(&node, writer(1), origin(), 0).await.unwrap();
+    let without_segment = sites.copy().await;
+    let end = append(&node, writer(1), second, 0).await.unwrap();
+    let without_sealed = sites.copy().await;
+    seal(&node, 0..SEALED_UNTIL, &[3]).await.unwrap();
+
+    let is_gap = |error| matches!(error, Error::Gap { .. });
+    assert!(append(&without_segment.node(1).await, writer(1), end, 0).await.is_err_and(is_gap));
+    let on_copy = without_sealed.node(1).await;
+    assert!(append(&on_copy, writer(1), end, SEALED_UNTIL).await.is_err_and(is_gap));
+    assert!(seal(&on_copy, SEALED_UNTIL..SEALED_UNTIL + PERIOD, &[]).await.is_err_and(is_gap));
+    append(&node, writer(1), end, SEALED_UNTIL).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stream_goes_on_past_a_segment_that_every_store_has_lost_once_the_operator_accepts_that() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let end = append(&node, writer(1), origin(), 0).await.unwrap();
+    sites.paths(&names::segment(&origin())).iter().for_each(|path| fs::remove_file(path).unwrap());
+    let stay_idle = async || node.append(writer(1), (end, Expiry(0)), Vec::new(), 0).await;
+    for permission in sites.paths(names::ACCEPT_LOSS) {
+        assert!(matches!(stay_idle().await, Err(Error::Gap { .. })));
+        fs::write(permission, "").unwrap();
+    }
+    assert_eq!(stay_idle().await.unwrap(), Appended::Idle);
+
+    // The permission is withdrawn before the shard has anything to write.
+    sites.paths(names::ACCEPT_LOSS).iter().for_each(|path| fs::remove_file(path).unwrap());
+    append(&node, writer(1), end, 0).await.unwrap();
+}
+
+/// The first leader finds no witness. Its successor writes the same segment, and asks the first to look for it.
+#[tokio::test]
+async fn two_leaders_that_each_wrote_a_segment_to_their_own_copies_do_not_witness_each_other() {
+    let sites = Sites::new().await;
+    let copies = [sites.copy().await, sites.copy().await];
+    let (first, second) = (copies[0].node(1).await, copies[1].node(2).await);
+    let end = append(&first, writer(1), origin(), 0).await.unwrap();
+    assert_eq!(append(&second, writer(2), origin(), 0).await.unwrap(), end);
+    let written = Written::Segment { start: origin(), end };
+    assert!(first.any().unwrap().holds(&written).await.unwrap());
+    assert!(!first.witness(writer(2), &written).await.unwrap());
+    assert!(copies[1].node(3).await.witness(writer(2), &written).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_store_answers_nothing_before_it_is_confirmed_or_after_another_is_mounted_in_its_place() {
+    let (sites, folder) = (Sites::new().await, TempDir::new().unwrap());
+    let fork = sites.copy().await;
+    seal(&sites.node(1).await, 0..SEALED_UNTIL, &[3]).await.unwrap();
+    seal(&fork.node(1).await, 0..SEALED_UNTIL, &[]).await.unwrap();
+    let mount = folder.path().join("mount");
+    fs::rename(&sites.0[0].root, &mount).unwrap();
+    let node = node_on(2, &[Store::directory(&mount).unwrap()]).await;
+    let accepted = id(1, 3, EXPIRY);
+    assert!(matches!(node.lookup(&accepted).await, Ok(Lookup::Accepted(_))));
+
+    fs::rename(&mount, &sites.0[0].root).unwrap();
+    symlink(&fork.0[0].root, &mount).unwrap();
+    assert!(matches!(node.lookup(&id(1, 4, EXPIRY)).await, Err(Error::Untrusted)));
+    assert!(matches!(append(&node, writer(2), origin(), 0).await, Err(Error::Untrusted)));
+    node.stores()[0].distrust();
+    assert!(matches!(node.lookup(&accepted).await, Err(Error::Untrusted)));
+}
+
+#[tokio::test]
+async fn two_paths_to_one_directory_are_not_two_stores() {
+    let site = TestArchive::directory().await;
+    let mirrors = Mirrors::new(2);
+    for mirror in mirrors.stores() {
+        mirror.set_opened(site.open().await);
+    }
+    // A look at the other store that takes too long proves nothing, and a node then repeats its check.
+    for _ in 0..100 {
+        if let Err(error) = mirrors.leave_probe(&mirrors.stores()[0], NodeId(1)).await {
+            return assert!(matches!(error, Error::Unsuitable(_)), "{error}");
+        }
+    }
+    panic!("the directory counts twice");
+}

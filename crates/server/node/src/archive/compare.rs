@@ -1,0 +1,57 @@
+//! Comparing the stores' listings for ever, so that a file which one has lost is restored before another loses it too.
+//!
+//! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
+//! the first shard compare them all.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tollgate_archive::{Error, names};
+use tollgate_topology::GroupId;
+
+use super::health::FileCheck;
+use super::verify::pause_per_request;
+use crate::node::Node;
+
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(node: Arc<Node>) {
+    loop {
+        sleep(BETWEEN_ROUNDS).await;
+        // An outage has its own alarm.
+        if let Ok(fault) = round(&node).await {
+            node.archive.health.set_lost_file(FileCheck::Listings, fault);
+        }
+    }
+}
+
+/// Returns what the operator must put right, if anything.
+async fn round(node: &Node) -> Result<Option<String>, Error> {
+    let (stores, health) = (&node.archive.stores, &node.archive.health);
+    health.set_loss_accepted(stores.is_loss_accepted().await?);
+    if stores.stores().len() == 1 {
+        return Ok(None);
+    }
+    let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
+    let mut fault = None;
+    for replica in node.lanes.stats().await.replicas {
+        let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
+        let mut folders = vec![names::stream(epoch, route.range.first)];
+        if route.range.first == 0 {
+            folders.push(names::ids(epoch));
+            match stores.restore(&names::epoch(epoch)).await {
+                Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => fault = Some(error),
+            }
+        }
+        for folder in folders {
+            let comparison = stores.compare(&folder).await?;
+            health.note_restored(comparison.restored);
+            fault = fault.or(comparison.fault);
+            sleep(pause_per_request(node) * comparison.requests as u32).await;
+        }
+    }
+    Ok(fault.map(|error| error.to_string()))
+}

@@ -1,0 +1,184 @@
+//! The archive's two stores lose files, or nodes mount copies of both.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tollgate_admin::AlarmKind;
+use tollgate_archive::{Archive, ArchiveLimits, Depth, Store, names};
+use tollgate_client::FoundPayment;
+use tollgate_payment::{ClientRequest, ClientResponse, Draft, Expiry, PaymentStatus, SignedPayment};
+use tollgate_topology::IdRange;
+
+use crate::archive::{copy, spec, tables};
+use crate::support::*;
+
+impl TestCluster {
+    /// Mints that are accepted, and that soon pass the horizon.
+    pub async fn short_lived_mints(&self, count: usize) -> Vec<SignedPayment> {
+        let mut settings = eventually("a status", async || self.admin(0).status().await.ok()).await.settings;
+        settings.horizon_grace_s = 0;
+        eventually("the setting", async || self.admin(0).configure(&settings).await.ok()).await;
+        let expiry = Expiry::after(Duration::from_secs(10));
+        let mint = |_| self.sign(&Draft::mint(rand::random(), vec![to(&self.alice, 1)]).expiring(expiry));
+        let mints = Vec::from_iter((0..count).map(mint));
+        self.accept_all(&mints).await;
+        let has_passed =
+            async || self.shards().await.iter().all(|shard| shard.horizon > expiry.0).then_some(());
+        eventually("every horizon to pass the mints", has_passed).await;
+        mints
+    }
+
+    async fn own_alarm(&self, node: usize, words: &str) {
+        let has_alarm = async || {
+            let alarms = self.admin(node).own_alarms().await.ok()?;
+            alarms.iter().any(|alarm| alarm.message.contains(words)).then_some(())
+        };
+        eventually(&format!("an alarm that says {words:?}"), has_alarm).await;
+    }
+
+    async fn open_store(&self, path: &Path) -> Archive {
+        Archive::open(Store::directory(path).unwrap(), self.ledger.id, 0, ArchiveLimits::default())
+            .await
+            .unwrap()
+    }
+
+    /// The payments that a reader finds in one store before any gap.
+    async fn payments_in(&self, store: &Path) -> Option<u64> {
+        let survey = self.open_store(store).await.survey(Depth::Everything).await.ok()?;
+        Some(survey.streams.iter().map(|stream| stream.end.serial - stream.origin.serial).sum())
+    }
+
+    fn copy_stores(&self) -> [PathBuf; 2] {
+        self.local.archive_dirs().map(|store| {
+            copy(&store, &store.with_extension("copy"));
+            store.with_extension("copy")
+        })
+    }
+
+    /// Restarts the nodes, which then find `stores` at their usual paths.
+    async fn mount(&mut self, nodes: &[usize], stores: &[PathBuf; 2]) {
+        nodes.iter().for_each(|&node| self.local.node_mut(node).kill());
+        for &node in nodes {
+            let mounts = ["first", "second"].map(|name| self.local.dir().join(format!("{name}-of-{node}")));
+            for (mount, store) in mounts.iter().zip(stores) {
+                _ = fs::remove_file(mount);
+                symlink(store, mount).unwrap();
+            }
+            self.local.node_mut(node).set("archive", mounts[0].display());
+            self.local.node_mut(node).set("archive_mirrors", format!("[{:?}]", mounts[1]));
+        }
+        self.local.start().await.unwrap();
+    }
+}
+
+#[test]
+fn init_refuses_a_single_store_unless_it_is_said_to_be_replicated() {
+    let init = |flags: &[&str]| {
+        let (mut init, folder) = (Command::new(env!("CARGO_BIN_EXE_tollgate")), TempDir::new().unwrap());
+        init.current_dir(&folder).args(["init", "--node", "a", "--replicas", "1", "--archive", "one"]);
+        let output = init.args(flags).output().unwrap();
+        output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    assert!(init(&[]).unwrap_err().contains("needs a second store"));
+    assert!(init(&["--archive-mirror", "one/within"]).unwrap_err().contains("not apart"));
+    init(&["--archive-mirror", "two"]).unwrap();
+    init(&["--archive-is-replicated"]).unwrap();
+}
+
+#[tokio::test]
+async fn either_store_may_lose_every_file_and_is_filled_again_from_the_other() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    let mints = cluster.short_lived_mints(30).await;
+    for store in cluster.local.archive_dirs() {
+        let files = tables(&store);
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+        for mint in &mints {
+            let found = cluster.via(1).payment(mint.id()).await.unwrap();
+            assert!(
+                matches!(&found, FoundPayment::Accepted { signed, .. } if **signed == *mint),
+                "{found:?}"
+            );
+        }
+        eventually("the files to be restored", async || files.iter().all(|it| it.exists()).then_some(()))
+            .await;
+        assert_eq!(cluster.payments_in(&store).await, Some(30));
+    }
+}
+
+#[tokio::test]
+async fn two_nodes_of_three_drop_nothing_into_old_copies_of_both_stores() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    let shard = cluster.shards().await.remove(0);
+    cluster.coin_on(&shard, &new_key()).await;
+    cluster.wait_until_archived().await;
+
+    cluster.mount(&[1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    let is_refused = async || {
+        let leader = cluster.shards().await[0].leader?.0 as usize - 1;
+        let alarms = cluster.admin(leader).own_alarms().await.ok()?;
+        alarms.iter().any(|alarm| alarm.message.contains("is an old copy")).then_some(())
+    };
+    eventually("the shard's leader to refuse the copies", is_refused).await;
+    eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
+        .await;
+
+    cluster.mount(&[1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    for store in &stores {
+        assert_eq!(cluster.payments_in(store).await, Some(2));
+    }
+}
+
+#[tokio::test]
+async fn a_shard_whose_last_segment_every_store_has_lost_archives_again_once_the_loss_is_accepted() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    let shard = cluster.shards().await.remove(0);
+    cluster.coin_on(&shard, &new_key()).await;
+    cluster.wait_until_archived().await;
+    let streams = |store: &Path| tables(&store.join(names::streams(0)));
+    cluster.in_every_store(|store| streams(store).iter().for_each(|file| fs::remove_file(file).unwrap()));
+    cluster.alarm(AlarmKind::ArchiveUnusable).await;
+    cluster.coin_on(&shard, &new_key()).await;
+
+    cluster.in_every_store(|store| fs::write(store.join(names::ACCEPT_LOSS), "").unwrap());
+    cluster.wait_until_archived().await;
+    cluster.own_alarm(0, "Delete that file").await;
+    assert_eq!(streams(&cluster.local.archive_dir()).len(), 1);
+}
+
+/// The fork is what a cluster that was started from an early backup would write: it has sealed no payment.
+#[tokio::test]
+async fn a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let (stores, fork) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    cluster.mount(&[0], &stores).await;
+    let mint = cluster.short_lived_mints(1).await.remove(0);
+    for store in &fork {
+        fs::remove_dir_all(store.join(names::ids(0))).unwrap_or_default();
+        let store = cluster.open_store(store).await;
+        let until = (mint.id().expiry().0 + 1).next_multiple_of(store.manifest().period_seconds);
+        store.seal(IdRange::ALL, 0..until, Vec::new()).await.unwrap();
+    }
+    let status_at = async |cluster: &TestCluster, node| {
+        let answer = cluster.via(node).ask_once(ClientRequest::Status(mint.id())).await.ok()?;
+        let ClientResponse::Status(status) = answer else { panic!("{answer:?}") };
+        assert!(matches!(status, PaymentStatus::Accepted | PaymentStatus::Unavailable(_)), "{status:?}");
+        (status == PaymentStatus::Accepted).then_some(())
+    };
+
+    cluster.mount(&[0], &fork).await;
+    assert_eq!(status_at(&cluster, 0).await, None);
+    cluster.own_alarm(0, "does not share").await;
+    assert_eq!(status_at(&cluster, 0).await, None);
+    eventually("another node's answer", async || status_at(&cluster, 1).await).await;
+
+    // One true store is enough to answer from, even for a node that has never had the other since it started.
+    cluster.mount(&[0], &[fork[0].clone(), stores[1].clone()]).await;
+    eventually("an answer from the mirror", async || status_at(&cluster, 0).await).await;
+}
