@@ -35,6 +35,7 @@ pub struct ReplicaStats {
     pub coins: u64,
     pub claims: u64,
     pub old_claims: Vec<OldClaim>,
+    pub oldest_claim: Duration,
     pub ledger_time: Timestamp,
     pub watermark: Timestamp,
     pub horizon: Expiry,
@@ -55,6 +56,7 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
                 watermark,
                 horizon: shard.state().horizon(),
                 old_claims: shard.old_claims(),
+                oldest_claim: shard.stats().oldest_claim,
                 shard: shard.stats(),
             }
         }
@@ -66,6 +68,7 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
             watermark: Timestamp::ZERO,
             horizon: Expiry::ZERO,
             old_claims: Vec::new(),
+            oldest_claim: Duration::ZERO,
             shard: Default::default(),
         },
     };

@@ -2,6 +2,8 @@
 
 #[path = "shard/contest.rs"]
 mod contest;
+#[path = "shard/copies.rs"]
+mod copies;
 #[path = "shard/full.rs"]
 mod full;
 #[path = "shard/spool.rs"]
@@ -210,4 +212,15 @@ fn claims_and_dead_tickets_go_with_their_range() {
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
     leader.call(release(coin, 2));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
+}
+
+/// The log's cache counts an entry by its length, and keeps thousands of them for a follower that has stopped.
+#[test]
+fn an_entry_holds_no_more_memory_than_its_length() {
+    let mut leader = TestLeader::new();
+    let output = tollgate_payment::Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let mint = tollgate_payment::Draft::mint(1, vec![output; 1000]).seal().unwrap();
+    assert_eq!(leader.call(commit(&mint, 1)), Some(ShardReply::Accepted));
+    let entry = leader.log.last().unwrap();
+    assert_eq!(entry.capacity(), entry.len());
 }

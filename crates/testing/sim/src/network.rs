@@ -1,6 +1,6 @@
 //! A network that loses, copies, reorders and delays messages, and may be cut in one direction or both.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_lane::LaneMessage;
 use tollgate_ledger::{Op, Write};
@@ -84,6 +84,27 @@ impl Cut {
     }
 }
 
+/// Each link between two nodes carries only so many bytes a second, in the order in which they were sent.
+pub struct NarrowLinks {
+    bytes_per_s: u32,
+    busy_until: BTreeMap<(NodeId, NodeId), Duration>,
+}
+
+impl NarrowLinks {
+    #[cfg(test)]
+    pub fn new(bytes_per_s: u32) -> Self {
+        Self { bytes_per_s, busy_until: BTreeMap::new() }
+    }
+
+    /// How long the message takes to get onto its link, behind those that are waiting already.
+    fn enqueue(&mut self, now: Duration, link: (NodeId, NodeId), message: &LaneMessage) -> Duration {
+        let bytes = borsh::object_length(message).expect("a message has a length");
+        let until = self.busy_until.entry(link).or_default();
+        *until = now.max(*until) + Duration::from_secs(bytes as u64) / self.bytes_per_s;
+        *until - now
+    }
+}
+
 /// Records a copy of every message that matches `way`, whether or not it is delivered.
 pub struct Tap {
     pub way: Cut,
@@ -139,6 +160,8 @@ impl World {
         if sender != receiver && (is_cut || self.rng.chance(conditions.lost_share)) {
             return;
         }
+        let (now, links) = (self.event_queue.now(), self.narrow_links.as_mut().filter(|_| sender != receiver));
+        let queued = links.map_or(Duration::ZERO, |it| it.enqueue(now, (sender, receiver), &packet.message));
         // Claims must end within 10 s of the storm, so a claim is never delayed past the storm. Other messages may be.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
         let copy = self.rng.chance(conditions.copied_share).then(|| (packet.clone(), 5.0));
@@ -147,7 +170,7 @@ impl World {
                 true => self.rng.millis(50.0..=12_000.0).min(latest),
                 false => conditions.latency + self.rng.up_to(conditions.jitter),
             };
-            self.event_queue.plan(delay, Event::Arrive(packet));
+            self.event_queue.plan(queued + delay, Event::Arrive(packet));
         }
     }
 

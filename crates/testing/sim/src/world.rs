@@ -21,7 +21,7 @@ use crate::faults::{Fault, FaultStep};
 use crate::horizon::{HorizonChecker, HorizonEvent};
 use crate::ledger_checker::LedgerChecker;
 use crate::mix::Mix;
-use crate::network::{Cut, Packet, Tap};
+use crate::network::{Cut, NarrowLinks, Packet, Tap};
 use crate::operator::profile;
 use crate::raft_checker::RaftChecker;
 use crate::rng::SimRng;
@@ -59,6 +59,7 @@ pub struct World {
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
     pub tap: Option<Tap>,
+    pub narrow_links: Option<NarrowLinks>,
     /// While this is set, each request to a shard and each reply is lost, copied or delayed by itself.
     pub is_scrambling: bool,
     pub workload: SimWorkload,
@@ -123,6 +124,7 @@ impl World {
             joining: BTreeMap::new(),
             cuts: Vec::new(),
             tap: None,
+            narrow_links: None,
             is_scrambling: false,
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),

@@ -1,0 +1,40 @@
+//! Many attempts at one payment, and many resolvers of one claim.
+
+use tollgate_ledger::{Op, ShardReply, Ticket, Write};
+use tollgate_payment::RetryReason;
+
+use crate::support::{TestLeader, claim, is_claimed, pay, release};
+
+#[test]
+fn a_crowded_claim_takes_no_more_tickets_but_the_oldest() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let payment = pay(coin, 1);
+    let calls = Vec::from_iter((100..200).map(|ticket| leader.send(claim(&payment, ticket), true)));
+    leader.round();
+    assert_eq!(calls.iter().filter(|&&call| is_claimed(leader.reply(call))).count(), 32);
+    assert_eq!(leader.call(claim(&payment, 200)), Some(ShardReply::Busy(RetryReason::Overloaded)));
+    assert!(is_claimed(leader.call(claim(&payment, 110))), "a ticket that is there may be sent again");
+
+    // Another input's shard may have let in only this other validator's tickets.
+    let oldest = Ticket { time_us: 50, validator: 2 };
+    let write = Write::Claim { payment: payment.id(), ticket: oldest, input: coin };
+    assert!(is_claimed(leader.call(Op::Write(write))));
+
+    (100..102).for_each(|ticket| _ = leader.call(release(coin, ticket)));
+    assert!(is_claimed(leader.call(claim(&payment, 201))), "releases make room");
+}
+
+#[test]
+fn a_release_is_logged_only_if_its_ticket_is_on_the_claim_or_on_its_way() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let before = leader.shard.stats().writes;
+    leader.call(release(coin, 5));
+    assert_eq!(leader.shard.stats().writes, before);
+
+    leader.send(claim(&pay(coin, 1), 6), true);
+    leader.call(release(coin, 6));
+    assert_eq!(leader.shard.stats().writes, before + 2);
+    assert_eq!(leader.shard.state().claim_count(), 0);
+}

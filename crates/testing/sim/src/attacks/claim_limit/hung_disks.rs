@@ -1,0 +1,94 @@
+//! One replica's disk hangs, while its process goes on sending and answering heartbeats.
+
+use std::time::Duration;
+
+use tollgate_payment::ClientRequest;
+use tollgate_topology::timeouts::CLAIM_LIMIT;
+use tollgate_topology::{ChangeKind, NodeId};
+
+use super::{claims, expect_claims_to_end, now, run};
+use crate::attacks::resolver::{merge, mint};
+use crate::attacks::script::{AttackScript, SHARD};
+use crate::server::SimInput;
+
+const FOR_GOOD: Duration = Duration::from_secs(1000);
+
+/// `hang` stops the disk of a home's leader, and names its node. The followers are a majority, and sync in `others`.
+fn claim_on_a_hung_leader(others: Duration, hang: impl Fn(&mut AttackScript) -> NodeId) {
+    let play = |script: &mut AttackScript| {
+        let (near, far) = (mint(script, true), mint(script, false));
+        let [validator, ..] = script.outsiders::<3>();
+        for node in script.members::<3>() {
+            script.world.delay_syncs(script.server(node), others);
+        }
+        let (hung, began) = (hang(script), now(script));
+        script.ask(validator, ClientRequest::Submit(merge(vec![near.spend(0), far.spend(0)])));
+        script.wait_for("the claim", |script| !claims(script).is_empty());
+        expect_claims_to_end(script, |script| {
+            // A node states the age of a sync that has not ended.
+            let slowness = (now(script) - began).max(others);
+            script.world.feed_all(script.server(hung), || SimInput::Slowness(slowness.into()));
+        });
+    };
+    (0..4).for_each(|seed| run(seed, play));
+}
+
+fn hang_the_leader(script: &mut AttackScript, change: Option<ChangeKind>) -> NodeId {
+    let leader = super::leader(script, SHARD).expect("it is led");
+    script.stall_log(leader, FOR_GOOD);
+    change.into_iter().for_each(|change| script.world.order(SHARD, change));
+    leader
+}
+
+/// A slow leader hands over only to a follower that syncs within 150 ms.
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_to_slow_followers() {
+    for others_ms in [140, 160] {
+        claim_on_a_hung_leader(Duration::from_millis(others_ms), |script| hang_the_leader(script, None));
+    }
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_during_a_split_gives_way() {
+    claim_on_a_hung_leader(Duration::ZERO, |script| {
+        let last = script.world.raft_checker.groups[&SHARD].range.last;
+        hang_the_leader(script, Some(ChangeKind::Split(last)))
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_during_a_move_gives_way() {
+    claim_on_a_hung_leader(Duration::ZERO, |script| {
+        let ([.., from], [.., to]) = (script.members::<3>(), script.outsiders::<3>());
+        hang_the_leader(script, Some(ChangeKind::Move { from: Some(from), to }))
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_as_it_is_elected_gives_way() {
+    claim_on_a_hung_leader(Duration::ZERO, |script| {
+        let [_, successor, _] = script.members();
+        let hand_over = |script: &mut AttackScript| script.world.order(SHARD, ChangeKind::Lead(successor));
+        script.repeat("the election", hand_over, |script| script.has_won(successor));
+        script.stall_log(successor, FOR_GOOD);
+        successor
+    });
+}
+
+/// A voter that restarts asks the learner what it may have forgotten, and the answer would wait for a sync.
+#[test]
+fn a_learner_whose_disk_hangs_does_not_keep_voters_from_rejoining() {
+    run(0, |script| {
+        let ([leader, followers @ ..], [learner, ..]) = (script.members::<3>(), script.outsiders::<3>());
+        script.stall_log(learner, FOR_GOOD);
+        let step = ChangeKind::Move { from: Some(followers[0]), to: learner };
+        script.order(SHARD, step, |members| members.learner().is_some());
+        script.expect_within(2 * CLAIM_LIMIT, "undoing the move", |it| !it.membership(SHARD).is_moving());
+        for node in followers {
+            script.wait(CLAIM_LIMIT);
+            script.world.crash(script.server(node));
+            script.world.start(script.server(node));
+        }
+        script.pay(leader);
+    });
+}

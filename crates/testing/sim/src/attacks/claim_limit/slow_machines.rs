@@ -1,0 +1,192 @@
+//! A node dies under load, and those that are left have slow disks or too little processor time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{iter::repeat_with, time::Duration};
+
+use tollgate_known_bug::known_bug;
+use tollgate_payment::{ClientRequest, Draft};
+use tollgate_topology::timeouts::CLAIM_LIMIT;
+use tollgate_topology::{GroupId, NodeId};
+
+use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run};
+use crate::attacks::resolver::{merge, output};
+use crate::attacks::script::{AttackScript, SHARD};
+
+/// Processes that are starved of processor time: each runs for one turn, and then stands still for up to `stall`.
+struct Starvation {
+    stall: Duration,
+    wakes: BTreeMap<NodeId, Duration>,
+}
+
+impl Starvation {
+    fn turn(&mut self, script: &mut AttackScript) {
+        let now = now(script);
+        for (&node, wake) in &mut self.wakes {
+            let server = script.server(node);
+            if *wake <= now {
+                script.world.resume(server);
+                *wake = now + TURN + script.world.rng.up_to(self.stall);
+            } else if let Some(process) = &mut script.world.servers[server].process {
+                process.backlog.get_or_insert_default();
+            }
+        }
+    }
+}
+
+/// Each has a time in milliseconds.
+#[derive(Debug, Clone, Copy)]
+enum Case {
+    /// Every disk takes this long to sync.
+    SlowDisks(u64),
+    /// Every node stands still for up to this long between turns.
+    Starved(u64),
+    /// Only one follower does, and the node that dies is its leader.
+    SlowSurvivor(u64),
+}
+
+fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
+    let mut shards = Vec::from_iter(script.world.shards().map(|(id, _)| id));
+    for _ in 0..2 {
+        for shard in shards.clone() {
+            shards.push(script.split_shard(shard));
+        }
+    }
+    shards
+}
+
+/// Both are counted from the death at the earliest.
+#[derive(Debug, Default, Clone, Copy)]
+struct Outcome {
+    /// The longest that one payment held one coin.
+    longest_claim: Duration,
+    /// The longest that a group of valid rivals had no winner.
+    longest_contest: Duration,
+}
+
+/// Sends payments across shards, some with rivals that are resent. After a few seconds one node dies.
+fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
+    let mut shards = eight_shards(script);
+    let mut coins = coins(script, 4000);
+    let (sync_ms, stall_ms, starved) = match case {
+        Case::SlowDisks(sync_ms) => (sync_ms, 0, Vec::new()),
+        Case::Starved(stall_ms) => (0, stall_ms, script.world.nodes()),
+        Case::SlowSurvivor(stall_ms) => {
+            shards = vec![SHARD];
+            (0, stall_ms, vec![script.members::<3>()[2]])
+        }
+    };
+    let mut disks = BusyDisks::new(script, Duration::from_millis(sync_ms));
+    let wakes = starved.into_iter().map(|node| (node, Duration::ZERO)).collect();
+    let mut starvation = Starvation { stall: Duration::from_millis(stall_ms), wakes };
+    let death = now(script) + Duration::from_secs(4) + script.world.rng.up_to(Duration::from_secs(2));
+    let (mut outcome, mut is_dead) = (Outcome::default(), false);
+    let (mut ages, mut contests, mut caught) = (ClaimAges::default(), Vec::new(), BTreeSet::new());
+    while now(script) < death + Duration::from_secs(30) {
+        let time = now(script);
+        disks.turn(script);
+        starvation.turn(script);
+        if !is_dead && time >= death {
+            let shard = script.world.rng.pick(&shards);
+            if let Some(node) = leader(script, shard) {
+                script.world.crash(script.server(node));
+                is_dead = true;
+            }
+        }
+        let mut sent = Vec::new();
+        if time < death + Duration::from_secs(5) && script.world.rng.chance(0.6) {
+            let rng = &mut script.world.rng;
+            if rng.chance(0.05) {
+                let mut inputs = coins.split_off(coins.len() - rng.pick(&[4, 5, 6, 7]));
+                let rivals = Vec::from_iter((0..rng.pick(&[2, 3, 4])).map(|_| {
+                    rng.shuffle(&mut inputs);
+                    merge(inputs[..rng.number(2..=inputs.len() - 1)].to_vec())
+                }));
+                sent.extend(rivals.clone());
+                contests.push((time, rivals));
+            } else {
+                sent.push(merge(coins.split_off(coins.len() - rng.pick(&[2, 2, 3, 5]))));
+                caught.extend((!is_dead).then_some(sent[0].id()));
+            }
+        }
+        // Other work, so that each log has more to do than its 16 uncommitted entries, as under any real load.
+        let mint = || Draft::mint(script.world.rng.bits(), vec![output(1)]).seal().expect("a mint is valid");
+        sent.extend(repeat_with(mint).take(2));
+        contests.retain(|(since, rivals)| {
+            outcome.longest_contest = outcome.longest_contest.max(time - death.max(*since).min(time));
+            !rivals.iter().any(|it| script.is_accepted(it.id()))
+        });
+        sent.extend(contests.iter().flat_map(|it| &it.1).filter(|_| script.world.rng.chance(0.02)).cloned());
+        for payment in sent {
+            let server = script.world.any_running().expect("most nodes run");
+            script.world.call(server, ClientRequest::Submit(payment));
+        }
+        let mut is_quiet = contests.is_empty();
+        for (holder, since) in ages.update(script) {
+            // A payment that the death caught under way has only the limit, however late its claim was granted.
+            let from = if caught.contains(&holder) { death } else { death.max(since) };
+            outcome.longest_claim = outcome.longest_claim.max(time.saturating_sub(from));
+            is_quiet = false;
+        }
+        if time > death + Duration::from_secs(12) && is_quiet {
+            break;
+        }
+        script.wait(TURN);
+    }
+    outcome
+}
+
+/// Stops at the first seed that breaks the limit. There are many, since any change to the code changes what a seed does.
+fn expect_within_limit(case: Case, what: &str, figure: fn(Outcome) -> Duration) {
+    for seed in 0..200 {
+        let took = figure(run(seed, |script| slow_failover(script, case)));
+        assert!(took <= CLAIM_LIMIT, "{what} outlasted its limit: {took:?}, with {case:?} and seed {seed}");
+    }
+}
+
+#[test]
+fn claims_end_when_a_node_dies_among_slow_disks() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowDisks(700), "a claim", |it| it.longest_claim)
+    });
+}
+
+#[test]
+fn claims_end_when_a_node_dies_among_starved_ones() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
+        expect_within_limit(Case::Starved(800), "a claim", |it| it.longest_claim)
+    });
+}
+
+#[test]
+fn rivals_find_a_winner_when_a_node_dies_among_slow_disks() {
+    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
+        expect_within_limit(Case::SlowDisks(400), "a contest", |it| it.longest_contest)
+    });
+}
+
+#[test]
+fn claims_end_when_a_majority_includes_one_very_slow_follower() {
+    known_bug("one-very-slow-follower", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowSurvivor(1500), "a claim", |it| it.longest_claim)
+    });
+}
+
+// TABLE
+#[test]
+fn table() {
+    use rayon::prelude::*;
+    let Ok(cases) = std::env::var("CASES") else { return };
+    let seeds: u64 = std::env::var("SEEDS").map_or(24, |it| it.parse().unwrap());
+    for c in cases.split(',') {
+        let ms = c[1..].parse().unwrap();
+        let case = match &c[..1] { "d" => Case::SlowDisks(ms), "s" => Case::Starved(ms), _ => Case::SlowSurvivor(ms) };
+        let all: Vec<Outcome> = (0..seeds).into_par_iter().map(|seed| run(seed, |it| slow_failover(it, case))).collect();
+        let spread = |figure: fn(&Outcome) -> Duration| {
+            let mut times = Vec::from_iter(all.iter().map(figure));
+            times.sort_unstable();
+            let over = times.iter().filter(|&&it| it > CLAIM_LIMIT).count();
+            format!("{:.1?}/{:.1?} ({over} over)", times[times.len() / 2], times[times.len() - 1])
+        };
+        println!("{case:?}: claims {} contests {}", spread(|it| it.longest_claim), spread(|it| it.longest_contest));
+    }
+}

@@ -1,0 +1,87 @@
+//! What clients and operators are told while a shard has no leader that answers.
+
+use std::time::Duration;
+
+use tollgate_payment::ClientRequest;
+use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
+
+use super::{BusyDisks, TURN, abandon_a_claim, run};
+use crate::attacks::script::{AttackScript, SHARD};
+use crate::network::{Cut, NarrowLinks};
+
+/// A payment is acked, and a second later its home's leader dies. Both followers live, and have applied it. Every node
+/// is asked for its status every 100 ms. Returns how many answers were not `accepted`.
+fn status_during_an_election(script: &mut AttackScript, sync_ms: u64) -> u64 {
+    let [leader, ..] = script.members::<3>();
+    let payment = script.pay(leader);
+    script.wait(Duration::from_secs(1));
+    let (mut disks, refused) =
+        (BusyDisks::new(script, Duration::from_millis(sync_ms)), script.world.clients.told_to_retry);
+    script.world.crash(script.server(leader));
+    for turn in 0..1000 {
+        disks.turn(script);
+        for node in script.world.nodes().into_iter().filter(|&it| it != leader && turn % 10 == 0) {
+            script.ask(node, ClientRequest::Status(payment));
+        }
+        script.wait(TURN);
+    }
+    script.world.clients.told_to_retry - refused
+}
+
+#[test]
+fn an_acked_payment_is_reported_while_its_home_elects_a_leader() {
+    let refused = Vec::from_iter((0..8).map(|seed| run(seed, |it| status_during_an_election(it, 400))));
+    assert!(refused.iter().all(|&it| it == 0), "of 500 queries in each run, these were refused: {refused:?}");
+}
+
+/// A burst of queries takes longer than a request's deadline to cross the links, though the home answers all the while.
+#[test]
+fn an_acked_payment_is_reported_late_and_not_refused_as_overloaded() {
+    run(0, |script| {
+        let ([leader, ..], [asked, ..]) = (script.members::<3>(), script.outsiders::<3>());
+        let payment = script.pay(leader);
+        script.world.narrow_links = Some(NarrowLinks::new(40_000));
+        let refused = script.world.clients.told_to_retry;
+        for _ in 0..100 {
+            (0..50).for_each(|_| script.ask(asked, ClientRequest::Status(payment)));
+            script.wait(TURN);
+        }
+        script.wait(REQUEST_DEADLINE - TURN);
+        let is_late = !script.world.clients.calls.is_empty();
+        script.wait_for("the answers", |script| script.world.clients.calls.is_empty());
+        assert_eq!(script.world.clients.told_to_retry - refused, 0, "queries were refused");
+        assert!(is_late, "the script needs some answers to take longer than the deadline");
+    });
+}
+
+/// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
+#[test]
+fn a_follower_that_is_behind_says_nothing_of_a_payment() {
+    run(0, |script| {
+        let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
+        script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
+        let payment = script.pay(leader);
+        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+        let refused = script.world.clients.told_no_majority;
+        script.ask(asked, ClientRequest::Status(payment));
+        script.wait(REQUEST_DEADLINE + 10 * TURN);
+        assert_eq!(script.world.clients.told_no_majority, refused + 1);
+    });
+}
+
+#[test]
+fn a_shard_without_a_leader_reports_the_age_of_its_claims() {
+    run(0, |script| {
+        let ([leader, other, survivor], [validator, ..]) = (script.members(), script.outsiders::<3>());
+        abandon_a_claim(script, validator);
+        script.wait(Duration::from_millis(500));
+        let age = |script: &AttackScript| {
+            let replicas = script.world.replicas().filter(|(node, _)| *node == survivor);
+            replicas.map(|(_, it)| it.oldest_claim).max().expect("it has a replica")
+        };
+        assert_eq!(age(script), Duration::ZERO, "a follower may be behind, and leaves this to its leader");
+        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+        script.wait(CLAIM_LIMIT);
+        assert!(age(script) >= CLAIM_LIMIT, "the oldest claim is said to be {:?} old", age(script));
+    });
+}
