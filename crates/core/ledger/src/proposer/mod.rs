@@ -9,6 +9,7 @@
 mod backlog;
 mod capacity;
 mod contest;
+mod crowding;
 mod offered;
 mod pace;
 mod parking;
@@ -31,6 +32,7 @@ use self::backlog::Backlog;
 use self::capacity::Capacity;
 pub(crate) use self::capacity::Ceiling;
 use self::contest::{Contests, SlowedTicket};
+use self::crowding::QueuedClaims;
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
 use self::pace::LogPace;
@@ -137,6 +139,7 @@ pub(crate) struct Proposer {
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
     taking: Table<CoinId, PaymentId>,
     accepting: Table<PaymentId>,
+    claiming: QueuedClaims,
     /// The coins that queued writes would settle.
     settling: Table<CoinId>,
     parking: Parking,
@@ -171,6 +174,7 @@ impl Proposer {
             last_claim: None,
             taking: Table::default(),
             accepting: Table::default(),
+            claiming: QueuedClaims::default(),
             settling: Table::default(),
             parking: Parking::default(),
             contests: Contests::default(),
@@ -298,6 +302,10 @@ impl Proposer {
                     (None, Some(reason)) => {
                         return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
                     }
+                    (None, None) if self.claiming.crowds_out(state, &pending.write) => {
+                        let reply = ShardReply::Busy(RetryReason::Overloaded);
+                        return pending.caller.reply(&mut self.replies, reply);
+                    }
                     (None, None) => {
                         if planted(Bug::EarlyGrant) {
                             self.grant(&pending, ShardReply::Claimed { watermark: state.watermark() });
@@ -399,7 +407,8 @@ impl Proposer {
             self.accepting.insert(payment.id(), ());
             self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
-        if let Write::Claim { ticket, .. } = pending.write {
+        if let Write::Claim { ticket, input, .. } = pending.write {
+            self.claiming.push(input.coin, ticket);
             self.contests.note_holder(&pending);
             self.last_claim = Some(ticket);
         }
@@ -494,6 +503,7 @@ impl Proposer {
                 self.hand_over(state, coin)
             }
             Write::Release { coin, ticket } => self.contests.note_release(coin, ticket),
+            Write::Claim { input, .. } => self.claiming.pop(&input.coin),
             _ => {}
         }
         // Use the whole range of IDs, since a split may have narrowed the shard's range since the write was queued.
@@ -529,6 +539,7 @@ impl Proposer {
     pub fn shrink(&mut self) {
         self.taking.shrink();
         self.accepting.shrink();
+        self.claiming.shrink();
         self.settling.shrink();
         let room = 2 * self.queue.len() + 256;
         if self.queue.capacity() > 4 * room {
