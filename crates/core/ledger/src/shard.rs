@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_multiraft::{StateMachine, disk::History};
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::CLAIM_SCAN_INTERVAL;
+use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
 use tollgate_topology::{ClientId, IdRange, Now};
 
 use crate::proposer::{Ceiling, Proposer, Replies};
@@ -51,6 +51,7 @@ pub struct Shard<H> {
     old_claims: BTreeMap<u8, OldClaim>,
     sampled_prefixes: Vec<u32>,
     next_look_at_claims: Now,
+    next_resolve_as_follower: Now,
     /// Whether the state has been restored from a checkpoint since the claims were last scanned.
     restored: bool,
     /// When to raise the floor, and to where.
@@ -77,6 +78,7 @@ impl<H: History> Shard<H> {
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
+            next_resolve_as_follower: Now::ZERO,
             restored: false,
             next_floor: (Now::ZERO, None),
         }
@@ -152,7 +154,7 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().flat_map(|proposer| proposer.grants.drain(..))
     }
 
-    /// Call it every few tens of milliseconds. A leader returns the tickets that it wants resolved, again
+    /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again
     /// and again until they are. While it is `full`, the shard does not grow.
     pub fn tick(&mut self, now: Now, full: bool) -> Vec<StaleTicket> {
         self.ceiling.update(full, self.state.coin_count());
@@ -223,8 +225,14 @@ impl<H: History> Shard<H> {
             now
         };
         self.old_claims.clear();
+        let may_step_in = self.proposer.is_none() && now >= self.next_resolve_as_follower;
         for (coin, payment, ticket, age) in self.state.ticket_ages(now, since) {
             oldest = oldest.max(age);
+            // This is safe from however old a state, since the home decides, and its decision on a ticket is final.
+            if may_step_in && age >= FOLLOWER_RESOLVES_AFTER {
+                self.next_resolve_as_follower = now + FOLLOWER_RESOLVE_INTERVAL;
+                stale.push(StaleTicket { coin, payment, ticket });
+            }
             if self.proposer.as_ref().is_some_and(|proposer| proposer.is_stale(coin, age)) {
                 stale.push(StaleTicket { coin, payment, ticket });
                 if self.old_claims.get(&payment.0[0]).is_none_or(|other| other.age < age) {

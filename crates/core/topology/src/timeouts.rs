@@ -36,6 +36,10 @@ pub const RESOLVE_AFTER: Duration = Duration::from_secs(3);
 /// Replaces [`RESOLVE_AFTER`] while another request is waiting for the claimed coin. If the holder's dry run
 /// met a slow log, it runs from the holder's last renewal.
 pub const RESOLVE_AWAITED_AFTER: Duration = Duration::from_millis(700);
+/// When a claim is this old, followers resolve it too, since the leader may be unable to reach the home.
+pub const FOLLOWER_RESOLVES_AFTER: Duration = Duration::from_secs(5);
+/// A follower does so only this often, since it may be behind and see claims that have ended.
+pub const FOLLOWER_RESOLVE_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a validator renews the claims of attempts whose dry runs met a slow log.
 pub const RENEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A leader whose log has applied nothing for this long, though writes are waiting, says in dry runs that it is slow.
@@ -148,4 +152,10 @@ const _: () = {
     let noticed = ms(RESOLVE_AFTER) + ms(CLAIM_SCAN_INTERVAL);
     let resolved = noticed + 2 * longest_election + ms(DETOUR_AFTER) + 2 * ms(RESEND_AFTER);
     assert!(resolved < ms(CLAIM_LIMIT), "an abandoned claim must be resolved within the promised time");
+
+    assert!(noticed + ms(DETOUR_AFTER) < ms(FOLLOWER_RESOLVES_AFTER), "a leader must get its turn first");
+    assert!(
+        ms(FOLLOWER_RESOLVES_AFTER) + 3 * ms(FOLLOWER_RESOLVE_INTERVAL) + ms(DETOUR_AFTER) < ms(CLAIM_LIMIT),
+        "a follower must have several tries within the promised time"
+    );
 };

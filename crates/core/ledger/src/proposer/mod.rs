@@ -217,6 +217,8 @@ impl Proposer {
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
                 if state.holder(&coin).is_none() || !self.settling.insert(coin, ()) => {}
+            // Several replicas may resolve one claim, and one that is behind resolves claims that have ended.
+            Op::Write(Write::Release { coin, ticket }) if !self.claiming.knows(state, &coin, ticket) => {}
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
                 let pending = PendingWrite::new(caller, client, waiting, now, write);
                 self.take_write(state, PendingWrite { is_dry_run, is_offered, ..pending });
