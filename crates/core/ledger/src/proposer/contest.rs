@@ -154,9 +154,11 @@ impl Proposer {
         if pending.is_dry_run {
             self.contests.mark(coin);
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
-            // holding no claims.
+            // holding no claims. Likewise if a queued Commit is about to spend the coin.
+            let spender = self.taking.get(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
                 .filter(|_| is_stale(self))
+                .or(spender.copied())
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
         // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent

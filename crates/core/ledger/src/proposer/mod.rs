@@ -263,9 +263,8 @@ impl Proposer {
         let takes_coins = payment_of(&pending.write).is_some();
         let tags = if takes_coins { state.input_tags(&pending.write) } else { Default::default() };
         let judged = self.recall_spender(state, &pending.write, &tags);
-        let judged = judged.and_then(|()| {
-            state.judge_tagged(&pending.write, &tags, |parent| self.accepting.contains(parent))
-        });
+        let judged = judged
+            .and_then(|()| state.judge_tagged(&pending.write, &tags, |parent| self.expects(&pending, parent)));
         let patience = self.patience(&pending);
         let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
             Ok(()) if pending.is_dry_run => {
@@ -333,6 +332,12 @@ impl Proposer {
             pending.caller.reply(&mut self.replies, ShardReply::Parked { for_parent });
         }
         self.park(pending, awaited, wait, reply);
+    }
+
+    /// Whether the write may count on a parent that is only queued. A dry run may not, since that parent may yet be
+    /// refused, or lack the output.
+    fn expects(&self, pending: &PendingWrite, parent: &PaymentId) -> bool {
+        !pending.is_dry_run && self.accepting.contains(parent)
     }
 
     fn park(&mut self, mut pending: PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
@@ -520,6 +525,7 @@ impl Proposer {
         }
         if let Write::Commit { payment, .. } = write {
             self.accepting.remove(&payment.id());
+            self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
         }
         reply
     }

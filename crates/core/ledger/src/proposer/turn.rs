@@ -74,7 +74,7 @@ impl Proposer {
         // Judging all of a child's inputs as each of its parents arrives would be quadratic.
         if let (ScreeningProgress::WaitedForParent(last), Write::Commit { payment, .. }) =
             (progress, &pending.write)
-            && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.accepting.contains(it))
+            && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.expects(&pending, it))
         {
             self.screened += usize::from(input - last);
             let parent = Awaited::Parent(coin_at(&pending.write, input).payment);
