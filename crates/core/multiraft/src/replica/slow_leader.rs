@@ -57,6 +57,11 @@ impl MemberSlowness {
         Some(self.as_leader.get(&node).map_or(current, |&(then, _)| then.max(current)))
     }
 
+    /// The least that any other member has lately stated.
+    pub fn quickest(&self) -> Option<Slowness> {
+        self.current.values().map(|&(slowness, _)| slowness).min()
+    }
+
     /// Forgets what is out of date. `own` is this node's slowness, if it leads.
     fn expire(&mut self, now: Now, own: Option<Slowness>) {
         self.current.retain(|_, (_, heard)| now <= *heard + ALIVE_FOR);
