@@ -74,7 +74,10 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
             }
         }
     }
-    to.finish()
+    // The log's cache counts an entry by its length. Repeated owners and parents pack to a twentieth of the estimate.
+    let mut entry = to.finish();
+    entry.shrink_to_fit();
+    entry
 }
 
 /// The entry must have passed its checksum.

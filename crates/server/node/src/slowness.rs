@@ -18,7 +18,8 @@ use procfs::process::{Process, Task};
 use tollgate_storage::StorageStats;
 use tollgate_topology::Slowness;
 
-use crate::{node::Node, process::NETWORK_THREAD};
+use crate::node::Node;
+use crate::process::{NETWORK_THREAD, die};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -26,22 +27,30 @@ const WINDOW: Duration = Duration::from_millis(250);
 const WINDOWS: usize = 5;
 /// A node that has recovered from something worse is not held to it.
 const MOST_REMEMBERED: Duration = Duration::from_millis(25);
+/// A node whose log hangs for this long exits. It would otherwise count as up and never be repaired, and would queue
+/// entries until its memory was full. This is counted in windows, so that a pause of the whole process does not count.
+const LONGEST_SYNC: Duration = Duration::from_secs(30);
 /// The threads that a payment passes through, by the start of their names. The log's waits are part of its syncs, and the
 /// API's threads are meant to wait for the others.
 const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
 
-/// Runs on a thread of its own until the process ends.
+/// Runs on a thread of its own until the process ends. It ends the process if the log hangs.
 pub fn measure(node: &Node) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
     // Each thread sets its own name, and some were only just started.
     std::thread::sleep(WINDOW);
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), node.storage.totals());
-    let mut stated = Duration::ZERO;
+    let (mut stated, mut hung_for) = (Duration::ZERO, Duration::ZERO);
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = node.storage.totals();
         // A window with no sync says nothing of the disk, so an idle node does not seem to have recovered.
         sync_time(&before, &after, Instant::now()).into_iter().for_each(|time| syncs.add(time));
+        let is_hung = after.log_sync_began.is_some() && after.log_sync_began == before.log_sync_began;
+        hung_for = if is_hung { hung_for + WINDOW } else { Duration::ZERO };
+        if hung_for >= LONGEST_SYNC {
+            die(format_args!("the disk failed: a write to the log has hung for {} s", LONGEST_SYNC.as_secs()));
+        }
         before = after;
         if lateness.0.len() < WINDOWS {
             continue;
