@@ -171,9 +171,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// Keeps the checkpoint in place while another replica reads it.
-    pub fn retain_checkpoint(&mut self, io: &HostContext<D>) {
+    /// Keeps the checkpoint in place while another replica reads it. One that is being written would replace it, and
+    /// so is given up if the group waits for that reader.
+    pub fn retain_checkpoint(&mut self, io: &HostContext<D>, reader: ReplicaId) {
         self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
+        if self.raft.leader() == Some(self.id) && self.waits_for_snapshot_of(io, reader) {
+            self.abandon_capture(io);
+        }
     }
 
     pub fn take_piece(
