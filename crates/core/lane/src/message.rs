@@ -67,6 +67,17 @@ pub enum LaneMessage {
         tag: u64,
         inspection: Option<Box<Inspection>>,
     },
+    /// Asks any replica for the status of these payments, each with the number of a call.
+    Recall {
+        group: GroupId,
+        asker: Requester,
+        payments: Vec<(u64, PaymentId)>,
+    },
+    /// Those of the statuses that can never change, and so need no leader.
+    Recalled {
+        asker: Requester,
+        replies: Vec<(u64, ShardReply)>,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -86,6 +97,7 @@ impl LaneMessage {
         match self {
             Self::Requests { group, .. }
             | Self::Probe { group, .. }
+            | Self::Recall { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
             | Self::Witness(group, _)
@@ -93,6 +105,7 @@ impl LaneMessage {
             | Self::Locate { group, .. }
             | Self::Inspect { group, .. } => group.lane_key(),
             Self::Replies { to: Requester { lane, .. }, .. }
+            | Self::Recalled { asker: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Replica(message, _) => message.group().lane_key(),
@@ -117,6 +130,8 @@ impl LaneMessage {
             self,
             Self::Requests { .. }
                 | Self::Replies { .. }
+                | Self::Recall { .. }
+                | Self::Recalled { .. }
                 | Self::Probe { .. }
                 | Self::Route { .. }
                 | Self::Locate { .. }

@@ -66,8 +66,10 @@ pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
 
 // A validator's requests.
 
-/// A validator answers every client request within this time, if only with `retry`.
+/// A validator answers a client request within this time, if only with `retry`.
 pub const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+/// A status query waits this long instead, unless its shard is down. Load may make the answer late, but must not refuse it.
+pub const STATUS_DEADLINE: Duration = Duration::from_secs(30);
 /// An attempt whose dry run met a slow log may go on for this long after its client has been told to retry.
 pub const TIME_TO_FINISH: Duration = Duration::from_secs(3);
 /// A shard is told to stop waiting this long before the deadline, so that the client learns what it waited for.

@@ -10,7 +10,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
 };
 use tollgate_probe::reached;
-use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE};
+use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
@@ -28,8 +28,8 @@ const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Clone)]
 pub struct ValidatorTuning {
-    /// Every request is answered within this time, if only with `retry`. It must exceed the time for which a
-    /// shard parks a request.
+    /// A request is answered within this time, if only with `retry`, unless it is a status query whose shard is
+    /// answering. It must exceed the time for which a shard parks a request.
     pub deadline: Duration,
     /// The most tasks that may be under way. Admission control should keep well below this.
     pub max_tasks: usize,
@@ -84,7 +84,7 @@ impl Validator {
         }
     }
 
-    /// Starts a request. Exactly one response with this tag follows, by the deadline.
+    /// Starts a request. Exactly one response with this tag follows, by its deadline.
     pub fn ask(&mut self, now: Now, tag: u64, client: ClientId, client_request: ClientRequest<Payment>) {
         if let Err(reason) = self.admit(&client_request) {
             return self.output.responses.push((tag, client_request.deferred(retry_later(reason))));
@@ -103,8 +103,9 @@ impl Validator {
         }
         let prefixes = self.map().prefixes_needed_by(client_request);
         let outcome = self.shard_client.admit(prefixes);
-        if outcome == Err(RetryReason::Overloaded) && client_request.is_look_up() {
-            // It is the shard's writes that are slow, and a look-up adds none.
+        let is_status = matches!(client_request, ClientRequest::Status(_));
+        if is_status || (outcome == Err(RetryReason::Overloaded) && client_request.is_look_up()) {
+            // It is the shard's writes that are slow, and a look-up adds none. A status may need no leader either.
             return Ok(());
         }
         self.refusals.count(Cause::SlowShard, usize::from(outcome == Err(RetryReason::Overloaded)));
@@ -207,6 +208,17 @@ impl Validator {
         }
         if from_leader {
             self.shard_client.heard(now, group);
+        }
+    }
+
+    /// Takes the final statuses that some member of a shard has given.
+    pub fn take_recalled(&mut self, now: Now, replies: Vec<(u64, ShardReply)>) {
+        for (call, reply) in replies {
+            let purpose = self.shard_client.take_recalled(call);
+            if let Some(purpose) = purpose.filter(|it| is_wanted(&self.tasks, it)) {
+                reached("validator: a member gave a status");
+                self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
+            }
         }
     }
 
@@ -326,7 +338,10 @@ impl Validator {
                 }
             }
             let is_finishing = task.tag.is_none() && task.may_finish(now, self.tuning.deadline);
-            late.extend((task.began + self.tuning.deadline <= now && !is_finishing).then_some(place));
+            let is_patient = matches!(task.work, TaskKind::Status(payment)
+                if now < task.began + STATUS_DEADLINE && !self.shard_client.is_down(now, payment.prefix()));
+            let is_due = task.began + self.tuning.deadline <= now;
+            late.extend((is_due && !is_finishing && !is_patient).then_some(place));
         }
         if !late.is_empty() {
             self.give_up(now, late);

@@ -5,6 +5,7 @@
 //! new work for a shard that is down or congested, since work that waits past its deadline is wasted.
 
 mod outbox;
+mod recall;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +14,7 @@ use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write, prefet
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{
-    OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, TIME_FOR_REPLY,
+    OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER, TIME_FOR_REPLY,
 };
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
@@ -32,6 +33,8 @@ const PLACE_BITS: u32 = 24;
 pub enum Dispatch {
     /// On a `detour`, the node is a follower that is to pass them on.
     Requests { group: GroupId, requests: Vec<ShardRequest>, detour: bool },
+    /// Asks a member for the status of these payments, each with the number of its call.
+    Recall { group: GroupId, payments: Vec<(u64, PaymentId)> },
     /// Asks who leads the shard that starts at this group's first prefix.
     Probe { group: GroupId, term: u64 },
 }
@@ -65,7 +68,10 @@ struct Outstanding<T> {
     request: ShardRequest,
     /// The shard and the leader that the call was sent to, or `None` if it has to be sent again.
     sent_to: Option<(NodeId, GroupId)>,
+    began: Now,
     resend_at: Now,
+    /// When to ask the members too, if this is a status query.
+    recall_at: Now,
     sent: Now,
     /// Since when the shard has owed a reply. That is when the call was sent, except for an Offer, which is owed
     /// nothing until its claims are granted. So a slow input does not make the home look slow. An abandoned Claim is
@@ -165,7 +171,9 @@ impl<T: Copy> ShardClient<T> {
             purpose,
             request,
             sent_to,
+            began: now,
             resend_at,
+            recall_at: now + SUSPECT_AFTER,
             sent: now,
             owed_since,
             copied,
@@ -205,7 +213,7 @@ impl<T: Copy> ShardClient<T> {
     fn resend(&mut self, now: Now, place: usize) {
         let sent_to = self.send(self.calls[place].request.clone());
         let call = &mut self.calls[place];
-        (call.sent_to, call.sent, call.resend_at) = (sent_to, now, now + RESEND_AFTER);
+        (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
     }
 
@@ -388,6 +396,7 @@ impl<T: Copy> ShardClient<T> {
         }
         if ticked {
             self.watch_shards(now, &owed);
+            self.recall(now);
             shrink_after_burst(&mut self.calls);
         }
     }
