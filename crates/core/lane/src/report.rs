@@ -9,7 +9,7 @@ use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
 use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
 use tollgate_payment::Expiry;
-use tollgate_topology::{GroupId, IdRange, Membership, Now, Route, Timestamp};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
 
 use crate::group::GroupMachine;
 
@@ -35,6 +35,8 @@ pub struct ReplicaStats {
     pub coins: u64,
     pub claims: u64,
     pub old_claims: Vec<OldClaim>,
+    /// How long a coin has been unavailable. A follower leaves that to its leader. A replica that follows nobody goes by its own
+    /// state, though that is out of date if it has merely been cut off.
     pub oldest_claim: Duration,
     pub ledger_time: Timestamp,
     pub watermark: Timestamp,
@@ -43,11 +45,16 @@ pub struct ReplicaStats {
     pub shard: tollgate_ledger::ShardStats,
 }
 
-pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>, D>) -> Vec<ReplicaStats> {
+pub(crate) fn replica_stats<D: Disk + History>(me: NodeId, host: &MultiRaft<GroupMachine<D>, D>) -> Vec<ReplicaStats> {
     let stats = |status: ReplicaStatus| match host.machine(status.group) {
         Some(GroupMachine::Shard(shard)) => {
             let (coins, claims) = (shard.state().coin_count(), shard.state().claim_count());
             let (ledger_time, watermark) = (shard.state().ledger_time(), shard.state().watermark());
+            let leader = status.route.as_ref().and_then(|route| route.leader);
+            let oldest_claim = match leader.is_some_and(|leader| leader != me) {
+                true => Duration::ZERO,
+                false => shard.stats().oldest_claim.max(shard.stats().oldest_applied_claim),
+            };
             ReplicaStats {
                 status,
                 coins,
@@ -56,7 +63,7 @@ pub(crate) fn replica_stats<D: Disk + History>(host: &MultiRaft<GroupMachine<D>,
                 watermark,
                 horizon: shard.state().horizon(),
                 old_claims: shard.old_claims(),
-                oldest_claim: shard.stats().oldest_claim,
+                oldest_claim,
                 shard: shard.stats(),
             }
         }

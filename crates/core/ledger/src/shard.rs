@@ -241,6 +241,7 @@ impl<H: History> Shard<H> {
                 }
             }
         }
+        self.stats.oldest_applied_claim = oldest;
         // A follower may be behind, and see a claim that its group ended long ago.
         self.stats.oldest_claim =
             self.proposer.as_mut().map_or(Duration::ZERO, |proposer| oldest.max(proposer.longest_wait(now)));

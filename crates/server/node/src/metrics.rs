@@ -241,7 +241,7 @@ impl Snapshot {
         page.seconds(
             "oldest_claim_seconds",
             "Longest time for which a coin has now been claimed or waited for",
-            self.longest_s(|it| it.shard.oldest_claim),
+            self.longest_s(|it| it.oldest_claim),
         )
     }
 

@@ -73,6 +73,8 @@ pub struct ShardStats {
     /// The longest time for which any coin is currently unavailable: either held by one claim, or waited for while it
     /// passed from claim to claim.
     pub oldest_claim: Duration,
+    /// The age of the oldest claim in this replica's state, even if it does not lead, and so may be behind.
+    pub oldest_applied_claim: Duration,
     /// The greatest that `oldest_claim` has been.
     pub longest_claim: Duration,
     pub spool: SpoolStats,
