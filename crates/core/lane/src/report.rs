@@ -45,7 +45,10 @@ pub struct ReplicaStats {
     pub shard: tollgate_ledger::ShardStats,
 }
 
-pub(crate) fn replica_stats<D: Disk + History>(me: NodeId, host: &MultiRaft<GroupMachine<D>, D>) -> Vec<ReplicaStats> {
+pub(crate) fn replica_stats<D: Disk + History>(
+    me: NodeId,
+    host: &MultiRaft<GroupMachine<D>, D>,
+) -> Vec<ReplicaStats> {
     let stats = |status: ReplicaStatus| match host.machine(status.group) {
         Some(GroupMachine::Shard(shard)) => {
             let (coins, claims) = (shard.state().coin_count(), shard.state().claim_count());

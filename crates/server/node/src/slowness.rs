@@ -49,7 +49,10 @@ pub fn measure(node: &Node) {
         let is_hung = after.log_sync_began.is_some() && after.log_sync_began == before.log_sync_began;
         hung_for = if is_hung { hung_for + WINDOW } else { Duration::ZERO };
         if hung_for >= LONGEST_SYNC {
-            die(format_args!("the disk failed: a write to the log has hung for {} s", LONGEST_SYNC.as_secs()));
+            die(format_args!(
+                "the disk failed: a write to the log has hung for {} s",
+                LONGEST_SYNC.as_secs()
+            ));
         }
         before = after;
         if lateness.0.len() < WINDOWS {

@@ -160,7 +160,8 @@ impl World {
         if sender != receiver && (is_cut || self.rng.chance(conditions.lost_share)) {
             return;
         }
-        let (now, links) = (self.event_queue.now(), self.narrow_links.as_mut().filter(|_| sender != receiver));
+        let (now, links) =
+            (self.event_queue.now(), self.narrow_links.as_mut().filter(|_| sender != receiver));
         let queued = links.map_or(Duration::ZERO, |it| it.enqueue(now, (sender, receiver), &packet.message));
         // Claims must end within 10 s of the storm, so a claim is never delayed past the storm. Other messages may be.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };

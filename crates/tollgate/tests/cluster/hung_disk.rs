@@ -35,7 +35,8 @@ async fn a_node_whose_log_hangs_stops_and_says_why() {
     set_delay(FOR_GOOD_MS);
     let coins = cluster.coins(20).await;
     let node = cluster.local.node_mut(2);
-    let exit = node.wait_for_exit(Duration::from_secs(30) + PATIENCE).await.expect("the node is still running");
+    let exit =
+        node.wait_for_exit(Duration::from_secs(30) + PATIENCE).await.expect("the node is still running");
     assert_eq!(exit.code(), Some(1));
     assert!(node.log_tail(20).contains("a write to the log has hung"), "{}", node.log_tail(20));
 

@@ -265,8 +265,9 @@ impl Proposer {
         let takes_coins = payment_of(&pending.write).is_some();
         let tags = if takes_coins { state.input_tags(&pending.write) } else { Default::default() };
         let judged = self.recall_spender(state, &pending.write, &tags);
-        let judged = judged
-            .and_then(|()| state.judge_tagged(&pending.write, &tags, |parent| self.expects(&pending, parent)));
+        let judged = judged.and_then(|()| {
+            state.judge_tagged(&pending.write, &tags, |parent| self.expects(&pending, parent))
+        });
         let patience = self.patience(&pending);
         let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
             Ok(()) if pending.is_dry_run => {

@@ -45,11 +45,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_ahead = |&(index, _): &(u64, Now)| index > self.raft.persisted_index();
         let voters = self.membership().into_iter().flat_map(Membership::voters);
         let furthest = voters.map(|id| (self.raft.matched(id), io.now)).max();
-        self.disk_watch.left_behind = self.disk_watch.left_behind.filter(is_ahead).or(furthest.filter(is_ahead));
+        self.disk_watch.left_behind =
+            self.disk_watch.left_behind.filter(is_ahead).or(furthest.filter(is_ahead));
 
         // Where every disk is slow, a follower can be a whole sync ahead by chance.
         let allowance = self.slowness.quickest().map_or(Duration::ZERO, |it| HUNG_AFTER.min(it.into()));
-        if self.disk_watch.left_behind.is_some_and(|(_, since)| io.now >= since + LEFT_BEHIND_FOR + allowance) {
+        if self.disk_watch.left_behind.is_some_and(|(_, since)| io.now >= since + LEFT_BEHIND_FOR + allowance)
+        {
             tracing::warn!(group = %self.group, "stepping down, since this disk is far behind a follower's");
             reached("slowness: a leader was left behind");
             self.raft.step_down(self.raft.term());

@@ -125,7 +125,6 @@ fn coins(script: &mut AttackScript, count: usize) -> Vec<Input> {
     coins
 }
 
-
 /// Leaves a claim on the first shard for a payment whose home is the other one, by restarting the payment's validator.
 fn abandon_a_claim(script: &mut AttackScript, validator: NodeId) {
     let (near, far) = (mint(script, true), mint(script, false));

@@ -40,5 +40,7 @@ fn surge(script: &mut AttackScript) {
 
 #[test]
 fn claims_end_during_a_surge_on_narrow_links() {
-    known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || (0..8).for_each(|seed| run(seed, surge)));
+    known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || {
+        (0..8).for_each(|seed| run(seed, surge))
+    });
 }

@@ -170,23 +170,3 @@ fn claims_end_when_a_majority_includes_one_very_slow_follower() {
         expect_within_limit(Case::SlowSurvivor(1500), "a claim", |it| it.longest_claim)
     });
 }
-
-// TABLE
-#[test]
-fn table() {
-    use rayon::prelude::*;
-    let Ok(cases) = std::env::var("CASES") else { return };
-    let seeds: u64 = std::env::var("SEEDS").map_or(24, |it| it.parse().unwrap());
-    for c in cases.split(',') {
-        let ms = c[1..].parse().unwrap();
-        let case = match &c[..1] { "d" => Case::SlowDisks(ms), "s" => Case::Starved(ms), _ => Case::SlowSurvivor(ms) };
-        let all: Vec<Outcome> = (0..seeds).into_par_iter().map(|seed| run(seed, |it| slow_failover(it, case))).collect();
-        let spread = |figure: fn(&Outcome) -> Duration| {
-            let mut times = Vec::from_iter(all.iter().map(figure));
-            times.sort_unstable();
-            let over = times.iter().filter(|&&it| it > CLAIM_LIMIT).count();
-            format!("{:.1?}/{:.1?} ({over} over)", times[times.len() / 2], times[times.len() - 1])
-        };
-        println!("{case:?}: claims {} contests {}", spread(|it| it.longest_claim), spread(|it| it.longest_contest));
-    }
-}

@@ -1,0 +1,21 @@
+# A claim outlasts 10 s while its shard's majority waits for a large snapshot
+
+- **Outcome:** Partly fixed.
+- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, expected to fail.
+- **Cost:** None.
+- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s.
+
+## How it showed
+
+The independent checker cut one zone off for 49 s, and killed another as it returned. With 2.6 million coins and links of 2 MB/s, a claim lasted 15.5 s, and statuses were refused meanwhile.
+
+## The cause
+
+Raft lets a follower acknowledge an entry only when it has all that came before, and ending a claim needs an entry.
+
+## The fix
+
+The copy [no longer begins again](bug-checkpoint-restarts-snapshot.md), and the replica that is current [reports acked payments](bug-statuses-refused.md) meanwhile. The wait itself remains.
+
+Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
+only copy of a committed entry without being able to lead, so elections and rejoining would need new arguments for their safety. Neither was built.

@@ -1,0 +1,21 @@
+# A leader whose disk hung stayed leader for good
+
+- **Outcome:** Fixed.
+- **Test:** the four tests named `a_leader_whose_disk_hangs_*`, `a_learner_whose_disk_hangs_does_not_keep_voters_from_rejoining` and `claims_end_whatever_ails_a_minority`, in the simulator.
+- **Cost:** A leader whose disk stalls for 1.5 s now causes an election, even if its shard cannot commit without that disk.
+
+## How it showed
+
+A leader's syncs hung while a split or a move was pending, or just as it was elected, or while its followers took 160 ms to sync. Its shard applied nothing from then on,
+though the other two replicas were a majority. A learner whose disk hung was never removed, and voters that restarted waited for its answer.
+
+## The cause
+
+Heartbeats and their replies do not wait for the disk, so a hung replica looks alive. The only remedy was the handover from a slow leader. That needs a serving
+leader, no pending change, and a follower that is quicker than 150 ms.
+
+## The fix
+
+A leader steps down when a voter has synced an entry that its own disk still lacks 1.5 s later. It allows up to 2 s more if the followers are slow too. A learner
+whose log has hung for 2 s stops answering heartbeats, so its move is undone. Both rules are in `replica/hung_disk.rs`, and change only timing.
+On real processes, the payment is now decided 2.3 s after the hang during a split, and its claim ends after 3.9 s beside slow followers.

@@ -1,0 +1,21 @@
+# Valid rivals have no winner for over 10 s on slow disks
+
+- **Outcome:** Not reached.
+- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` in the simulator, expected to fail.
+- **Cost:** None.
+- **Still open:** If every disk takes 400 ms or more to sync, valid payments that want the same coins can keep each other from finishing for over 10 s. No answer is wrong.
+
+## How it showed
+
+The independent checker saw rivals keep a coin for 11.4 s with syncs of 400 ms. In the simulator, with one node dead, the longest contest of a run had a median of 4.5 s over 24 seeds
+at 250 ms, 7.5 s at 400 ms and 28 s at 700 ms. One seed passed 10 s at 400 ms, and all did at 700 ms.
+
+## The cause
+
+Rivals learn of each other through the log. A junior one that has been granted some of its coins must log its Releases before the senior one can log its Claims, and each such step costs a
+commit. An attempt that runs out of time loses its seniority, and the next begins again. [withdrawn-claims.md](withdrawn-claims.md) has the earlier work on this.
+
+## Attempts that failed
+
+An independent reviewer had rivals reserve their coins in the leaders' memory before they log Claims. That gave 7.8 s at 400 ms in the simulator. Combined with other fixes on real processes it
+gave 15 s against 11 s, so it has not been taken.
