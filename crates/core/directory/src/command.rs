@@ -28,7 +28,7 @@ pub enum DirectoryCommand {
         seconds: u32,
     },
     Issue(Credential),
-    /// Revokes the credential with this name.
+    /// Revokes the credential with this name. Answered by [`CommandReply::Revoked`].
     Revoke(String),
     Configure(Settings),
     /// Answered by [`CommandReply::Status`].
@@ -55,11 +55,9 @@ impl DirectoryCommand {
         if view.credentials.iter().any(is_giver) { Ok(command) } else { Err(CommandError::Revoked) }
     }
 
-    pub(crate) fn is_status(&self) -> bool {
-        match self {
-            Self::ByAdmin { command, .. } => command.is_status(),
-            command => *command == Self::Status,
-        }
+    /// What is asked for, whoever asks.
+    pub(crate) fn inner(&self) -> &Self {
+        if let Self::ByAdmin { command, .. } = self { command } else { self }
     }
 }
 
@@ -68,6 +66,10 @@ pub type CommandOutcome = Result<CommandReply, CommandError>;
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum CommandReply {
     Done,
+    /// A view of this version or a later one lacks the credential.
+    Revoked {
+        version: u64,
+    },
     Joined(Box<JoinInfo>),
     Status(Box<ClusterStatus>),
     /// The nodes that have taken the vouch. There is at least one.

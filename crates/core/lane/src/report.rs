@@ -26,6 +26,8 @@ pub struct LaneStats {
     pub refusals: Refusals,
     /// The handovers that leaders have begun because this node was slow, since the lane started.
     pub slow_handovers: u64,
+    /// Whether the lane has had no update from the directory yet, or none for a while.
+    pub is_directory_silent: bool,
     pub replicas: Vec<ReplicaStats>,
 }
 

@@ -1,6 +1,6 @@
 //! Who is calling, and whether their credential has the scope that the call needs.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::Router;
 use axum::extract::{FromRequestParts, Request};
@@ -34,6 +34,11 @@ pub enum Denied {
     ScopeMissing(Scope),
     #[error("the credential may see only the payments of some owners, and this is none of them")]
     OtherOwner,
+    /// Unlike the others, this says nothing against the credential, and is worth a retry.
+    #[error(
+        "this node cannot tell whether the credential has been revoked, until most of the directory's members answer it"
+    )]
+    Unconfirmed,
 }
 
 impl From<Denied> for ApiError {
@@ -43,6 +48,10 @@ impl From<Denied> for ApiError {
             Denied::Unknown => "credential_unknown",
             Denied::Expired => "credential_expired",
             Denied::Revoked => "credential_revoked",
+            Denied::Unconfirmed => {
+                let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", denied);
+                return error.retry_after(Duration::from_secs(1));
+            }
             Denied::ScopeMissing(_) => return Self::new(StatusCode::FORBIDDEN, "scope_missing", denied),
             Denied::OtherOwner => return Self::new(StatusCode::FORBIDDEN, "other_owner", denied),
         };
@@ -54,6 +63,7 @@ impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
         match denied {
             Denied::ScopeMissing(_) | Denied::OtherOwner => Self::permission_denied(denied.to_string()),
+            Denied::Unconfirmed => Self::unavailable(denied.to_string()),
             _ => Self::unauthenticated(denied.to_string()),
         }
     }
@@ -68,6 +78,14 @@ impl dyn Service {
     pub(crate) fn authorize(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
         let caller = self.authenticate(token)?;
         if caller.scopes.allows(scope) { Ok(caller) } else { Err(Denied::ScopeMissing(scope)) }
+    }
+
+    /// For a call that shows whole payments, which a revoked token must not see even at a node that is out of date.
+    pub(crate) fn authorize_reader(&self, token: Option<&str>, scope: Scope) -> Result<Caller, Denied> {
+        // In this order, the credentials that judge the token are at least as new as those that were confirmed.
+        let is_confirmed = self.are_credentials_confirmed();
+        let caller = self.authorize(token, scope)?;
+        if is_confirmed { Ok(caller) } else { Err(Denied::Unconfirmed) }
     }
 }
 

@@ -38,7 +38,7 @@ impl Feed for FeedService {
 
     async fn read(&self, request: Request<v1::FeedRequest>) -> Result<Response<Self::ReadStream>, Status> {
         let token = bearer_token(request.metadata().as_ref()).map(String::from);
-        let caller = self.service.authorize(token.as_deref(), Scope::Feed)?;
+        let caller = self.service.authorize_reader(token.as_deref(), Scope::Feed)?;
         let places = request.get_ref().cursor.as_ref().map_or(0, |cursor| cursor.places.len());
         meter(&request).charge(places * BYTES_PER_PLACE)?;
         let mut request = FeedRequest::try_from(request.into_inner())?;
@@ -53,7 +53,7 @@ impl Feed for FeedService {
             let (batches, service, stopping, token, _) = &mut call;
             let next = stopping.run_until_cancelled(timeout(SIGN_OF_LIFE_EVERY, batches.next())).await;
             // Checked after the wait, so that a revoked credential is sent nothing more.
-            service.authorize(token.as_deref(), Scope::Feed)?;
+            service.authorize_reader(token.as_deref(), Scope::Feed)?;
             Ok(
                 match next
                     .ok_or_else(|| Status::unavailable("this node is stopping; use another endpoint"))?

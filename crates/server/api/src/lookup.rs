@@ -14,6 +14,7 @@ use tollgate_payment::{
 use crate::{Caller, Denied, Scope, Service};
 
 const UNREADABLE: Retry = Retry::new(RetryReason::ArchiveUnavailable, 200);
+const UNCONFIRMED: Retry = Retry::new(RetryReason::NoMajority, 200);
 
 impl dyn Service {
     pub(crate) async fn look_up_payment(
@@ -21,7 +22,10 @@ impl dyn Service {
         token: Option<&str>,
         id: PaymentId,
     ) -> Result<PaymentLookup, Denied> {
-        let caller = self.authorize(token, Scope::Pay)?;
+        let caller = match self.authorize_reader(token, Scope::Pay) {
+            Err(Denied::Unconfirmed) => return Ok(PaymentLookup::Unavailable(UNCONFIRMED)),
+            caller => caller?,
+        };
         let record = match self.ask_one(caller, ClientRequest::Status(id)).await {
             ClientResponse::Status(PaymentStatus::Accepted) => self.clone().record(caller.client, id).await,
             ClientResponse::Status(PaymentStatus::NotFound) => return Ok(PaymentLookup::NotFound),

@@ -43,6 +43,11 @@ pub trait Service: Send + Sync + 'static {
     /// Called for each request, and twice a second for each open stream.
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
 
+    /// Whether the node knows that it has missed no revocation. If not, it shows nobody a whole payment.
+    fn are_credentials_confirmed(&self) -> bool {
+        true
+    }
+
     /// The owners whose payments this token may see, in the feed or by a look-up. An empty set means all owners.
     fn visible_owners(&self, _bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
         Ok(BTreeSet::new())

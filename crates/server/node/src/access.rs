@@ -5,7 +5,7 @@ use std::time::SystemTime;
 use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied};
-use tollgate_directory::Credential;
+use tollgate_directory::{Credential, View};
 use tollgate_topology::ClientId;
 
 use crate::rate_limit::RateLimit;
@@ -21,6 +21,9 @@ pub fn new_token() -> String {
 /// The cluster's credentials, arranged for looking up.
 #[derive(Default)]
 pub struct Keyring {
+    /// That of the view from which they came.
+    version: Option<u64>,
+    clients: HashSet<ClientId>,
     by_token: HashMap<[u8; 32], Credential>,
     rate_limits: HashMap<ClientId, RateLimit>,
     /// Used only to say "revoked" instead of "unknown". The directory forgets revoked credentials, so this is
@@ -29,7 +32,13 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    pub fn replace(&mut self, credentials: &[Credential]) {
+    /// Takes the view's credentials, unless it has newer ones.
+    pub fn follow(&mut self, View { version, credentials, .. }: &View) {
+        if self.version >= Some(*version) {
+            return;
+        }
+        self.version = Some(*version);
+        self.clients = credentials.iter().map(client_id).collect();
         self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
         // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
         let mut buckets = std::mem::take(&mut self.rate_limits);
@@ -56,6 +65,10 @@ impl Keyring {
             return Err(Denied::Expired);
         }
         Ok(credential)
+    }
+
+    pub fn knows(&self, client: ClientId) -> bool {
+        self.clients.contains(&client)
     }
 
     pub fn rate_limit(&self, client: ClientId) -> Option<&RateLimit> {

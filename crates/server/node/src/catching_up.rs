@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
-use tollgate_lane::{Phase, ReplicaStatus};
+use tollgate_lane::{LaneStats, Phase, ReplicaStatus};
 use tollgate_topology::GroupId;
 
+use crate::confirmation;
 use crate::node::{Node, NodeStage};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -24,7 +25,7 @@ pub async fn catch_up(node: &Node) {
     *node.stage.write() = NodeStage::CatchingUp;
     let (mut backlogs, mut last_busy) = (BTreeMap::<GroupId, Backlog>::new(), Instant::now());
     loop {
-        let mut is_ready = !node.is_being_rebuilt();
+        let mut is_ready = !node.is_being_rebuilt() && !is_out_of_touch(node, &stats);
         for ReplicaStatus { group, phase, route, applied, lag, .. } in
             stats.replicas.iter().map(|it| &it.status)
         {
@@ -52,6 +53,12 @@ pub async fn catch_up(node: &Node) {
     }
     *node.stage.write() = NodeStage::Ready;
     tracing::info!(api = node.config.api_address(), replicas = stats.replicas.len(), "ready");
+}
+
+/// Whether the node's view may be old, for all that it knows. It does not wait for a directory that is down, since a load
+/// balancer would then remove every node that restarts.
+pub fn is_out_of_touch(node: &Node, stats: &LaneStats) -> bool {
+    stats.is_directory_silent && node.has_compared_views.get().is_none() || !confirmation::has_tried(node)
 }
 
 /// Follows one replica's catching up. Its lag alone will not do: under load, a slow disk trails by many entries for good.

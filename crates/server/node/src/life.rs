@@ -20,6 +20,7 @@ use tollgate_topology::Incarnation;
 use crate::archive::{self, NodeArchive};
 use crate::catching_up::catch_up;
 use crate::config::NodeConfig;
+use crate::confirmation::Confirmation;
 use crate::data_dir::Found;
 use crate::feed::NodeFeed;
 use crate::node::{Node, NodeStage, PeerHandler};
@@ -152,6 +153,8 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
         memory_limit_bytes: config.memory_limit_bytes(),
         stage: RwLock::new(NodeStage::Loading),
         keyring: RwLock::default(),
+        confirmation: Confirmation::new(view.version),
+        has_compared_views: OnceLock::new(),
         view: watch::Sender::new(Arc::new(view)),
         admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone()),
         spent: RwLock::default(),

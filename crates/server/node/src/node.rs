@@ -23,8 +23,10 @@ use tollgate_topology::{ClientId, Incarnation, NodeId};
 use crate::access::{ANYONE, Keyring};
 use crate::admission::{Admission, TaggedRequest};
 use crate::archive::NodeArchive;
+use crate::confirmation::{self, Confirmation};
 use crate::feed::{self, NodeFeed, SpoolQuery};
 use crate::lanes::Responses;
+use crate::peer_views::{self, ViewQuery};
 use crate::restartable::sound_replicas;
 use crate::traces::RecentSpans;
 use crate::{
@@ -44,6 +46,9 @@ pub struct Node {
     pub view: watch::Sender<Arc<View>>,
     pub identity: Identity,
     pub keyring: RwLock<Keyring>,
+    pub confirmation: Confirmation,
+    /// Set once another node has answered the search for the directory.
+    pub has_compared_views: OnceLock<()>,
     pub admission: Admission,
     pub spent: RwLock<SpentCoins>,
     pub backpressure: RwLock<Backpressure>,
@@ -77,6 +82,17 @@ impl Node {
         *self.stage.read()
     }
 
+    /// Each lane has a view of its own, and so do other nodes. This node's is the newest that it has seen.
+    pub fn publish_view(&self, view: &View) {
+        self.view.send_if_modified(|known| {
+            let is_newer = view.version > known.version;
+            if is_newer {
+                *known = Arc::new(view.clone());
+            }
+            is_newer
+        });
+    }
+
     /// Empty while the lanes are loading, since they could not respond.
     pub async fn lane_stats(&self) -> LaneStats {
         if self.stage() == NodeStage::Loading { LaneStats::default() } else { self.lanes.stats().await }
@@ -93,11 +109,19 @@ impl Node {
             && view.routes().any(|route| is_short(route.membership.voters().map(|it| it.node).collect()))
     }
 
-    fn why_not_now(&self) -> Option<RetryReason> {
+    /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,
+    /// the retry is told that.
+    fn can_stand_by(&self, caller: Caller) -> bool {
+        !self.config.secure || confirmation::has_tried(self) && self.keyring.read().knows(caller.client)
+    }
+
+    fn why_not_now(&self, caller: Caller) -> Option<RetryReason> {
         match self.stage() {
             _ if !self.config.role.validates() => Some(RetryReason::NotValidating),
             NodeStage::Loading | NodeStage::CatchingUp => Some(RetryReason::NotValidating),
-            NodeStage::Waiting | NodeStage::Ready => None,
+            NodeStage::Waiting | NodeStage::Ready => {
+                (!self.can_stand_by(caller)).then_some(RetryReason::NotValidating)
+            }
             NodeStage::Stopping => Some(RetryReason::ShuttingDown),
         }
     }
@@ -126,7 +150,11 @@ impl Service for Node {
     }
 
     fn is_starting(&self) -> bool {
-        matches!(self.stage(), NodeStage::Loading | NodeStage::CatchingUp)
+        matches!(self.stage(), NodeStage::Loading | NodeStage::CatchingUp) || !confirmation::has_tried(self)
+    }
+
+    fn are_credentials_confirmed(&self) -> bool {
+        confirmation::is_confirmed(self)
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
@@ -160,7 +188,7 @@ impl Service for Node {
     }
 
     fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
-        if let Some(reason) = self.why_not_now() {
+        if let Some(reason) = self.why_not_now(caller) {
             return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
         }
         let excess = self.keyring.read().rate_limit(caller.client).and_then(|limit| {
@@ -185,6 +213,7 @@ pub enum PeerCall {
     CheckProbe(u32, Option<Probe>),
     SoundReplicas,
     ReadSpool(SpoolQuery),
+    View(ViewQuery),
 }
 
 pub struct PeerHandler {
@@ -216,6 +245,10 @@ impl Handler for PeerHandler {
                     Some(node) => feed::answer_peer(node.clone(), query).await,
                     None => Vec::new(),
                 },
+                Ok(PeerCall::View(query)) => {
+                    let answer = self.node.get().and_then(|node| peer_views::answer(node, &query));
+                    borsh::to_vec(&answer).expect("a vector takes any bytes")
+                }
                 Err(_) => Vec::new(),
             }
         })

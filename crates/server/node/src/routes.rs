@@ -5,6 +5,7 @@ use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use axum::middleware::from_fn_with_state;
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch, VouchHere};
@@ -19,9 +20,10 @@ use tollgate_topology::NodeId;
 use tollgate_trace::Span;
 
 use crate::alarms::{names, own_alarms};
+use crate::catching_up::is_out_of_touch;
 use crate::metrics::Snapshot;
 use crate::node::{Node, NodeStage};
-use crate::{access, audit, coalesce, console, restartable};
+use crate::{access, audit, coalesce, confirmation, console, guards, restartable};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -31,24 +33,27 @@ type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Node>) -> Router {
+    let confirmed = from_fn_with_state(node.clone(), guards::if_confirmed);
+    let confirmed_afresh = from_fn_with_state(node.clone(), guards::if_confirmed_afresh);
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
-        .route("/v1/admin/audit", get(audit))
+        .route("/v1/admin/audit", get(audit).layer(confirmed.clone()))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
-        .route("/v1/admin/credentials", get(credentials).post(issue))
+        .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
-        .route("/v1/admin/vouch", post(vouch))
+        .route("/v1/admin/vouch", post(vouch).layer(confirmed_afresh.clone()))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
-        .route("/v1/node/spans", post(spans))
-        .route("/v1/node/vouch", post(vouch_here));
+        .route("/v1/node/spans", post(spans).layer(confirmed))
+        .route("/v1/node/vouch", post(vouch_here).layer(confirmed_afresh));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(may_restart)));
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
+    let guarded = guarded.route_layer(from_fn_with_state(node.clone(), guards::after_trying));
     guarded.merge(for_all).with_state(node).merge(console::router())
 }
 
@@ -60,6 +65,9 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
             None if node.is_being_rebuilt() => {
                 "the replicas of the node's lost disk are being rebuilt".into()
+            }
+            None if is_out_of_touch(&node, &node.lane_stats().await) => {
+                "the node has yet to hear from the directory, or from a node that knows where it is".into()
             }
             None => "some of the node's replicas have yet to catch up".into(),
         },
@@ -229,7 +237,13 @@ async fn order(node: &Node, headers: &HeaderMap, command: DirectoryCommand) -> R
         }
         command => tracing::info!(?command, "an admin gives a command"),
     }
-    node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
+    let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
+    if let CommandReply::Revoked { version } = reply
+        && !confirmation::wait_until_saved(node, version).await
+    {
+        let message = "the credential is revoked, but most of the directory's members have yet to save that";
+        return Err(directory_unavailable(message));
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 

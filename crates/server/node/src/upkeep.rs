@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use tollgate_directory::{MemoryUsage, NodeLifecycle, View};
 use tollgate_pki::{Credentials, Identity};
 
-use crate::{DataDir, footprint::Footprint, node::Node, process};
+use crate::{DataDir, confirmation, footprint::Footprint, node::Node, peer_views, process};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
@@ -21,6 +21,10 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     check_profile(node, &view)?;
     adopt(node, &view);
     tokio::spawn(follow_view(node.clone()));
+    tokio::spawn(peer_views::search_for_directory(node.clone()));
+    if node.config.secure {
+        tokio::spawn(confirmation::follow_voters(node.clone()));
+    }
     tokio::spawn(save_view(node.clone(), view));
     tokio::spawn(follow_certificate(node.clone(), credentials));
     tokio::spawn(measure(node.clone()));
@@ -63,7 +67,7 @@ fn adopt(node: &Node, view: &View) {
     let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     trust(&node.identity, view);
-    node.keyring.write().replace(&view.credentials);
+    node.keyring.write().follow(view);
 }
 
 /// Tells the peer port which certificates are revoked, and which may speak for each node ID.
@@ -80,11 +84,13 @@ async fn save_view(node: Arc<Node>, mut saved: Arc<View>) {
     while views.changed().await.is_ok() {
         let (view, data_dir) = (views.borrow_and_update().clone(), DataDir(node.config.data_dir.clone()));
         if view.is_like(&saved) {
+            node.confirmation.note_saved(view.version);
             continue;
         }
         saved = view.clone();
         let _ =
             spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| process::die_of(it))).await;
+        node.confirmation.note_saved(saved.version);
         sleep(SAVE_VIEW_EVERY).await;
     }
 }

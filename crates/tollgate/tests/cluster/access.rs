@@ -52,7 +52,7 @@ async fn issue(
     token
 }
 
-fn code<T>(result: Result<T, tollgate_admin::Error>) -> String {
+pub fn code<T>(result: Result<T, tollgate_admin::Error>) -> String {
     match result {
         Ok(_) => "ok".into(),
         Err(tollgate_admin::Error::Refused { code, .. }) => code,

@@ -1,6 +1,5 @@
 //! One token can neither fill a node, nor hold up other clients, nor read what is not its own.
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -11,7 +10,7 @@ use tollgate_client::{Client, Endpoint, FoundPayment};
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Draft, MAX_OUTPUTS, PaymentId, PublicKey};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
-use tonic::transport::{Certificate, Channel, ClientTlsConfig};
+use tonic::transport::Channel;
 
 use crate::support::*;
 
@@ -29,20 +28,8 @@ async fn shop_token(cluster: &TestCluster, scopes: &[Scope], owner: PublicKey) -
     token
 }
 
-fn first_node(cluster: &TestCluster) -> tonic::transport::Endpoint {
-    let ca = Certificate::from_pem(fs::read(cluster.local.ca_path()).unwrap());
-    let node = Channel::from_shared(cluster.local.node(0).endpoint()).unwrap();
-    node.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap()
-}
-
 async fn connect(cluster: &TestCluster) -> FeedClient<Channel> {
-    FeedClient::new(first_node(cluster).connect().await.unwrap())
-}
-
-fn with_token<T>(token: &str, message: T) -> tonic::Request<T> {
-    let mut request = tonic::Request::new(message);
-    request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
-    request
+    FeedClient::new(cluster.grpc(0).connect().await.unwrap())
 }
 
 fn request(token: &str, cursor: &FeedCursor) -> tonic::Request<v1::FeedRequest> {
@@ -127,7 +114,7 @@ async fn payments_that_are_asked_for_and_never_read_do_not_fill_a_node() {
     // 64 connections of 250 calls are within the limits of one token. With no window, no response can be sent.
     let mut calls = Vec::new();
     for connection in 1..=64 {
-        let channel = first_node(&cluster).initial_stream_window_size(0).connect().await.unwrap();
+        let channel = cluster.grpc(0).initial_stream_window_size(0).connect().await.unwrap();
         for _ in 0..250 {
             let mut client = TollgateClient::new(channel.clone());
             let request = with_token(&token, v1::StatusRequest { payment_id: large.id().0.to_vec().into() });

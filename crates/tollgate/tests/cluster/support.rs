@@ -11,6 +11,7 @@ use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
     Amount, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
 };
+use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 
 /// The timeout for anything that has no promised time limit. It is long, since the machine may be small and busy.
 pub const PATIENCE: Duration = Duration::from_secs(90);
@@ -54,6 +55,13 @@ impl TestCluster {
 
     pub fn admin(&self, node: usize) -> Admin {
         Admin::new(self.endpoints[node].clone()).unwrap()
+    }
+
+    /// For a bare gRPC client of a secure cluster.
+    pub fn grpc(&self, node: usize) -> tonic::transport::Endpoint {
+        let ca = Certificate::from_pem(std::fs::read(self.local.ca_path()).unwrap());
+        let node = Channel::from_shared(self.local.node(node).endpoint()).unwrap();
+        node.tls_config(ClientTlsConfig::new().ca_certificate(ca)).unwrap()
     }
 
     pub async fn shards(&self) -> Vec<ShardStatus> {
@@ -129,6 +137,12 @@ impl Drop for TestCluster {
             self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
         }
     }
+}
+
+pub fn with_token<T>(token: &str, message: T) -> tonic::Request<T> {
+    let mut request = tonic::Request::new(message);
+    request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+    request
 }
 
 pub fn new_key() -> SecretKey {

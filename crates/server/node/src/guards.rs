@@ -1,0 +1,46 @@
+//! Holds an operator's request until the node [knows enough](crate::confirmation) to judge its token.
+
+use std::{sync::Arc, time::Instant};
+
+use axum::extract::{Request, State};
+use axum::{body::to_bytes, middleware::Next, response::Response};
+use tollgate_api::{ApiError, Denied, Service, bearer_token};
+
+use crate::confirmation::{has_tried, is_confirmed, is_confirmed_since, wait_until};
+use crate::node::Node;
+
+const MAX_VOUCH_BYTES: usize = 2 << 20;
+
+type Result = std::result::Result<Response, ApiError>;
+
+/// Goes outside the check of the token, so that the node takes a token that was issued while it was down.
+pub async fn after_trying(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result {
+    if !wait_until(&node, has_tried).await {
+        return Err(Denied::Unconfirmed.into());
+    }
+    Ok(next.run(request).await)
+}
+
+/// For what a revoked admin must not read.
+pub async fn if_confirmed(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result {
+    judge_again(&node, is_confirmed, request, next).await
+}
+
+/// For a vouch. It reads the body first, which its sender could otherwise hold back until after a revocation.
+pub async fn if_confirmed_afresh(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result {
+    let (head, body) = request.into_parts();
+    let body = to_bytes(body, MAX_VOUCH_BYTES).await.map_err(ApiError::bad_request)?;
+    let (request, arrived) = (Request::from_parts(head, body.into()), Instant::now());
+    judge_again(&node, move |node| is_confirmed_since(node, arrived), request, next).await
+}
+
+async fn judge_again(
+    node: &Node,
+    knows_enough: impl Fn(&Node) -> bool,
+    request: Request,
+    next: Next,
+) -> Result {
+    let knows_enough = wait_until(node, knows_enough).await;
+    node.authenticate(bearer_token(request.headers()))?;
+    if knows_enough { Ok(next.run(request).await) } else { Err(Denied::Unconfirmed.into()) }
+}

@@ -1,0 +1,142 @@
+//! Asking another node for its view, which works while the directory does not, or cannot be found.
+//!
+//! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{sleep, timeout};
+use tollgate_directory::View;
+use tollgate_mesh::CallSession;
+use tollgate_payment::LedgerId;
+use tollgate_topology::{Membership, NodeId};
+
+use crate::node::{Node, PeerCall};
+
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+const SEARCH_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ViewQuery {
+    ledger: LedgerId,
+    version: u64,
+    /// With `directory`, all that decides whose tokens the asker takes.
+    credentials_digest: [u8; 32],
+    directory: Membership,
+    wants: Wanted,
+}
+
+/// When the answer should hold the view itself, which may be large.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Wanted {
+    Never,
+    IfAccessHasChanged,
+    IfNewer,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ViewAnswer {
+    pub node: NodeId,
+    /// Whether the node has a newer view, with other credentials or other members of the directory.
+    pub has_access_changed: bool,
+    /// The credentials on the node's disk are those of this version.
+    pub saved_version: u64,
+    view: Option<View>,
+}
+
+/// `None` for a node of another ledger.
+pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
+    // Read first, so that the view is no older than what is said to be saved.
+    let saved_version = node.confirmation.saved_version();
+    let view = node.view.borrow().clone();
+    let is_newer = view.version > query.version;
+    let has_access_changed = is_newer
+        && (credentials_digest(&view) != query.credentials_digest
+            || view.directory.membership != query.directory);
+    let is_wanted = match query.wants {
+        Wanted::Never => false,
+        Wanted::IfAccessHasChanged => has_access_changed,
+        Wanted::IfNewer => is_newer,
+    };
+    let view = is_wanted.then(|| View::clone(&view));
+    (query.ledger == node.ledger.id).then_some(ViewAnswer {
+        node: node.id,
+        has_access_changed,
+        saved_version,
+        view,
+    })
+}
+
+/// A token's credential never changes, and its hash is random.
+fn credentials_digest(view: &View) -> [u8; 32] {
+    let add = |sum: [u8; 32], hash: [u8; 32]| std::array::from_fn(|at| sum[at] ^ hash[at]);
+    view.credentials.iter().map(|it| it.token_sha256).fold([0; 32], add)
+}
+
+/// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.
+pub async fn ask(
+    node: &Node,
+    session: &mut Option<CallSession>,
+    address: &str,
+    wants: Wanted,
+) -> Option<ViewAnswer> {
+    let ours = node.view.borrow().clone();
+    let query = ViewQuery {
+        ledger: node.ledger.id,
+        version: ours.version,
+        credentials_digest: credentials_digest(&ours),
+        directory: ours.directory.membership.clone(),
+        wants,
+    };
+    let call = async {
+        let mut open = match session.take() {
+            Some(open) => open,
+            None => CallSession::open(&node.identity, node.config.peer_ip(), address).await?,
+        };
+        let reply = open.call(&borsh::to_vec(&PeerCall::View(query))?).await?;
+        let answer: Option<ViewAnswer> = borsh::from_slice(&reply)?;
+        *session = Some(open);
+        Result::<_>::Ok(answer)
+    };
+    let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
+    if let Some(view) = answer.view.take() {
+        node.publish_view(&view);
+        answer.has_access_changed = false;
+    }
+    // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
+    let newest = node.view.borrow().clone();
+    node.keyring.write().follow(&newest);
+    Some(answer)
+}
+
+/// Finds the directory for lanes that do not hear from it. Addresses come from the directory, so a node that has missed a
+/// join has none for a newcomer that leads it. This asks the members that it knows of and the seeds, in turn.
+pub async fn search_for_directory(node: Arc<Node>) {
+    for turn in node.id.0 as usize.. {
+        sleep(SEARCH_EVERY).await;
+        if !node.lanes.stats().await.is_directory_silent {
+            continue;
+        }
+        let view = node.view.borrow().clone();
+        let others = view.nodes.iter().filter(|it| it.id != node.id && !it.lifecycle.is_retired());
+        let members = Vec::from_iter(others.map(|it| &it.profile.peer_address));
+        // One of each, since most members of an old view may be gone.
+        let seeds = &node.config.seeds;
+        let member = turn.checked_rem(members.len()).map(|position| members[position]);
+        let seed = turn.checked_rem(seeds.len()).map(|position| &seeds[position]);
+        for address in member.into_iter().chain(seed) {
+            // One that hangs must not hold up the next turn.
+            tokio::spawn(ask_the_way(node.clone(), address.clone()));
+        }
+    }
+}
+
+async fn ask_the_way(node: Arc<Node>, address: String) {
+    if ask(&node, &mut None, &address, Wanted::IfNewer).await.is_some_and(|answer| answer.node != node.id) {
+        node.has_compared_views.get_or_init(|| ());
+        let directory = node.view.borrow().directory.clone();
+        node.lanes.redirect(&directory);
+    }
+}

@@ -1,0 +1,151 @@
+//! A node comes back with a view from before a revocation, or from before the directory moved.
+
+use std::fs;
+
+use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch};
+use tollgate_client::Endpoint;
+use tollgate_local::Spec;
+use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentLookup, RetryReason, Verdict};
+use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
+use tollgate_topology::NodeId;
+use tonic::Code;
+
+use crate::access::code;
+use crate::support::{TestCluster, eventually, to, with_home, with_token};
+
+/// Issues an admin's token, and returns once it is on the node's disk.
+async fn issue_admin(cluster: &TestCluster, name: &str, known_to: Option<usize>) -> String {
+    let (scopes, owners) = ([Scope::Admin].into(), [].into());
+    let wanted = CredentialInfo { name: name.into(), scopes, expires_unix_s: None, rate_limit: None, owners };
+    eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
+    let token = cluster.admin(0).issue(&wanted).await.unwrap().token;
+    if let Some(node) = known_to {
+        let disk = tollgate_node::DataDir(cluster.local.node(node).data_dir());
+        eventually("the view to be saved", async || disk.load().ok()??.view.credential(name).map(drop)).await;
+    }
+    token
+}
+
+fn door(cluster: &TestCluster, node: usize, token: &str) -> Endpoint {
+    cluster.endpoints[node].clone().with_token(token).unwrap()
+}
+
+/// The first answer of a node that is starting.
+async fn first_answer<T>(call: impl AsyncFn() -> Result<T, tollgate_admin::Error>) -> String {
+    let is_answer =
+        |result: &Result<T, _>| matches!(result, Ok(_) | Err(tollgate_admin::Error::Refused { .. }));
+    code(eventually("an answer", async || Some(call().await).filter(is_answer)).await)
+}
+
+async fn open_feed(cluster: &TestCluster, node: usize, token: &str) -> Code {
+    let mut feed = FeedClient::new(cluster.grpc(node).connect().await.unwrap());
+    let request = with_token(token, v1::FeedRequest::default());
+    feed.read(request).await.map_or_else(|status| status.code(), |_| Code::Ok)
+}
+
+/// The third node misses a revocation. The second is then lost, so that the directory cannot start without a vouch.
+#[tokio::test]
+async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let coins = cluster.coins(6).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
+    cluster.local.node_mut(2).kill();
+    let heir = issue_admin(&cluster, "heir", None).await;
+    cluster.admin(0).revoke("leaked").await.unwrap();
+    cluster.local.kill_all();
+
+    cluster.local.node_mut(2).start().unwrap();
+    let [thief, heir] = [&leaked, &heir].map(|token| Admin::new(door(&cluster, 2, token)).unwrap());
+    let vouch_here =
+        async |admin: &Admin| first_answer(async || admin.vouch_here(&Default::default()).await).await;
+    assert_eq!(vouch_here(&thief).await, "directory_unavailable");
+    let for_all = Vouch { node: None, seconds: 300 };
+    let (vouch, list, audit) = tokio::join!(thief.vouch(&for_all), thief.credentials(), thief.audit());
+    assert_eq!([code(vouch), code(list), code(audit)], ["directory_unavailable"; 3]);
+    assert_eq!(open_feed(&cluster, 2, &leaked).await, Code::Unavailable);
+
+    cluster.local.node_mut(0).start().unwrap();
+    let is_decided = async || Some(vouch_here(&thief).await).filter(|code| code != "directory_unavailable");
+    assert_eq!(eventually("the credentials to be confirmed", is_decided).await, "credential_revoked");
+    assert_eq!(open_feed(&cluster, 2, &leaked).await, Code::Unauthenticated);
+
+    // The rightful admin needs no directory either, even with a token that this node had never heard of.
+    eventually("both nodes to take a vouch", async || {
+        heir.vouch(&for_all).await.ok().filter(|it| it.len() == 2)
+    })
+    .await;
+    cluster.clients.remove(1);
+    cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(6) }).await;
+    let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
+    let status = eventually("the cluster to settle", is_settled).await;
+    let dead = &status.directory.voters[..2];
+    let shard = status.shards.iter().find(|it| dead.iter().all(|node| !it.voters.contains(node))).unwrap();
+    dead.iter().for_each(|node| cluster.local.node_mut(node.0 as usize - 1).kill());
+    cluster.local.node_mut(6).restart().unwrap();
+    cluster.local.node_mut(6).wait_until_ready().await.unwrap();
+
+    let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
+    let id = mint.payment().id();
+    cluster.via(6).submit(&mint).await.unwrap();
+    assert_eq!(cluster.via(6).is_accepted(id).await, Ok(true));
+    cluster.admin(6).metrics().await.unwrap();
+
+    // For all that the node knows, the token was revoked while it was down.
+    let token = cluster.local.admin_token().unwrap();
+    let mut client = TollgateClient::new(cluster.grpc(6).connect().await.unwrap());
+    let read_back =
+        client.get_payment(with_token(&token, v1::StatusRequest { payment_id: id.0.to_vec().into() })).await;
+    let found = PaymentLookup::try_from(read_back.unwrap().into_inner());
+    assert!(matches!(found, Ok(PaymentLookup::Unavailable(_))), "{found:?}");
+}
+
+#[tokio::test]
+async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
+    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
+    let (away, away_id) = (3, NodeId(4));
+    cluster.local.node_mut(away).kill();
+    let is_settled = async |admin: &Admin| admin.status().await.ok().filter(|status| status.settled);
+    // It is a matter of chance who leads, so every disk is replaced.
+    for number in 0..3 {
+        let node = cluster.local.node_mut(number);
+        node.kill();
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        node.start().unwrap();
+        node.wait_until_ready().await.unwrap();
+        let admin = cluster.admin(number);
+        eventually("the new disk to be filled", async || is_settled(&admin).await).await;
+    }
+
+    cluster.local.start().await.unwrap();
+    let is_up = async || {
+        cluster.admin(0).status().await.ok()?.nodes.iter().find(|it| it.id == away_id && it.up).map(drop)
+    };
+    eventually("the node to report", is_up).await;
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
+    cluster.via(away).submit(&mint).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_has_heard_from_nobody_is_not_ready() {
+    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(1) }).await;
+    cluster.local.kill_all();
+    cluster.local.node_mut(1).start().unwrap();
+    let admin = cluster.admin(1);
+    // A node that holds no replica has nothing else to wait for, once it takes payments.
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
+    let has_loaded = async || match cluster.via(1).ask_once(ClientRequest::Submit(mint.bytes().clone())).await
+    {
+        Ok(ClientResponse::Submit(Verdict::Retry(retry))) => {
+            (retry.reason != RetryReason::NotValidating).then_some(())
+        }
+        _ => None,
+    };
+    eventually("the node to take payments", has_loaded).await;
+    assert!(!admin.is_ready().await);
+    cluster.local.start().await.unwrap();
+}

@@ -1,0 +1,18 @@
+# A node that came back after the directory had moved never found it
+
+- **Outcome:** Fixed.
+- **Test:** `a_node_finds_a_directory_whose_leader_joined_while_it_was_down` and `a_node_that_has_heard_from_nobody_is_not_ready`, in the cluster tests.
+- **Cost:** A node that does not hear from the directory makes two calls a second. One that has reached no other node since its start is not ready.
+
+## How it showed
+
+While one node was down, the disks of the directory's members were replaced, one at a time. The node came back and called itself ready, but the cluster went on taking it for dead, and it never heard of a revocation.
+
+## The cause
+
+Addresses come from the directory. The node was told which ID led the directory, but it had no address for that ID, and nobody had a reason to dial it.
+
+## The fix
+
+While a lane hears nothing from the directory, its node calls one member and one seed each second, in turn, and takes any view that is newer than its own. A call needs no ID, so it also reaches a node whose disk has been replaced.
+Readiness waits for the directory or for one such answer. It does not insist on the directory, since a load balancer would then remove every node that restarts while that is down.
