@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::timeouts::CLOCK_READING_LIFE;
+use tollgate_topology::timeouts::{CLOCK_READING_LIFE, CLOCK_TOLERANCE, MEDIAN_CLOCK_LIFE};
 use tollgate_topology::{Membership, NodeId, Now, Timestamp};
 
 pub(crate) struct WallClocks {
@@ -34,7 +34,7 @@ impl WallClocks {
     /// The median of the voters' clocks, or the two bounds on it if some voters are silent.
     pub fn of_voters(&self, membership: &Membership) -> VoterClocks {
         if planted(Bug::LeadersClock) {
-            return VoterClocks { earliest: self.own, latest: self.own };
+            return VoterClocks { slowest: self.own, earliest: self.own, latest: self.own };
         }
         let readings = || membership.voters().filter_map(|voter| self.reading(voter.node));
         let majority_reads = |test: &dyn Fn(Timestamp) -> bool| {
@@ -42,12 +42,27 @@ impl WallClocks {
         };
         let earliest = readings().filter(|&time| majority_reads(&|other| other >= time)).max();
         let latest = readings().filter(|&time| majority_reads(&|other| other <= time)).min();
-        VoterClocks { earliest: earliest.unwrap_or_default(), latest: latest.unwrap_or(self.own) }
+        VoterClocks {
+            slowest: readings().min().unwrap_or_default(),
+            earliest: earliest.unwrap_or_default(),
+            latest: latest.unwrap_or(self.own),
+        }
     }
 
     fn reading(&self, node: NodeId) -> Option<Timestamp> {
         if node == self.me { Some(self.own) } else { self.others.get(&node).map(|(reading, _)| *reading) }
     }
+}
+
+/// Believes a shard's clocks only a little beyond the median of all nodes' clocks, given with the time of its arrival. A
+/// few wrong clocks can be all of one shard's, and must not take it ahead of the others.
+pub(crate) fn limit_to_median(
+    clocks: VoterClocks,
+    median: Option<(Timestamp, Now)>,
+    now: Now,
+) -> VoterClocks {
+    let Some((median, at)) = median.filter(|&(_, at)| now < at + MEDIAN_CLOCK_LIFE) else { return clocks };
+    VoterClocks { earliest: clocks.earliest.min(median + now.saturating_sub(at) + CLOCK_TOLERANCE), ..clocks }
 }
 
 #[cfg(test)]
@@ -60,7 +75,7 @@ mod tests {
         for (node, &reading) in (0..).zip(readings).skip(1) {
             clocks.hear(Now::ZERO, NodeId(node), Timestamp(reading));
         }
-        let VoterClocks { earliest, latest } =
+        let VoterClocks { earliest, latest, .. } =
             clocks.of_voters(&Membership::founding((0..voters).map(NodeId)));
         (earliest.0, latest.0)
     }
@@ -71,6 +86,15 @@ mod tests {
         assert_eq!(bounds(3, &[1, 50, 51]), (50, 50));
         assert_eq!(bounds(5, &[999, 999, 50, 51, 52]), (52, 52));
         assert_eq!(bounds(1, &[50]), (50, 50));
+    }
+
+    #[test]
+    fn a_shard_whose_clocks_are_all_ahead_stays_near_the_median_of_the_cluster() {
+        let (right, wrong) = (Timestamp(1 << 50), Timestamp(1 << 51));
+        let clocks = VoterClocks { slowest: wrong, earliest: wrong, latest: wrong };
+        let earliest = |now| limit_to_median(clocks, Some((right, Now::ZERO)), now).earliest;
+        assert_eq!(earliest(Now::from_secs(2)), right + Now::from_secs(2) + CLOCK_TOLERANCE);
+        assert_eq!(earliest(MEDIAN_CLOCK_LIFE), wrong, "a shard does not depend on the directory");
     }
 
     #[test]

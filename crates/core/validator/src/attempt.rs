@@ -497,10 +497,12 @@ impl Attempt {
             }
             Obstacle::ParentUnseen => retry(RetryReason::ParentUnseen),
             Obstacle::PastExpiry if planted(Bug::TrustExpiredClaim) => Next::Answer(Verdict::EXPIRED),
-            Obstacle::PastExpiry if planted(Bug::SkipHomeWhenExpiring) => retry(RetryReason::Expiring),
+            Obstacle::PastExpiry if planted(Bug::SkipHomeWhenExpiring) => {
+                Next::Answer(deferred(RetryReason::Expiring))
+            }
             Obstacle::PastExpiry => {
                 reached("attempt: expired at an input's shard");
-                Next::Confirm(deferred(RetryReason::Expiring))
+                retry(RetryReason::Expiring)
             }
         }
     }
@@ -579,7 +581,11 @@ fn deferred(reason: RetryReason) -> Verdict {
 }
 
 fn retry(reason: RetryReason) -> Next {
-    Next::Answer(deferred(reason))
+    match reason {
+        // A deposed leader may say this of a payment whose outcome is already final.
+        RetryReason::Expiring => Next::Confirm(deferred(reason)),
+        _ => Next::Answer(deferred(reason)),
+    }
 }
 
 fn rejected(reason: RejectReason, input: u16) -> Verdict {

@@ -30,7 +30,7 @@ impl World {
         let ClockError { skew, jump_s } = self.servers[server].clock_error;
         let reading = Timestamp((self.true_time() + skew).0.strict_add_signed(jump_s * 1_000_000));
         if let Some(node) = self.servers[server].node {
-            self.time_checker.note_clock(node, reading);
+            self.time_checker.note_clock(self.event_queue.now(), node, reading);
         }
         reading
     }

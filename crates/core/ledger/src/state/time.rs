@@ -10,6 +10,7 @@
 //! 2. The watermark is at least the ledger time, and at least the timestamp of every payment in the range.
 //! 3. Only [`Write::AdvanceTime`](crate::Write::AdvanceTime) moves the ledger time. Were timestamps to move it,
 //!    one shard with wrong clocks would expire payments on all the others.
+//! 4. No payment's timestamp is past its expiry.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_multiraft::disk::History;
@@ -32,9 +33,14 @@ impl ShardTime {
         self.watermark = self.watermark.max(to);
     }
 
-    /// Draws the timestamp of a payment whose parents on other shards are no later than `after`.
+    /// The timestamp of the next payment, if its parents on other shards are no later than `after`.
+    pub fn next_stamp(&self, after: Timestamp) -> Timestamp {
+        Timestamp(self.watermark.max(after).0 + 1)
+    }
+
+    /// Draws that timestamp.
     pub fn stamp(&mut self, after: Timestamp) -> Timestamp {
-        self.watermark = Timestamp(self.watermark.max(after).0 + 1);
+        self.watermark = self.next_stamp(after);
         if planted(Bug::TimestampMovesTime) {
             self.ledger_time = self.watermark;
         }

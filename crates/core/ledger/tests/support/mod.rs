@@ -118,8 +118,21 @@ impl TestLeader {
 
     /// The same when one of three voters is silent.
     pub fn read_two_clocks(&mut self, earlier_s: u64, later_s: u64) {
-        let [earliest, latest] = [earlier_s, later_s].map(|seconds| Timestamp(seconds * 1_000_000));
-        self.shard.read_clocks(self.now, VoterClocks { earliest, latest }, Duration::from_secs(3600));
+        self.read_voter_clocks([earlier_s, earlier_s, later_s]);
+    }
+
+    /// The same when all three voters are heard, and two agree on the later time.
+    pub fn read_three_clocks(&mut self, earlier_s: u64, later_s: u64) {
+        self.read_voter_clocks([earlier_s, later_s, later_s]);
+    }
+
+    fn read_voter_clocks(&mut self, seconds: [u64; 3]) {
+        let [slowest, earliest, latest] = seconds.map(|seconds| Timestamp(seconds * 1_000_000));
+        self.shard.read_clocks(
+            self.now,
+            VoterClocks { slowest, earliest, latest },
+            Duration::from_secs(3600),
+        );
     }
 
     pub fn mint(&mut self, nonce: u64) -> Input {
