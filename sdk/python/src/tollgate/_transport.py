@@ -4,12 +4,14 @@ Every request is safe to repeat, since the same bytes are the same payment. So w
 made again, where and when the balancer says, until the deadline.
 """
 
+import os
 import random
 import ssl
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
+from functools import partial
 from threading import Lock, Thread
 from typing import Any, TypeVar
 
@@ -68,6 +70,24 @@ class _Liveness:
         self.checked_at, self.is_alive = 0.0, True
 
 
+class _Connections:
+    """What one process must not share with another.
+
+    The child of a fork would read responses that are meant for its parent, and inherit locks that nobody will release.
+    """
+
+    def __init__(self, urls: list[str], links: int, token: str | None, tls: ssl.SSLContext) -> None:
+        self.balancer = Balancer(urls, links)
+        self.liveness = {url: _Liveness() for url in urls}
+        self.http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            verify=tls,
+            trust_env=False,
+            # The windows bound the connections.
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=64),
+        )
+
+
 class Transport:
     def __init__(
         self,
@@ -84,19 +104,24 @@ class Transport:
                 f"expected endpoints like http://host:port or https://host:port, not {endpoints}"
             )
         self._deadline_s, self._patience_s = deadline_s, patience_s
-        self._balancer = Balancer(urls, links)
-        self._liveness = {url: _Liveness() for url in urls}
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
-        self._http = httpx.Client(
-            headers=headers,
-            verify=ssl.create_default_context(cafile=ca),
-            trust_env=False,
-            # The windows bound the connections.
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=64),
-        )
+        self._connect = partial(_Connections, urls, links, token, ssl.create_default_context(cafile=ca))
+        self._by_process = {os.getpid(): self._connect()}
+
+    @property
+    def _connections(self) -> _Connections:
+        """This goes by the process ID, since a server that forks from C runs none of Python's hooks."""
+        if (pid := os.getpid()) not in self._by_process:
+            self._by_process.setdefault(pid, self._connect())
+            # An ancestor's ID may be given to a descendant one day.
+            self._by_process = {pid: self._by_process[pid]}
+        return self._by_process[pid]
+
+    @property
+    def _balancer(self) -> Balancer:
+        return self._connections.balancer
 
     def close(self) -> None:
-        self._http.close()
+        self._connections.http.close()
 
     def persist(self, attempt: Callable[[Send], T], give_up: type[InDoubt | Unavailable]) -> T:
         """Calls `attempt` until it raises no `TryError`. At the deadline, raises `give_up`."""
@@ -148,7 +173,9 @@ class Transport:
         def send(path: str, body: Json | None) -> Json:
             method = "GET" if body is None else "POST"
             try:
-                return _read(self._http.request(method, peer.url + path, json=body, timeout=timeout_s))
+                return _read(
+                    self._connections.http.request(method, peer.url + path, json=body, timeout=timeout_s)
+                )
             except httpx.RequestError as error:
                 raise TryError(str(error) or type(error).__name__) from error
 
@@ -172,13 +199,15 @@ class Transport:
         return send_and_watch if self._balancer.has_other_than(peer) else send
 
     def _is_alive(self, peer: Peer) -> bool:
-        liveness = self._liveness[peer.url]
+        liveness = self._connections.liveness[peer.url]
         with liveness.lock:
             if time.monotonic() < peer.answered_at + _DOUBT_AFTER_S:
                 return True
             if time.monotonic() >= liveness.checked_at + _DOUBT_AFTER_S:
                 try:
-                    self._http.get(peer.url + "/v1/ledger", timeout=_SIGN_OF_LIFE_WITHIN_S + peer.latency_s)
+                    self._connections.http.get(
+                        peer.url + "/v1/ledger", timeout=_SIGN_OF_LIFE_WITHIN_S + peer.latency_s
+                    )
                     liveness.is_alive = True
                 except httpx.RequestError as error:
                     # A node that is stopping takes no new connections, and still answers on the old ones.

@@ -67,7 +67,7 @@ class Record:
 
 
 class Client:
-    """Balances over a few endpoints, retries with the same bytes, and fails over. Threads may share one.
+    """Balances over a few endpoints, retries with the same bytes, and fails over. Threads and forks may share one.
 
     What is not given is read from TOLLGATE_ENDPOINTS, TOLLGATE_TOKEN (or TOLLGATE_TOKEN_FILE) and
     TOLLGATE_CA, and the endpoint defaults to that of `tollgate up`. A call gives up after `deadline_s`, and
