@@ -22,15 +22,16 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
   tollgate feed --cursor feed.cursor --json       go on from where the last run stopped
   tollgate feed --since 1h --until now --json     the last hour, and then exit")]
 pub struct Args {
-    /// Only payments from or to these addresses or keys, separated by commas
+    /// Only payments from or to these addresses or keys, separated by commas. Each invoice has an address of its own
     #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = Address::parse_or_key)]
     owner: Vec<Address>,
     /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<IdRange>,
-    /// Only payments after this time: `now`, a time ago such as 10min, or one in UTC such as 2030-01-31T09:00:00Z
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    since: Option<u64>,
+    /// Only payments with timestamps after this time: a time ago such as 10min, or one in UTC such as 2030-01-31T09:00:00Z.
+    /// With `now`, all that are accepted once the cluster has answered, whatever the clocks say
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
+    since: Option<Start>,
     /// Only payments up to this time. Exit once they have all been printed
     #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "cursor")]
     until: Option<u64>,
@@ -48,6 +49,12 @@ pub struct Args {
     to: ConnectArgs,
 }
 
+#[derive(Clone, Copy)]
+enum Start {
+    Present,
+    After(u64),
+}
+
 pub async fn run(args: Args) -> Result<()> {
     let is_unread = |error: &std::io::Error| error.kind() == ErrorKind::BrokenPipe;
     match print_feed(args).await {
@@ -59,8 +66,11 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn print_feed(args: Args) -> Result<()> {
     let saved = args.cursor.as_deref().map(load_cursor).transpose()?.flatten();
-    let cursor =
-        saved.unwrap_or(FeedCursor::new(args.range.unwrap_or(IdRange::ALL), args.since.unwrap_or(0)));
+    let range = args.range.unwrap_or(IdRange::ALL);
+    let cursor = saved.unwrap_or_else(|| match args.since.unwrap_or(Start::After(0)) {
+        Start::Present => FeedCursor::at_present(range, unix_us(SystemTime::now())),
+        Start::After(time) => FeedCursor::new(range, time),
+    });
     let owners = OwnerFilter::of(args.owner.iter().map(|address| address.0));
     let mut reader = FeedReader::new(args.to.endpoints()?, cursor, owners)?;
     let (mut out, until) = (BufWriter::new(std::io::stdout()), args.until.unwrap_or(u64::MAX));
@@ -147,6 +157,10 @@ fn save_cursor(path: &Path, cursor: &FeedCursor) -> Result<()> {
 
 fn unix_us(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn parse_start(text: &str) -> Result<Start> {
+    if text == "now" { Ok(Start::Present) } else { parse_time(text).map(Start::After) }
 }
 
 fn parse_time(text: &str) -> Result<u64> {

@@ -3,6 +3,7 @@
 import os
 import signal
 import time
+from types import SimpleNamespace
 
 import pytest
 from conftest import Cluster
@@ -49,3 +50,28 @@ def test_a_cursor_resumes_with_no_gap_and_no_copy_while_a_node_hangs(cluster: Cl
 def test_a_token_without_the_scope_is_refused(cluster: Cluster) -> None:
     with pytest.raises(Denied, match="feed"):
         read_to_now(reader(cluster, cluster.token, SecretKey.generate()))
+
+
+def test_a_stored_cursor_that_is_cut_short_anywhere_is_refused(cluster: Cluster) -> None:
+    shop, token = SecretKey.generate(), (cluster.admin / "admin.token").read_text().strip()
+    feed = reader(cluster, token, shop)
+    read_to_now(feed)
+    for length in range(len(feed.cursor)):
+        with pytest.raises(ValueError, match="cursor"):
+            reader(cluster, token, shop, feed.cursor[:length])
+
+
+def test_since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    ahead = SimpleNamespace(time_ns=lambda: time.time_ns() + 3600 * 10**9, sleep=time.sleep)
+    monkeypatch.setattr("tollgate.feed.time", ahead)
+    shop, token = SecretKey.generate(), (cluster.admin / "admin.token").read_text().strip()
+    feed = FeedReader(
+        cluster.endpoints, token=token, ca=cluster.admin / "ca.pem", owners=[shop.public], since="now"
+    )
+    read_to_now(feed)
+    later = cluster.mint(shop, 7)
+    assert [it.signed.payment.coins for it in read_to_now(reader(cluster, token, shop, feed.cursor))] == [
+        later
+    ]

@@ -17,6 +17,8 @@ pub struct FeedCursor {
     pub(crate) ledger: Option<LedgerId>,
     pub(crate) range: IdRange,
     pub(crate) since: u64,
+    /// See [`Self::at_present`]. It is zero for other cursors.
+    pub(crate) began: u64,
     /// The place of each shard, keyed by the shard's first prefix.
     pub(crate) places: BTreeMap<u32, FeedPlace>,
 }
@@ -56,7 +58,15 @@ impl Default for FeedCursor {
 impl FeedCursor {
     /// For the payments whose IDs lie in `range`, and whose timestamps are above `since`, in Unix microseconds.
     pub fn new(range: IdRange, since: u64) -> Self {
-        Self { ledger: None, range, since, places: BTreeMap::new() }
+        Self { ledger: None, range, since, began: 0, places: BTreeMap::new() }
+    }
+
+    /// For the payments that a shard accepts after it is first read, and any with timestamps above `clock`.
+    ///
+    /// No `since` can say "from now on". Timestamps follow ledger time, which is behind after an outage, and the reader's
+    /// clock may be ahead.
+    pub fn at_present(range: IdRange, clock: u64) -> Self {
+        Self { began: clock, ..Self::new(range, 0) }
     }
 
     /// `None` until the first batch.
@@ -107,6 +117,11 @@ impl FeedCursor {
     pub fn awaits_epoch(&self) -> bool {
         self.places.is_empty()
             || (self.places().all(|place| place.is_ended) && covers(self.places(), self.range))
+    }
+
+    /// Whether it is new, or has a place for all of its range. A [part](Self::part) is not whole.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.ledger.is_none() || covers(self.places(), self.range)
     }
 
     /// The batch that takes a cursor which [awaits an epoch](Self::awaits_epoch) into the next one.

@@ -39,14 +39,20 @@ impl OwnerFilter {
             && (self.keys.is_empty() || self.keys.contains(owner))
     }
 
-    /// Narrows the filter to the owners that a credential permits. A credential that lists no owners permits all.
-    pub fn limit_to(&mut self, permitted: BTreeSet<PublicKey>) -> Result<(), FeedError> {
-        if self.keys.is_empty() {
-            self.keys = permitted;
-        } else if !permitted.is_empty() && !self.keys.is_subset(&permitted) {
-            return Err(FeedError::Denied("the credential may not see all of these owners".into()));
-        }
-        Ok(())
+    /// Fails unless a credential for these owners may see all that passes. A credential that lists no owners permits all.
+    ///
+    /// The filter is never narrowed to fit, since its reader would take the feed for complete.
+    pub fn check_within(&self, permitted: &BTreeSet<PublicKey>) -> Result<(), FeedError> {
+        let why = match (permitted.is_empty(), self.keys.is_empty()) {
+            (false, true) => {
+                "the credential may see only some owners, so name those that you want. The key of an invoice is another owner"
+            }
+            (false, false) if !self.keys.is_subset(permitted) => {
+                "the credential may not see all of these owners"
+            }
+            _ => return Ok(()),
+        };
+        Err(FeedError::Denied(why.into()))
     }
 }
 
@@ -61,6 +67,11 @@ pub struct FeedFilter {
 impl FeedRequest {
     pub fn filter(&self) -> FeedFilter {
         FeedFilter { range: self.cursor.range, since: self.cursor.since, owners: self.owners.clone() }
+    }
+
+    /// The filter for the payments that a shard has when it is first read.
+    pub fn opening_filter(&self) -> FeedFilter {
+        FeedFilter { since: self.cursor.since.max(self.cursor.began), ..self.filter() }
     }
 }
 

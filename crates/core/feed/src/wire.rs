@@ -49,10 +49,12 @@ impl FeedCursor {
         v1::FeedCursor::from(self).encode_to_vec()
     }
 
+    /// Refuses a cursor that has lost its end. That can be a valid message, whose reader would leave out shards.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        v1::FeedCursor::decode(bytes)
-            .map_err(|_| FeedError::Invalid("this is not a cursor".into()))?
-            .try_into()
+        let message =
+            v1::FeedCursor::decode(bytes).map_err(|_| FeedError::Invalid("this is not a cursor".into()))?;
+        let cursor = Self::try_from(message)?;
+        require(!bytes.is_empty() && cursor.is_whole(), "the cursor has been cut short").map(|()| cursor)
     }
 }
 
@@ -62,6 +64,7 @@ impl From<&FeedCursor> for v1::FeedCursor {
             ledger: cursor.ledger.map(|ledger| ledger.0.to_vec().into()).unwrap_or_default(),
             range: write_range(cursor.range),
             since: cursor.since,
+            began: cursor.began,
             places: cursor.places().map(write_place).collect(),
         }
     }
@@ -71,7 +74,8 @@ impl TryFrom<v1::FeedCursor> for FeedCursor {
     type Error = FeedError;
 
     fn try_from(message: v1::FeedCursor) -> Result<Self> {
-        let mut cursor = Self::new(read_range(message.range)?, message.since);
+        let mut cursor =
+            Self { began: message.began, ..Self::new(read_range(message.range)?, message.since) };
         if !message.places.is_empty() || !message.ledger.is_empty() {
             cursor.ledger = Some(LedgerId(array(&message.ledger, "a cursor's ledger ID")?));
         }

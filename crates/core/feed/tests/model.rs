@@ -241,14 +241,24 @@ fn a_batch_that_forgets_the_new_shard_of_a_split_is_refused() {
 }
 
 #[test]
-fn a_credential_narrows_a_request_and_is_never_widened_by_one() {
+fn a_stored_cursor_that_is_cut_short_anywhere_is_refused() {
+    let ledger = [ModelEpoch::new(0, 1 << 31, 0, &[])];
+    let mut cursor = FeedCursor::new(IdRange::ALL, 7);
+    cursor.apply(&next_batch(&ledger, &cursor, 0, 1)).unwrap();
+    let bytes = cursor.to_bytes();
+    assert_eq!(FeedCursor::from_bytes(&bytes), Ok(cursor));
+    for length in 0..bytes.len() {
+        assert!(FeedCursor::from_bytes(&bytes[..length]).is_err(), "{length} of {} bytes", bytes.len());
+    }
+}
+
+#[test]
+fn a_request_for_more_than_its_credential_may_see_is_refused() {
     let [a, b] = [1, 2].map(|byte| PublicKey([byte; 32]));
     let limited = |asked: &[PublicKey]| {
-        let mut filter = OwnerFilter::of(asked.iter().copied());
-        filter.limit_to([a].into()).map(|()| [a, b].map(|owner| filter.has(&owner))).ok()
+        let filter = OwnerFilter::of(asked.iter().copied());
+        assert_eq!(filter.check_within(&BTreeSet::new()), Ok(()));
+        filter.check_within(&[a].into()).map(|()| [a, b].map(|owner| filter.has(&owner))).ok()
     };
-    assert_eq!(
-        [limited(&[]), limited(&[a]), limited(&[a, b])],
-        [Some([true, false]), Some([true, false]), None]
-    );
+    assert_eq!([limited(&[]), limited(&[a]), limited(&[a, b])], [None, Some([true, false]), None]);
 }

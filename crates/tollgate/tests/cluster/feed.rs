@@ -1,8 +1,12 @@
 //! The feed on real clusters, with no faults. The scenario `feed` has those.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::process::Stdio;
 use std::time::SystemTime;
 
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
 use tokio::time::timeout;
 use tollgate_admin::{CredentialInfo, Scope};
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Epoch, EpochCut, Predecessor, Store};
@@ -81,13 +85,47 @@ async fn any_endpoint_serves_the_archive_and_then_the_spools_through_splits() {
     assert_exactly(&reads[2], third.clone());
     assert_exactly(&reads[3], all());
 
-    let command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tollgate"))
+    let command = Command::new(env!("CARGO_BIN_EXE_tollgate"))
         .args(["feed", "--until", "now", "--json", "--endpoint", cluster.endpoints[4].url()])
         .output();
     let printed = String::from_utf8(timeout(PATIENCE, command).await.unwrap().unwrap().stdout).unwrap();
     let lines = printed.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let ids = lines.filter_map(|line| Some((line["id"].as_str()?.parse().unwrap(), 0)));
     assert_exactly(&Vec::from_iter(ids), all());
+}
+
+/// A reader's clock that is ahead stands for a ledger time that is behind, as it is after an outage.
+#[tokio::test]
+async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() {
+    let cluster = TestCluster::start().await;
+    let folder = cluster.local.dir();
+    fs::write(folder.join("clock.c"), include_str!("../../../testing/chaos/src/faults/clock.c")).unwrap();
+    let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
+    assert!(Command::new("cc").current_dir(folder).args(arguments).status().await.unwrap().success());
+    fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
+
+    // A replica that lags would give some of these as new. The audit waits until all agree.
+    mint_to(&cluster, &cluster.alice, 20).await;
+    cluster.audit().await;
+
+    let mut feed = Command::from(cluster.local.command());
+    feed.args(["feed", "--since", "now", "--json", "--endpoint", cluster.endpoints[0].url()]);
+    feed.env("LD_PRELOAD", folder.join("clock.so")).env("FAULT_SIZE_FILE", folder.join("offset"));
+    let mut feed = feed.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+    let mut read = Vec::new();
+    let mut read_until = async |time| loop {
+        let line = timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
+        let line: serde_json::Value = serde_json::from_str(&line).unwrap();
+        read.extend(line["id"].as_str().map(|id| (id.parse().unwrap(), 0)));
+        if line["complete_until"].as_u64() > Some(time) {
+            break;
+        }
+    };
+    read_until(0).await;
+    let later = mint_to(&cluster, &cluster.alice, 20).await;
+    read_until(now_us()).await;
+    assert_exactly(&read, later);
 }
 
 #[tokio::test]
@@ -117,12 +155,12 @@ async fn a_token_sees_only_its_own_owners_and_only_until_it_is_revoked() {
     let spend = cluster.sign(&Draft::transfer(vec![coins[0]], vec![to(&bob, 10)]));
     cluster.via(0).submit(&spend).await.unwrap();
 
-    let (mut of_shop, mut of_bob) = (reader(&shop, &[]), reader(&auditor, &[bob.public()]));
+    let (mut of_shop, mut of_bob) = (reader(&shop, &[alice]), reader(&auditor, &[bob.public()]));
     let (shop_read, bob_read) = tokio::join!(read_to_now(&mut of_shop), read_to_now(&mut of_bob));
     assert_exactly(&shop_read.unwrap(), coins.iter().map(|coin| coin.coin.payment).chain([spend.id()]));
     assert_exactly(&bob_read.unwrap(), to_bob.into_iter().chain([spend.id()]));
 
-    for mut refused in [reader(&payer, &[]), reader(&shop, &[alice, bob.public()])] {
+    for mut refused in [reader(&payer, &[]), reader(&shop, &[]), reader(&shop, &[alice, bob.public()])] {
         assert!(matches!(read_to_now(&mut refused).await, Err(FeedError::Denied(_))));
     }
     cluster.admin(0).revoke("shop").await.unwrap();

@@ -13,8 +13,10 @@ from contextlib import closing
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import Literal
 
 import grpc
+from google.protobuf.message import DecodeError
 
 from .errors import Denied, RequestError, RolledBack, TollgateError
 from .payment import SignedPayment
@@ -49,6 +51,21 @@ class _Interrupted(Exception):
     """The call has failed, and another endpoint should be tried."""
 
 
+def _read_cursor(stored: bytes) -> feed_pb2.FeedCursor:
+    """A cursor that has lost its end can be a valid message, whose reader would leave out shards."""
+    try:
+        cursor = feed_pb2.FeedCursor.FromString(stored)
+    except DecodeError as error:
+        raise ValueError("this is not a cursor") from error
+    unread, last = cursor.range.first, cursor.range.last if cursor.HasField("range") else 0xFFFF_FFFF
+    for place in sorted(cursor.places, key=lambda place: place.range.first):
+        if place.range.first <= unread:
+            unread = place.range.last + 1
+    if not stored or ((cursor.ledger or cursor.places) and unread <= last):
+        raise ValueError("the cursor has been cut short")
+    return cursor
+
+
 class FeedReader:
     """Gives each wanted payment once, in its shard's order, and reconnects for as long as it takes.
 
@@ -57,6 +74,8 @@ class FeedReader:
 
     `since` (a timestamp) and `id_range` (the first and last four-byte prefix) are kept in the cursor, and are
     ignored if one is given. `owners` are keys in hex, and must be the same for the life of a cursor.
+
+    To begin at the present, say `since="now"`. A reading of your clock would skip payments while ledger time is behind it.
     """
 
     def __init__(
@@ -67,7 +86,7 @@ class FeedReader:
         ca: str | os.PathLike[str] | None = None,
         cursor: bytes | None = None,
         owners: Iterable[str] = (),
-        since: int = 0,
+        since: int | Literal["now"] = 0,
         id_range: tuple[int, int] = (0, 0xFFFF_FFFF),
     ) -> None:
         urls = [endpoint.strip().rstrip("/") for endpoint in endpoints]
@@ -78,9 +97,12 @@ class FeedReader:
         self._ca = Path(ca).read_bytes() if ca else None
         self._owners = [bytes.fromhex(owner) for owner in owners]
         wanted = feed_pb2.PrefixRange(first=id_range[0], last=id_range[1])
-        self._start = feed_pb2.FeedCursor(range=wanted, since=since)
+        if since != "now":
+            self._start = feed_pb2.FeedCursor(range=wanted, since=since)
+        else:
+            self._start = feed_pb2.FeedCursor(range=wanted, began=time.time_ns() // 1000)
         if cursor is not None:
-            self._start = feed_pb2.FeedCursor.FromString(cursor)
+            self._start = _read_cursor(cursor)
         self._places = {place.range.first: place for place in self._start.places}
         self.trouble: str | None = None
         """Why the last call failed, until another succeeds. The reader is trying again by itself."""

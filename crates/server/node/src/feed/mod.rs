@@ -58,6 +58,7 @@ struct ServedFeedCall<'a> {
     node: &'a Node,
     client: ClientId,
     filter: &'a FeedFilter,
+    opening_filter: &'a FeedFilter,
     /// Set if the epoch is over, and so is all in the archive.
     cut: Option<&'a EpochCut>,
     reads: Semaphore,
@@ -88,7 +89,7 @@ async fn serve(
     request: FeedRequest,
     sender: &mpsc::Sender<Result<FeedBatch, FeedError>>,
 ) -> Result<(), FeedError> {
-    let (filter, mut cursor) = (request.filter(), request.cursor);
+    let (filter, opening_filter, mut cursor) = (&request.filter(), &request.opening_filter(), request.cursor);
     if cursor.ledger().is_some_and(|ledger| ledger != node.ledger.id) {
         return Err(FeedError::Invalid("the cursor is another ledger's".into()));
     }
@@ -98,8 +99,14 @@ async fn serve(
         if let Some(cut) = cut {
             cursor.places().try_for_each(|place| place.check_kept(cut))?;
         }
-        let call =
-            ServedFeedCall { node, client, filter: &filter, cut, reads: Semaphore::new(READS_AT_ONCE) };
+        let call = ServedFeedCall {
+            node,
+            client,
+            filter,
+            opening_filter,
+            cut,
+            reads: Semaphore::new(READS_AT_ONCE),
+        };
         let open = cursor.places().filter(|place| !place.is_ended);
         let mut streams: FuturesUnordered<_> =
             open.map(|place| StreamReader::new(&call, *place).next()).collect();

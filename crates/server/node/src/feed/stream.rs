@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tollgate_archive::{EpochCut, OpenSegment, StreamCursor};
-use tollgate_feed::{FeedBatch, FeedError, FeedPlace};
+use tollgate_feed::{FeedBatch, FeedError, FeedFilter, FeedPlace};
 use tollgate_topology::NodeId;
 
 use super::pace::{PacedRead, RecordSource};
@@ -30,6 +30,9 @@ pub(super) struct StreamReader<'a> {
     place: FeedPlace,
     segment: Option<OpenSegment>,
     has_searched: bool,
+    /// The stream is being read for the first time, and has neither reached its end nor had to wait. So its records are
+    /// from before the reader began.
+    is_opening: bool,
     /// The last read found no more, so the next one waits.
     is_at_end: bool,
     trust_follower_until: Instant,
@@ -45,6 +48,7 @@ impl<'a> StreamReader<'a> {
             place,
             segment: None,
             has_searched: false,
+            is_opening: place.is_unread(),
             is_at_end: false,
             trust_follower_until,
             peer_turn: 0,
@@ -56,7 +60,7 @@ impl<'a> StreamReader<'a> {
         let open = batch.places().iter().filter(|place| !place.is_ended);
         let reader = |&place: &FeedPlace| match place.range == self.place.range {
             true => Self { place, segment: self.segment.clone(), ..self },
-            false => Self::new(self.call, place),
+            false => Self { is_opening: self.is_opening, ..Self::new(self.call, place) },
         };
         open.map(reader).collect()
     }
@@ -75,6 +79,7 @@ impl<'a> StreamReader<'a> {
             // Boxed, since a call may have thousands of places, of which only a few are being read.
             let outcome = Box::pin(self.read(&mut read)).await;
             read.finish();
+            self.is_opening &= !self.is_at_end;
             match outcome {
                 Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
                 Ok(_) => failing = None,
@@ -91,6 +96,10 @@ impl<'a> StreamReader<'a> {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    fn filter(&self) -> &'a FeedFilter {
+        if self.is_opening { self.call.opening_filter } else { self.call.filter }
     }
 
     async fn read(&mut self, read: &mut PacedRead<'_>) -> Result<FeedBatch, FeedError> {
@@ -118,7 +127,7 @@ impl<'a> StreamReader<'a> {
 
     /// An answer with no records counts only from a leader, or from a follower that is still trusted.
     async fn read_spools(&mut self, read: &mut PacedRead<'_>) -> SpoolAnswer {
-        let ServedFeedCall { node, client, filter, .. } = *self.call;
+        let (&ServedFeedCall { node, client, .. }, filter) = (self.call, self.filter());
         let here = read_here(node, self.place, filter, read).await;
         match here {
             SpoolAnswer::Read { has_records: false, is_leader: false, .. } => {
@@ -161,7 +170,7 @@ impl<'a> StreamReader<'a> {
 
     /// `None` if the archive does not have the next record.
     async fn read_archive(&mut self, read: &mut PacedRead<'_>) -> Result<Option<FeedBatch>, FeedError> {
-        let ServedFeedCall { node, filter, cut, .. } = *self.call;
+        let (&ServedFeedCall { node, cut, .. }, filter) = (self.call, self.filter());
         let (archive, place @ FeedPlace { epoch, position, serial, .. }) = (&node.archive.stores, self.place);
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
         if self.segment.is_none() {
@@ -185,7 +194,7 @@ impl<'a> StreamReader<'a> {
 
     /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer.
     async fn skip_unwanted(&mut self, read: &mut PacedRead<'_>) -> Option<FeedBatch> {
-        let ServedFeedCall { node, filter, cut, .. } = *self.call;
+        let (&ServedFeedCall { node, cut, .. }, filter) = (self.call, self.filter());
         let time = match cut {
             None => filter.since(),
             Some(EpochCut::Time(time)) => filter.since().min(*time),

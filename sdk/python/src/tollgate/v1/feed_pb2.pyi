@@ -25,16 +25,18 @@ class PrefixRange(_message.Message):
     def __init__(self, first: _Optional[int] = ..., last: _Optional[int] = ...) -> None: ...
 
 class FeedCursor(_message.Message):
-    __slots__ = ("ledger", "range", "since", "places")
+    __slots__ = ("ledger", "range", "since", "places", "began")
     LEDGER_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     SINCE_FIELD_NUMBER: _ClassVar[int]
     PLACES_FIELD_NUMBER: _ClassVar[int]
+    BEGAN_FIELD_NUMBER: _ClassVar[int]
     ledger: bytes
     range: PrefixRange
     since: int
     places: _containers.RepeatedCompositeFieldContainer[FeedPlace]
-    def __init__(self, ledger: _Optional[bytes] = ..., range: _Optional[_Union[PrefixRange, _Mapping]] = ..., since: _Optional[int] = ..., places: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ...) -> None: ...
+    began: int
+    def __init__(self, ledger: _Optional[bytes] = ..., range: _Optional[_Union[PrefixRange, _Mapping]] = ..., since: _Optional[int] = ..., places: _Optional[_Iterable[_Union[FeedPlace, _Mapping]]] = ..., began: _Optional[int] = ...) -> None: ...
 
 class FeedPlace(_message.Message):
     __slots__ = ("epoch", "range", "position", "serial", "watermark", "is_ended")
