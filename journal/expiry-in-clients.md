@@ -3,7 +3,7 @@
 - **Decision:** A client signs a payment again only after `expired`. An import takes its expiries from a fixed series (a *ladder*
   of *rungs*) and uses the ledger as its only record. A sweep has one expiry, which its caller saves. A client counts from the
   earlier of its own clock and a node's.
-- **Status:** In force, since 9394258.
+- **Status:** In force, since 9394258. An import now [finds its earlier mints in the feed](bug-import-mints-twice.md), and has no pilots.
 - **Key figure:** 2,000 random histories of seven imports that overlap, are killed and come late mint every row once. The price is one status query for each five minutes of the ledger's age, which is 105,120 a year.
 - **What lost:** A file of what the import has signed, one expiry for a whole import, a ladder for each mint, one mint followed by transfers, and a sweep that finds its expiry by searching. We chose by reasoning, and built none of them.
 

@@ -1,5 +1,6 @@
 //! `import`, `bench` and `vouch`, as a user runs them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -62,6 +63,26 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
         };
         assert_eq!(cluster.via(0).coin(coin).await.unwrap(), CoinState::Unspent(output));
     }
+}
+
+#[tokio::test]
+async fn a_row_is_minted_once_whatever_its_place_and_its_neighbours() {
+    let cluster = TestCluster::start().await;
+    let import = async |amounts: &[u64], flags: &str| {
+        let rows: String =
+            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
+        fs::write(cluster.local.dir().join("rows.csv"), rows).unwrap();
+        json_of(tollgate(&cluster, &format!("import rows.csv --json{flags}")));
+        let ids = fs::read_to_string(cluster.local.dir().join("rows.coins.csv")).unwrap();
+        (cluster.audit().await.minted, BTreeSet::from_iter(ids.lines().skip(1).map(String::from)))
+    };
+    let first = import(&[1, 10, 10, 100], "").await;
+    assert_eq!((first.0, first.1.len()), (121, 4));
+    assert_eq!(import(&[10, 100, 1, 10], "").await, first);
+
+    let (minted, ids) = import(&[1000, 10, 10, 10, 1], "").await;
+    assert_eq!((minted, ids.intersection(&first.1).count()), (1131, 3));
+    assert_eq!(import(&[10], " --set another").await.0, 1141);
 }
 
 #[test]

@@ -1,12 +1,11 @@
 //! Clients that are cut off, and come back after their payments' expiry.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use tollgate_bench::ProgressBar;
-use tollgate_bulk::{Ladder, Minter};
+use tollgate_bulk::{ImportRows, Ladder, Minter};
 use tollgate_client::{PaymentState, SweepError};
 use tollgate_payment::{Draft, Expiry, PaymentId};
 
@@ -21,18 +20,19 @@ async fn outlast(cluster: &TestCluster, near: PaymentId, expiry: Expiry) {
     eventually("the expiry to pass", has_expired).await;
 }
 
+/// Imports so many identical rows, and returns the expiry of each one's mint.
+async fn import(cluster: &TestCluster, ladder: Ladder, rows: u64, progress: &ProgressBar) -> Vec<Expiry> {
+    let mut rows = ImportRows::new("", vec![to(&cluster.alice, 1); rows as usize]).unwrap();
+    let minter = Minter::connect(&cluster.endpoints, cluster.ledger, &cluster.issuer, progress).await;
+    ladder.mint_once(&mut minter.unwrap(), &mut rows).await.unwrap();
+    rows.into_coins().map(|row| row.unwrap().1.payment.expiry()).collect()
+}
+
 #[tokio::test]
 async fn imports_that_overlap_and_are_cut_off_across_many_expiries_mint_once() {
     const MINTS: u64 = 20_000;
     let cluster = TestCluster::start().await;
-    let ladder = Ladder::new(Expiry(cluster.ledger.id.founded() - 100), 1);
-    let mints: Arc<[Draft]> =
-        (0..MINTS).map(|nonce| Draft::mint(nonce, vec![to(&cluster.alice, 1)])).collect();
-    let import = async |progress: &ProgressBar| {
-        let mut minter =
-            Minter::connect(&cluster.endpoints, cluster.ledger, &cluster.issuer, progress).await.unwrap();
-        { ladder }.mint_once(&mut minter, &mints).await.unwrap()
-    };
+    let import = async |progress: &ProgressBar| import(&cluster, Ladder::new(1), MINTS, progress).await;
 
     for cut_after in [1, MINTS / 10, MINTS / 3] {
         let progress = ProgressBar::hidden();
@@ -86,24 +86,20 @@ async fn an_import_that_is_run_again_below_the_horizon_mints_nothing() {
     let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
     settings.horizon_grace_s = 0;
     eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
-    let ladder = Ladder::new(Expiry(cluster.ledger.id.founded() - 1_000), 2);
-    let mints: Arc<[Draft]> =
-        (0..MINTS).map(|nonce| Draft::mint(nonce, vec![to(&cluster.alice, 1)])).collect();
-    let import = async |cluster: &TestCluster| {
-        let progress = ProgressBar::hidden();
-        let minter = Minter::connect(&cluster.endpoints, cluster.ledger, &cluster.issuer, &progress).await;
-        { ladder }.mint_once(&mut minter.unwrap(), &mints).await.unwrap()
-    };
+    let import =
+        async |cluster: &TestCluster| import(cluster, Ladder::new(2), MINTS, &ProgressBar::hidden()).await;
     let expiries = import(&cluster).await;
     let last = expiries.iter().max().unwrap().0;
     let has_passed = async || cluster.shards().await.iter().all(|shard| shard.horizon > last).then_some(());
     eventually("every horizon to pass the mints", has_passed).await;
     assert_eq!(import(&cluster).await, expiries);
 
-    // While the sealed files are moved away, the import must wait, and must not take the mints for expired.
-    let (epochs, away) = (cluster.local.archive_dir().join("epochs"), cluster.local.dir().join("away"));
-    std::fs::rename(&epochs, &away).unwrap();
-    assert!(timeout(Duration::from_secs(2), import(&cluster)).await.is_err());
+    // While the archive is moved away, the import must wait, and must not take the rows for new.
+    for store in cluster.local.archive_dirs() {
+        std::fs::rename(store.join("epochs"), store.with_extension("away")).unwrap();
+    }
+    // An import takes up to 5 s to find the present.
+    assert!(timeout(Duration::from_secs(8), import(&cluster)).await.is_err());
     let audit = cluster.audit().await;
     assert_eq!((audit.minted, audit.coins), (MINTS.into(), MINTS));
 }

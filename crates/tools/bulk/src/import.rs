@@ -1,47 +1,41 @@
 //! `tollgate import`: an existing set of coins becomes mints.
 //!
-//! The file is read twice. The first reading checks every row, and takes a fingerprint of them all. The
-//! second makes the mints, each with its number as nonce and the fingerprint as reference. So the same rows
-//! always give the same mints, and two different sets never share one. A [`Ladder`] chooses their expiries so that
-//! each is accepted once.
+//! The file is read once, into memory, so what is minted is what was checked. A [`Ladder`] then mints each row once.
 
-use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder, Trim};
 use indicatif::HumanCount;
 use serde_json::json;
-use sha2::{Digest, Sha256};
-use tokio::task::spawn_blocking;
 use tollgate_client::{ConnectArgs, wallet::IssuerArgs};
 use tollgate_durable::Readers;
-use tollgate_payment::{Address, Draft, Expiry, Output};
+use tollgate_payment::{Address, Output};
 
 use crate::minting::Minter;
-use crate::once::Ladder;
+use crate::once::{ImportRows, Ladder};
 use crate::progress::bar;
 
-/// Changing either would change the coins' IDs, and so make an earlier import unsafe to repeat.
-const ROWS_PER_MINT: usize = 16;
-/// Three groups are in memory at a time, of about 50 MB each: one being read, one being minted and one being written
-/// out.
-const MINTS_PER_GROUP: u64 = 65_536;
 const MOST_ERRORS_SHOWN: usize = 20;
 
 /// Load an existing set of coins in bulk
 ///
-/// Nothing is minted unless every row is good. Importing the same rows again changes nothing, so an import
-/// that was interrupted is simply repeated: at any later time, from any machine, even while the first is running. It
-/// finds its earlier mints on the ledger, and needs no files of its own. A file with any other rows is a new set, and
-/// is minted in full.
+/// Nothing is minted unless every row is good. A row that has been imported is never minted again, whatever its place
+/// in the file and whatever other rows are there. So an import that was interrupted, or whose file has grown, is simply
+/// repeated: at any later time, from any machine, even while the first is running. Identical rows of one file are
+/// different coins. A row whose owner or amount has been changed is a new row, and its old coin remains.
+///
+/// It finds its earlier mints by reading the whole feed, so its credential needs the scopes `pay` and `feed`.
 #[derive(clap::Args)]
 pub struct Args {
     /// A CSV file with a row for each coin: the owner's address or public key, and the amount. It may have a header
     file: PathBuf,
+    /// The name of this set of coins. Give each file of a set that comes in parts a name of its own, or a row that is
+    /// in two of them is minted only once. Under another name, every row is minted again
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    set: String,
     /// Where to write the rows with their coin IDs [default: FILE with the extension .coins.csv]
     #[arg(long, value_name = "FILE")]
     coins_out: Option<PathBuf>,
@@ -57,57 +51,71 @@ pub struct Args {
     connect: ConnectArgs,
 }
 
-/// What the first reading found.
+/// What the file holds.
 #[derive(Debug)]
 struct CoinSet {
-    coins: u64,
+    outputs: Vec<Output>,
     total: u64,
-    fingerprint: [u8; 32],
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let started = Instant::now();
-    let set = check(&args.file)?;
+    let (started, version) = (Instant::now(), version_of(&args.file)?);
+    let CoinSet { outputs, total } = check(&args.file)?;
+    let (coins, mut earlier) = (outputs.len() as u64, None);
     let coins_out = args.coins_out.clone().unwrap_or_else(|| args.file.with_extension("coins.csv"));
     if !args.check {
         let same_file = coins_out.canonicalize().ok() == Some(args.file.canonicalize()?);
         ensure!(!same_file, "the coin IDs would overwrite the file that is being imported");
         let (issuer, ledger) = (args.issuer.key()?, args.connect.client()?.ledger().await?);
-        let progress = bar("Importing", set.coins);
-        let minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
+        let (mut rows, progress) = (ImportRows::new(&args.set, outputs)?, bar("Importing", coins));
+        let mut minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
+        // The last row of a file that is still being written may have lost some digits of its amount.
+        ensure!(
+            version_of(&args.file)? == version,
+            "nothing was imported, because the file is still changing"
+        );
         let cannot_write = || format!("cannot write {}", coins_out.display());
         let ids = tollgate_durable::Draft::new(&coins_out, Readers::Anyone).with_context(cannot_write)?;
-        let writer = BufWriter::new(ids.file().try_clone()?);
-        mint(&args.file, set.fingerprint, minter, Ladder::of(ledger.id), writer).await?;
+        earlier = Some(Ladder::default().mint_once(&mut minter, &mut rows).await?);
+        write_ids(BufWriter::new(ids.file()), rows).with_context(cannot_write)?;
         ids.replace().with_context(cannot_write)?;
     }
 
-    let (CoinSet { coins, total, .. }, seconds) = (set, started.elapsed().as_secs_f64());
+    let seconds = started.elapsed().as_secs_f64();
     let what = format!("{} coins worth {}", HumanCount(coins), HumanCount(total));
     if args.json {
-        let coins_out = (!args.check).then_some(coins_out);
-        println!(
-            "{}",
-            json!({ "coins": coins, "total": total.to_string(), "seconds": seconds, "coins_out": coins_out })
-        );
+        let (total, coins_out) = (total.to_string(), (!args.check).then_some(coins_out));
+        let outcome = json!({
+            "coins": coins, "total": total, "minted_earlier": earlier, "seconds": seconds, "coins_out": coins_out,
+        });
+        println!("{outcome}");
     } else if args.check {
         println!("The file is good: {what}.");
     } else {
         println!("Imported {what} in {seconds:.1} s. Their IDs are in {}.", coins_out.display());
+        if let Some(earlier @ 1..) = earlier {
+            let earlier = HumanCount(earlier);
+            println!(
+                "An earlier import had minted {earlier} of them, and those were not minted again. See --set in --help."
+            );
+        }
     }
     Ok(())
 }
 
+fn version_of(file: &Path) -> Result<(u64, SystemTime)> {
+    let metadata = file.metadata().with_context(|| format!("cannot read {}", file.display()))?;
+    Ok((metadata.len(), metadata.modified()?))
+}
+
 fn check(file: &Path) -> Result<CoinSet> {
-    let (mut coins, mut total, mut fingerprint) = (0, 0u128, Sha256::new());
+    let (mut outputs, mut total) = (Vec::new(), 0u128);
     let (mut bad_rows, mut errors) = (0, String::new());
     for row in rows(file)? {
         match row {
-            Ok(Output { owner, amount }) => {
-                coins += 1;
-                total += u128::from(amount.get());
-                fingerprint.update(owner.0);
-                fingerprint.update(amount.get().to_be_bytes());
+            Ok(output) => {
+                total += u128::from(output.amount.get());
+                outputs.push(output);
             }
             Err(error) if error.is::<csv::Error>() => {
                 return Err(error.context(format!("cannot read {}", file.display())));
@@ -121,62 +129,19 @@ fn check(file: &Path) -> Result<CoinSet> {
         }
     }
     ensure!(bad_rows == 0, "nothing was imported, because {bad_rows} of the rows cannot be used:{errors}");
-    ensure!(coins > 0, "{} holds no coins", file.display());
+    ensure!(!outputs.is_empty(), "{} holds no coins", file.display());
     let total =
         total.try_into().ok().with_context(|| format!("the amounts add up to more than {}", u64::MAX))?;
-    Ok(CoinSet { coins, total, fingerprint: fingerprint.finalize().into() })
+    Ok(CoinSet { outputs, total })
 }
 
-/// Mints the rows, and writes them to `ids` with their coin IDs.
-async fn mint(
-    file: &Path,
-    fingerprint: [u8; 32],
-    mut minter: Minter,
-    mut ladder: Ladder,
-    mut ids: BufWriter<File>,
-) -> Result<()> {
+fn write_ids(mut ids: impl Write, rows: ImportRows) -> Result<()> {
     writeln!(ids, "owner,amount,coin")?;
-    let read = |mut rows, first| spawn_blocking(move || (next_group(&mut rows, first, fingerprint), rows));
-    let (mut reading, mut writing) = (read(rows(file)?, 0), spawn_blocking(|| Ok(ids)));
-    for group in 1.. {
-        let (mints, rows) = reading.await?;
-        let mints = mints?;
-        if mints.is_empty() {
-            break;
-        }
-        reading = read(rows, group * MINTS_PER_GROUP);
-        let expiries = ladder.mint_once(&mut minter, &mints).await?;
-        let ids = writing.await??;
-        writing = spawn_blocking(move || write_ids(ids, &mints, expiries));
+    for row in rows.into_coins() {
+        let (Output { owner, amount }, coin) = row?;
+        writeln!(ids, "{owner},{amount},{coin}")?;
     }
-    Ok(writing.await??.flush()?)
-}
-
-/// The mints from number `first` on. It is empty at the end of the file.
-fn next_group(
-    rows: &mut impl Iterator<Item = Result<Output>>,
-    first: u64,
-    fingerprint: [u8; 32],
-) -> Result<Arc<[Draft]>> {
-    let mut mints = Vec::new();
-    for number in first..first + MINTS_PER_GROUP {
-        let outputs: Vec<Output> = rows.take(ROWS_PER_MINT).collect::<Result<_>>()?;
-        if outputs.is_empty() {
-            break;
-        }
-        mints.push(Draft { reference: fingerprint.into(), ..Draft::mint(number, outputs) });
-    }
-    Ok(mints.into())
-}
-
-fn write_ids<W: Write>(mut ids: W, mints: &[Draft], expiries: Vec<Expiry>) -> Result<W> {
-    for (mint, expiry) in mints.iter().zip(expiries) {
-        let id = mint.clone().expiring(expiry).seal()?.id().to_string();
-        for (index, Output { owner, amount }) in mint.outputs.iter().enumerate() {
-            writeln!(ids, "{owner},{amount},{id}:{index}")?;
-        }
-    }
-    Ok(ids)
+    Ok(ids.flush()?)
 }
 
 fn rows(file: &Path) -> Result<impl Iterator<Item = Result<Output>> + use<>> {
@@ -224,16 +189,16 @@ mod tests {
     #[test]
     fn an_owner_may_be_an_address_and_is_never_a_weak_key() {
         let address = Address("ab".repeat(32).parse().unwrap());
-        let fingerprint = |text: &str| check_text(text).unwrap().fingerprint;
-        assert_eq!(fingerprint(&format!("{address},5")), fingerprint("KEY,5"));
+        let outputs = |text: &str| check_text(text).unwrap().outputs;
+        assert_eq!(outputs(&format!("{address},5")), outputs("KEY,5"));
         let error = check_text(&format!("{},5", "00".repeat(32))).unwrap_err();
         assert!(error.to_string().contains("line 1: anybody can sign"));
     }
 
     #[test]
-    fn the_fingerprint_depends_on_the_rows_and_not_on_how_they_are_written() {
-        let fingerprint = |text| check_text(text).unwrap().fingerprint;
-        assert_eq!(fingerprint("KEY,5\nKEY,7"), fingerprint("Owner,Amount\r\n\"KEY\", 5\r\n\r\nKEY,7\r\n"));
-        assert_ne!(fingerprint("KEY,5\nKEY,7"), fingerprint("KEY,5\nKEY,8"));
+    fn the_rows_do_not_depend_on_how_they_are_written() {
+        let outputs = |text| check_text(text).unwrap().outputs;
+        assert_eq!(outputs("KEY,5\nKEY,7"), outputs("Owner,Amount\r\n\"KEY\", 5\r\n\r\nKEY,7\r\n"));
+        assert_ne!(outputs("KEY,5\nKEY,7"), outputs("KEY,5\nKEY,8"));
     }
 }

@@ -6,15 +6,17 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
+use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_client::{Endpoint, Timeouts};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Ledger, Payment, PaymentId, PaymentStatus, SecretKey, Verdict,
+    ClientRequest, ClientResponse, Expiry, Ledger, Payment, PaymentId, PaymentStatus, SecretKey,
+    SignedPayment, Verdict,
 };
 
 use crate::once::MintService;
@@ -63,6 +65,9 @@ pub async fn mint_all(
 /// The issuer's connection to a cluster.
 pub struct Minter {
     dispatcher: Dispatcher<MintRequest>,
+    endpoints: Vec<Endpoint>,
+    /// It is opened when it is first read, since only an import needs it.
+    feed: Option<FeedReader>,
     ledger: Ledger,
     issuer: SecretKey,
     most_open: usize,
@@ -83,6 +88,8 @@ impl Minter {
         let policy = Policy::balanced(endpoints, LINKS);
         Ok(Self {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
+            endpoints: endpoints.to_vec(),
+            feed: None,
             ledger,
             issuer: issuer.clone(),
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
@@ -168,19 +175,45 @@ impl MintService for Minter {
         Ok(expired)
     }
 
-    async fn first_unexpired(&mut self, ids: Vec<PaymentId>) -> Result<Option<usize>> {
+    async fn has_passed(&mut self, expiry: Expiry) -> Result<bool> {
         let (sender, chunks) = crossbeam_channel::unbounded();
-        let query = |(position, id)| (MintRequest { position, coins: 0 }, ClientRequest::Status(id));
-        ids.into_iter().enumerate().try_for_each(move |id| sender.send(vec![query(id)]))?;
-        let mut unexpired = Vec::new();
-        let hear = |request: MintRequest, response| {
-            unexpired.extend(
-                (response != ClientResponse::Status(PaymentStatus::Expired)).then_some(request.position),
-            );
+        let invented = ClientRequest::Status(PaymentId([0; 32]).with_expiry(expiry));
+        { sender }.send(vec![(MintRequest { position: 0, coins: 0 }, invented)])?;
+        let mut has_passed = false;
+        let hear = |_, response| {
+            has_passed = response == ClientResponse::Status(PaymentStatus::Expired);
             Ok(())
         };
         self.ask_all(chunks, hear).await?;
-        Ok(unexpired.into_iter().min())
+        Ok(has_passed)
+    }
+
+    async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {
+        let feed = match &mut self.feed {
+            Some(feed) => feed,
+            none => none.insert(FeedReader::new(
+                self.endpoints.clone(),
+                FeedCursor::default(),
+                OwnerFilter::default(),
+            )?),
+        };
+        let (began, complete) = (Instant::now(), feed.complete_until());
+        loop {
+            let read = feed
+                .next()
+                .await
+                .context("an import reads the whole feed, to find what is minted already")?;
+            if !read.is_empty() || feed.complete_until() > complete {
+                let payments =
+                    read.into_iter().map(|it| Ok(SignedPayment::decode(it.signed)?.into_payment()));
+                return Ok((payments.collect::<Result<_>>()?, feed.complete_until()));
+            }
+            let why = feed.trouble().unwrap_or("ledger time stands still");
+            ensure!(
+                began.elapsed() < GIVE_UP_AFTER,
+                "the feed has not moved for {GIVE_UP_AFTER:?}: {why}. It is safe to import again"
+            );
+        }
     }
 }
 

@@ -1,30 +1,32 @@
-//! Minting a list of mints exactly once, with no record of earlier runs and no clock.
+//! Minting each row of a list exactly once, with no record of earlier runs and no clock.
+//!
+//! Each row has a mint of its own, which depends on nothing but the row, the name of its set, and how many identical rows
+//! come before it. So lists that are ordered differently, or that overlap, agree on the mints that they share.
 //!
 //! A mint has no inputs, so nothing stops two copies with different expiries from both being accepted. Here the
-//! expiries come from a fixed series, the *ladder*. It has one expiry, or *rung*, every five minutes from a day before
-//! the ledger's founding. Two rules hold.
+//! expiries come from a fixed series, the *ladder*. It has one expiry, or *rung*, every five minutes. One rule holds:
 //!
-//! 1. A mint is signed for a rung only if it is known not to have been accepted at any lower one.
-//! 2. Of the mints that are left at a rung, the first is the *pilot*. No other is signed for that rung until the
-//!    pilot has been accepted at it.
+//! **A row is signed for a rung only if the feed is complete past all lower rungs, and has not given its mint.**
 //!
-//! By rule 2, one `expired` for the pilot shows that nobody signed anything else for that rung, so an unused rung costs
-//! one status query. Every step depends only on final answers. So any run, at any time and beside any other, signs the
-//! same payments, and a repeated run gets the same answer for each as the first run did.
+//! No timestamp is past its payment's expiry, so that mint can never be accepted at a lower rung. Runs that sign it for
+//! the same rung sign the same payment.
 
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use tollgate_payment::{Draft, Expiry, LedgerId, Payment, PaymentId};
+use rayon::prelude::*;
+use sha2::{Digest, Sha256};
+use tollgate_payment::{CoinId, Draft, Expiry, Output, Payment, PaymentKind};
 
 /// Changing this constant or the next would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
-/// The ladder starts this long before the founding, in case the founder's clock was fast.
-const HEAD_START_SECONDS: u32 = 86_400;
+const SET_DOMAIN: &[u8] = b"tollgate/import/v2";
+/// The rest of a group is signed in vain when its rung passes. So groups begin small at each rung, and double.
+const SMALLEST_GROUP: usize = 1 << 10;
+const LARGEST_GROUP: usize = 1 << 18;
+const MICROSECONDS: u64 = 1_000_000;
 
-const MOST_RUNGS_ASKED_AT_ONCE: usize = 4096;
-
-/// The two things that [`Ladder`] asks of a cluster. Each waits for final answers.
+/// What [`Ladder`] asks of a cluster. Each call waits for final answers.
 pub trait MintService {
     /// Signs and submits the mints. Returns the positions of those that expired; the others were accepted.
     fn submit(
@@ -32,114 +34,184 @@ pub trait MintService {
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     ) -> impl Future<Output = Result<Vec<usize>>>;
 
-    /// The position of the first of `ids` whose status is not `expired`.
-    fn first_unexpired(&mut self, ids: Vec<PaymentId>) -> impl Future<Output = Result<Option<usize>>>;
+    /// Whether the ledger time of one shard, always the same, is past `expiry`.
+    fn has_passed(&mut self, expiry: Expiry) -> impl Future<Output = Result<bool>>;
+
+    /// The next payments of the whole feed, from the ledger's beginning, and the time up to which it is then complete.
+    fn read_feed(&mut self) -> impl Future<Output = Result<(Vec<Payment>, u64)>>;
 }
 
-/// A position on the ladder of expiries.
+/// The rows of one run, and what has become of them. It takes 56 bytes for each.
+pub struct ImportRows {
+    /// In the order of their keys.
+    rows: Vec<Row>,
+    /// The reference of all the set's mints.
+    set: [u8; 32],
+}
+
+#[derive(Clone, Copy)]
+struct Row {
+    output: Output,
+    /// How many identical rows come before it. This is its mint's nonce.
+    copy: u32,
+    position: u32,
+    /// The expiry with which its mint was accepted.
+    expiry: Option<Expiry>,
+}
+
+fn key(Output { owner, amount }: Output, copy: u64) -> ([u8; 32], u64, u64) {
+    (owner.0, amount.get(), copy)
+}
+
+impl Row {
+    fn mint(&self, set: [u8; 32], expiry: Expiry) -> Result<Payment> {
+        let draft = Draft { reference: set.into(), ..Draft::mint(self.copy.into(), vec![self.output]) };
+        Ok(draft.expiring(expiry).seal()?)
+    }
+}
+
+impl ImportRows {
+    pub fn new(set: &str, outputs: impl IntoIterator<Item = Output>) -> Result<Self> {
+        let row = |(position, output): (usize, _)| {
+            Ok(Row { output, copy: 0, position: position.try_into().context("too many rows")?, expiry: None })
+        };
+        let mut rows: Vec<Row> = outputs.into_iter().enumerate().map(row).collect::<Result<_>>()?;
+        rows.par_sort_unstable_by_key(|row| key(row.output, row.position.into()));
+        for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
+            identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
+        }
+        Ok(Self { rows, set: Sha256::new().chain_update(SET_DOMAIN).chain_update(set).finalize().into() })
+    }
+
+    /// Each row with its coin, in the order in which they were given. Every row must have been minted.
+    pub fn into_coins(self) -> impl Iterator<Item = Result<(Output, CoinId)>> {
+        let Self { mut rows, set } = self;
+        rows.par_sort_unstable_by_key(|row| row.position);
+        rows.into_iter().map(move |row| {
+            Ok((row.output, row.mint(set, row.expiry.context("a row was not minted")?)?.id().coin(0)))
+        })
+    }
+
+    /// Takes note of an accepted payment, if it is the mint of one of these rows.
+    fn note(&mut self, payment: &Payment) {
+        if payment.kind() == PaymentKind::Mint
+            && payment.reference() == self.set
+            && payment.output_count() == 1
+        {
+            let wanted = key(payment.output(0), payment.nonce());
+            if let Ok(at) = self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())) {
+                self.rows[at].expiry = Some(payment.expiry());
+            }
+        }
+    }
+}
+
+/// The series of expiries. Every run on one ledger must use the same.
 #[derive(Debug, Clone, Copy)]
 pub struct Ladder {
-    rung: Expiry,
     step_seconds: u32,
 }
 
+impl Default for Ladder {
+    fn default() -> Self {
+        Self::new(RUNG_SECONDS)
+    }
+}
+
 impl Ladder {
-    pub fn of(ledger: LedgerId) -> Self {
-        Self::new(Expiry(ledger.founded().saturating_sub(HEAD_START_SECONDS)), RUNG_SECONDS)
-    }
-
-    /// Every run that mints the same list must use the same ladder.
-    pub fn new(lowest: Expiry, step_seconds: u32) -> Self {
+    pub fn new(step_seconds: u32) -> Self {
         assert!(step_seconds > 0);
-        Self { rung: lowest, step_seconds }
+        Self { step_seconds }
     }
 
-    /// Returns the expiry with which each mint was accepted, by this run or by another.
-    ///
-    /// A long list is minted by several calls, each going on from the rung where the last ended. Every run must
-    /// divide the list at the same places.
-    pub async fn mint_once(
-        &mut self,
-        service: &mut impl MintService,
-        mints: &Arc<[Draft]>,
-    ) -> Result<Vec<Expiry>> {
-        let mut expiries = vec![self.rung; mints.len()];
-        let mut left: Vec<usize> = (0..mints.len()).collect();
-        // Each round mints at least its pilot.
-        while let Some((&pilot, others)) = left.split_first() {
-            while !service.submit(sealed(mints, vec![pilot], self.rung)).await?.is_empty() {
-                self.climb_past_expired(service, &mints[pilot]).await?;
-            }
-            left.iter().for_each(|&mint| expiries[mint] = self.rung);
-            let mut expired = service.submit(sealed(mints, others.to_vec(), self.rung)).await?;
-            expired.sort_unstable();
-            left = expired.into_iter().map(|position| others[position]).collect();
-            if !left.is_empty() {
-                self.rung = self.rung_above(1)?;
-            }
-        }
-        Ok(expiries)
-    }
+    /// Returns when every row has been minted, by this run or by another, and says how many had been before it began.
+    /// `service` must not have read any of the feed yet.
+    pub async fn mint_once(self, service: &mut impl MintService, rows: &mut ImportRows) -> Result<u64> {
+        let mut complete = catch_up(service, rows, 0).await?;
+        let earlier = rows.rows.iter().filter(|row| row.expiry.is_some()).count();
 
-    /// Moves to the next rung at which `pilot` has not expired. It only queries statuses, since rule 1 forbids signing.
-    async fn climb_past_expired(&mut self, service: &mut impl MintService, pilot: &Draft) -> Result<()> {
-        let mut rungs = 1;
+        let (mut next, mut size) = (0, SMALLEST_GROUP);
         loop {
-            let id = |step| Ok(pilot.clone().expiring(self.rung_above(step)?).seal()?.id());
-            let found = service.first_unexpired((1..=rungs).map(id).collect::<Result<_>>()?).await?;
-            self.rung = self.rung_above(found.map_or(rungs, |position| position + 1))?;
-            if found.is_some() {
-                return Ok(());
+            let left = (next..rows.rows.len()).filter(|&at| rows.rows[at].expiry.is_none());
+            let group: Arc<[(usize, Row)]> = left.take(size).map(|at| (at, rows.rows[at])).collect();
+            let Some(&(first, _)) = group.first() else { return Ok(earlier as u64) };
+            let (rung, set, signed) = (self.lowest_open_rung(complete)?, rows.set, group.clone());
+            let expired =
+                service.submit((0..group.len()).map(move |at| signed[at].1.mint(set, rung))).await?;
+            group.iter().for_each(|&(at, _)| rows.rows[at].expiry = Some(rung));
+            expired.iter().for_each(|&at| rows.rows[group[at].0].expiry = None);
+            (next, size) = (first, LARGEST_GROUP.min(2 * size));
+            if !expired.is_empty() {
+                let past_rung = (u64::from(rung.0) + 1) * MICROSECONDS;
+                (complete, size) = (catch_up(service, rows, past_rung).await?, SMALLEST_GROUP);
             }
-            rungs = MOST_RUNGS_ASKED_AT_ONCE.min(4 * rungs);
         }
     }
 
-    fn rung_above(&self, steps: usize) -> Result<Expiry> {
-        let seconds = u64::from(self.rung.0) + steps as u64 * u64::from(self.step_seconds);
+    /// The lowest rung at which a mint could have a timestamp of `time` or later.
+    fn lowest_open_rung(self, time: u64) -> Result<Expiry> {
+        let seconds = (time / MICROSECONDS).next_multiple_of(self.step_seconds.into());
         seconds.try_into().map(Expiry).context("the ledger's time is past the last expiry")
     }
 }
 
-fn sealed(
-    mints: &Arc<[Draft]>,
-    chosen: Vec<usize>,
-    expiry: Expiry,
-) -> impl Iterator<Item = Result<Payment>> + use<> {
-    let mints = mints.clone();
-    chosen.into_iter().map(move |mint| Ok(mints[mint].clone().expiring(expiry).seal()?))
+/// Reads the feed until it is complete up to the present and up to `at_least`, and returns how far it is complete.
+async fn catch_up(service: &mut impl MintService, rows: &mut ImportRows, at_least: u64) -> Result<u64> {
+    let mut present = None;
+    loop {
+        let (payments, complete) = service.read_feed().await?;
+        payments.iter().for_each(|payment| rows.note(payment));
+        if present.is_none() && complete > 0 {
+            present = Some(ledger_time(service, (complete / MICROSECONDS).try_into()?).await?);
+        }
+        if present.is_some_and(|present| complete >= at_least.max(present)) {
+            return Ok(complete);
+        }
+    }
+}
+
+/// One shard's ledger time to the second, or `at_least_s` if that is later. It says only when the feed has reached the
+/// present, and safety does not depend on it.
+async fn ledger_time(service: &mut impl MintService, at_least_s: u32) -> Result<u64> {
+    let (mut low, mut high) = (at_least_s, u32::MAX);
+    while low < high {
+        let middle = low.midpoint(high);
+        if service.has_passed(Expiry(middle)).await? { low = middle + 1 } else { high = middle }
+    }
+    Ok(u64::from(low) * MICROSECONDS)
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
-    use std::collections::HashMap;
+    use std::collections::HashSet;
 
     use anyhow::ensure;
     use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-    use tollgate_payment::{Amount, Output, PublicKey};
+    use tollgate_payment::{Amount, PaymentId, PublicKey};
 
     use super::*;
 
-    const MINTS: u64 = 24;
+    /// Three copies each of eight rows.
+    const ROWS: u64 = 24;
 
     /// A ledger of four shards, each with a time of its own. Whatever was signed may arrive at any later moment.
     struct Model {
         random: SmallRng,
         times: [u32; 4],
         signed: Vec<Payment>,
-        /// The nonce of each accepted mint.
-        accepted: HashMap<PaymentId, u64>,
+        accepted: HashSet<PaymentId>,
+        streams: [Vec<Payment>; 4],
     }
 
     impl Model {
         fn has_expired(&self, id: PaymentId) -> bool {
-            !self.accepted.contains_key(&id) && id.expiry().0 < self.times[usize::from(id.0[0] % 4)]
+            !self.accepted.contains(&id) && id.expiry().0 < self.times[usize::from(id.0[0] % 4)]
         }
 
         fn deliver(&mut self, mint: &Payment) {
-            if !self.has_expired(mint.id()) {
-                self.accepted.insert(mint.id(), mint.nonce());
+            if !self.has_expired(mint.id()) && self.accepted.insert(mint.id()) {
+                self.streams[usize::from(mint.id().0[0] % 4)].push(mint.clone());
             }
         }
 
@@ -155,45 +227,61 @@ mod tests {
     }
 
     /// One run, which is killed after so many steps.
-    struct ModelRun<'a>(&'a RefCell<Model>, u32);
+    struct ModelRun<'a> {
+        model: &'a RefCell<Model>,
+        steps: u32,
+        /// The position and the watermark in each shard's stream.
+        places: [(usize, u64); 4],
+    }
 
     impl ModelRun<'_> {
         async fn step(&mut self) -> Result<()> {
-            ensure!(self.1 > 0, "killed");
-            self.1 -= 1;
+            ensure!(self.steps > 0, "killed");
+            self.steps -= 1;
             tokio::task::yield_now().await;
-            self.0.borrow_mut().let_time_pass();
+            self.model.borrow_mut().let_time_pass();
             Ok(())
         }
 
-        async fn import(mut self) -> Result<Vec<Expiry>> {
-            let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
-            let (mut ladder, mut expiries) = (Ladder::new(Expiry(0), 5), Vec::new());
-            for group in [0..MINTS / 2, MINTS / 2..MINTS] {
-                let mints = group.map(|nonce| Draft::mint(nonce, vec![output])).collect();
-                expiries.extend(ladder.mint_once(&mut self, &mints).await?);
-            }
-            Ok(expiries)
+        /// Imports so many of the rows, which are drawn and ordered at random.
+        async fn import(mut self, count: usize) -> Result<HashSet<PaymentId>> {
+            let row = |row| Output { owner: PublicKey([1; 32]), amount: Amount::new(1 + row % 8).unwrap() };
+            let mut outputs = Vec::from_iter((0..ROWS).map(row));
+            outputs.shuffle(&mut self.model.borrow_mut().random);
+            outputs.truncate(count);
+            let mut rows = ImportRows::new("", outputs.clone())?;
+            Ladder::new(5).mint_once(&mut self, &mut rows).await?;
+            let (listed, coins): (Vec<_>, Vec<_>) = rows.into_coins().map(Result::unwrap).unzip();
+            assert_eq!(listed, outputs);
+            Ok(coins.into_iter().map(|coin| coin.payment).collect())
         }
     }
 
     impl MintService for ModelRun<'_> {
         async fn submit(&mut self, mints: impl Iterator<Item = Result<Payment>>) -> Result<Vec<usize>> {
             let mut mints: Vec<_> = mints.map(Result::unwrap).enumerate().collect();
-            mints.shuffle(&mut self.0.borrow_mut().random);
-            self.0.borrow_mut().signed.extend(mints.iter().map(|(_, mint)| mint.clone()));
+            mints.shuffle(&mut self.model.borrow_mut().random);
+            self.model.borrow_mut().signed.extend(mints.iter().map(|(_, mint)| mint.clone()));
             let mut expired = Vec::new();
             for (position, mint) in mints {
                 self.step().await?;
-                self.0.borrow_mut().deliver(&mint);
-                expired.extend(self.0.borrow().has_expired(mint.id()).then_some(position));
+                self.model.borrow_mut().deliver(&mint);
+                expired.extend(self.model.borrow().has_expired(mint.id()).then_some(position));
             }
             Ok(expired)
         }
 
-        async fn first_unexpired(&mut self, ids: Vec<PaymentId>) -> Result<Option<usize>> {
+        async fn has_passed(&mut self, expiry: Expiry) -> Result<bool> {
+            Ok(expiry.0 < self.model.borrow().times[0])
+        }
+
+        async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {
             self.step().await?;
-            Ok(ids.into_iter().position(|id| !self.0.borrow().has_expired(id)))
+            let mut model = self.model.borrow_mut();
+            let shard = model.random.random_range(0..4);
+            let payments = model.streams[shard][self.places[shard].0..].to_vec();
+            self.places[shard] = (model.streams[shard].len(), u64::from(model.times[shard]) * MICROSECONDS);
+            Ok((payments, self.places.iter().map(|&(_, watermark)| watermark).min().unwrap()))
         }
     }
 
@@ -201,22 +289,20 @@ mod tests {
     async fn runs_that_overlap_and_are_killed_and_repeated_late_mint_everything_once() {
         for seed in 0..2000 {
             let mut random = SmallRng::seed_from_u64(seed);
-            let lives: [u32; 4] = std::array::from_fn(|_| random.random_range(0..60));
-            let model =
-                RefCell::new(Model { random, times: [30; 4], signed: Vec::new(), accepted: HashMap::new() });
-            let run = |steps| ModelRun(&model, steps).import();
+            let lives: [(u32, usize); 4] =
+                std::array::from_fn(|_| (random.random_range(0..90), random.random_range(1..=ROWS as usize)));
+            let (signed, accepted, streams) = Default::default();
+            let model = RefCell::new(Model { random, times: [30; 4], signed, accepted, streams });
+            let run = |(steps, count)| ModelRun { model: &model, steps, places: [(0, 0); 4] }.import(count);
+            let whole = (u32::MAX, ROWS as usize);
 
             let _ = tokio::join!(run(lives[0]), run(lives[1]));
             let _ = run(lives[2]).await;
-            let (first, second, _) = tokio::join!(run(u32::MAX), run(u32::MAX), run(lives[3]));
-            let expiries = first.unwrap();
-            assert_eq!(second.unwrap(), expiries, "seed {seed}");
-            assert_eq!(run(u32::MAX).await.unwrap(), expiries, "seed {seed}");
-
-            let mut accepted =
-                Vec::from_iter(model.borrow().accepted.iter().map(|(id, nonce)| (*nonce, id.expiry())));
-            accepted.sort_unstable();
-            assert_eq!(accepted, Vec::from_iter((0..MINTS).zip(expiries)), "seed {seed}");
+            let (first, second, _) = tokio::join!(run(whole), run(whole), run(lives[3]));
+            let mints = first.unwrap();
+            assert_eq!(second.unwrap(), mints, "seed {seed}");
+            assert_eq!(run(whole).await.unwrap(), mints, "seed {seed}");
+            assert_eq!((mints.len() as u64, &mints), (ROWS, &model.borrow().accepted), "seed {seed}");
         }
     }
 }
