@@ -6,7 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
 use serde_json::json;
-use tollgate_client::ConnectArgs;
+use tollgate_bench::ensure_worthless;
+use tollgate_client::{Client, ConnectArgs};
 use tollgate_payment::SecretKey;
 
 use crate::record::RecordEntry;
@@ -56,6 +57,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", conflicts_with = "scenario", requires = "record")]
     #[arg(help_heading = "An outside cluster")]
     issuer: Option<PathBuf>,
+    /// The ledger's ID, to confirm that it holds nothing of value
+    #[arg(long, value_name = "ID", requires = "issuer", help_heading = "An outside cluster")]
+    worthless_ledger: Option<String>,
     /// Start the load at this Unix time, in seconds
     #[arg(long, requires = "issuer", help_heading = "An outside cluster")]
     start_at: Option<u64>,
@@ -126,7 +130,9 @@ async fn watch_outside_cluster(args: &Args) -> Result<ScenarioReport> {
     let (issuer, seed) = (SecretKey::from_seed(&secret), rand::random::<u32>().into());
 
     let (endpoints, threads) = (args.connect.endpoints()?, args.load.threads());
-    let mut traffic = RecordedLoad::prepare(endpoints, issuer, &args.load, threads, seed, record).await?;
+    ensure_worthless(Client::new(endpoints.clone())?.ledger().await?.id, args.worthless_ledger.as_deref())?;
+    let mut traffic =
+        RecordedLoad::prepare(endpoints, issuer, &args.load, threads, seed, record, true).await?;
     traffic.recording_client.record.write(&RecordEntry::FaultsUnknown);
     let start_at = args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
     traffic.start(args.load.rate, start_at).await?;

@@ -57,11 +57,20 @@ async fn two_load_machines_ride_out_a_dead_cluster_and_their_records_merge() {
     let mut cluster = LocalCluster::temporary(Spec { binary, ..Spec::new(3) }).unwrap();
     cluster.start().await.unwrap();
     let records = ["one", "two"].map(|name| cluster.dir().join(name));
-    let machines = records.clone().map(|record| {
+    let load = |record: &std::path::Path| {
         let mut command = Command::new(CHAOS);
         command.arg("--endpoints").arg(cluster.endpoints().join(","));
         command.args(["--seconds", "10"]).args(LIGHT);
         command.arg("--issuer").arg(cluster.issuer_path()).arg("--record").arg(record);
+        command
+    };
+    let refusal = load(&records[0]).output().unwrap();
+    assert!(
+        !refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("--worthless-ledger")
+    );
+    let machines = records.clone().map(|record| {
+        let mut command = load(&record);
+        command.args(["--worthless-ledger", &cluster.ledger().unwrap().id.to_string()]);
         tokio::task::spawn_blocking(move || report(&mut command))
     });
 

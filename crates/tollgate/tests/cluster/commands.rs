@@ -99,10 +99,28 @@ fn bench_starts_its_own_cluster_and_runs_on_after_its_starting_coins_are_spent()
 }
 
 #[tokio::test]
+async fn bench_mints_nothing_into_a_ledger_that_was_not_made_for_it() {
+    let cluster = TestCluster::start().await;
+    // The environment names the cluster, as an operator's does.
+    json_of(tollgate(&cluster, &format!("bench --nodes 3 {FORTY_OWNERS}")));
+    assert_eq!(cluster.audit().await.minted, 0);
+
+    let at_the_cluster = format!("bench {FORTY_OWNERS} --endpoints {}", cluster.endpoints[0]);
+    for args in [format!("{at_the_cluster} --worthless-ledger {}", "0".repeat(32)), at_the_cluster] {
+        let refusal = tollgate(&cluster, &args).output().unwrap();
+        let advice = format!("--worthless-ledger {}", cluster.ledger.id);
+        assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains(&advice));
+    }
+    assert_eq!(cluster.audit().await.minted, 0);
+}
+
+#[tokio::test]
 async fn bench_runs_in_parts_that_resume_merge_and_report() {
     let cluster = TestCluster::start().await;
     let part = |number: u32, more: &str| {
         let coins = format!("{FORTY_OWNERS} --seed 5 --import-expiry {}", *EXPIRY);
+        let (endpoints, ledger) = (cluster.local.endpoints().join(","), cluster.ledger.id);
+        let coins = format!("{coins} --endpoints {endpoints} --worthless-ledger {ledger}");
         let args = format!("bench {coins} --part {number}/2 --resume {number}.coins {more}");
         tollgate(&cluster, &args)
     };

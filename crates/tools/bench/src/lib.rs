@@ -35,5 +35,5 @@ pub use load::{
 pub use minting::mint_stock;
 pub use part::LoadPart;
 pub use stock::Stock;
-pub use target::{audit_when_quiet, endpoints_of};
+pub use target::{audit_when_quiet, endpoints_of, ensure_worthless};
 pub use workload::{Counts, Extra, Workload};

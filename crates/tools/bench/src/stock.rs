@@ -19,6 +19,7 @@ use tollgate_payment::{
 
 use crate::Workload;
 
+const SECRET_DOMAIN: &[u8; 32] = b"tollgate/keys of a load's owners";
 const COINS_PER_MINT: u64 = 2;
 const FEWEST_COINS_PER_OWNER: u32 = 20;
 /// Large enough to be divided again and again, and small enough that billions of coins add up.
@@ -50,6 +51,8 @@ pub(crate) struct Keys {
 pub struct Stock {
     ledger: Ledger,
     seed: u64,
+    /// What the keys of a [guarded](Stock::guarded) stock follow from.
+    secret: Option<[u8; 32]>,
     coins: u64,
     /// The expiry of all the mints. It is part of every starting coin's ID.
     expiry: Expiry,
@@ -60,12 +63,38 @@ pub struct Stock {
 
 impl Stock {
     /// Makes the owners' keys, on all cores: about ten CPU-seconds for a million.
+    ///
+    /// Anybody can work them out, so this is only for a cluster that the caller has made for the load.
     pub fn new(ledger: Ledger, workload: &Workload, coins: u64, seed: u64) -> Result<Self> {
+        Self::with_secret(ledger, workload, coins, seed, None)
+    }
+
+    /// A stock for a cluster that others can reach. Only the issuer can work out its keys, and its load signs securely.
+    pub fn guarded(
+        ledger: Ledger,
+        workload: &Workload,
+        coins: u64,
+        seed: u64,
+        issuer: &SecretKey,
+    ) -> Result<Self> {
+        ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
+        // An Ed25519 signature is deterministic, and this one is never shown. No payment has such a digest.
+        let secret = Sha256::digest(issuer.sign(&ledger.id, SECRET_DOMAIN)).into();
+        Self::with_secret(ledger, workload, coins, seed, Some(secret))
+    }
+
+    fn with_secret(
+        ledger: Ledger,
+        workload: &Workload,
+        coins: u64,
+        seed: u64,
+        secret: Option<[u8; 32]>,
+    ) -> Result<Self> {
         let each = u64::from(workload.inputs.most().max(FEWEST_COINS_PER_OWNER));
         ensure!(coins >= 2 * each, "this workload needs at least {} coins", 2 * each);
         let owners = (coins / each).min(workload.owners.into());
         let expand = |owner| {
-            let key = key_seed(seed, owner as Owner);
+            let key = key_seed(secret, seed, owner as Owner);
             let half = *Sha512::digest(key).first_chunk().expect("a digest has 64 bytes");
             let secret = Scalar::from_bytes_mod_order(clamp_integer(half));
             Keys { public: SecretKey::from_seed(&key).public(), secret }
@@ -76,6 +105,7 @@ impl Stock {
         Ok(Self {
             ledger,
             seed,
+            secret,
             coins,
             expiry,
             owners,
@@ -104,7 +134,7 @@ impl Stock {
 
     /// The key of every owner. Between them they hold all that a load ever spends or creates.
     pub fn keys(&self) -> &[SecretKey] {
-        let key = |owner| SecretKey::from_seed(&key_seed(self.seed, owner));
+        let key = |owner| SecretKey::from_seed(&key_seed(self.secret, self.seed, owner));
         self.secret_keys.get_or_init(|| (0..self.owners()).into_par_iter().map(key).collect())
     }
 
@@ -142,6 +172,10 @@ impl Stock {
             amount: self.amount(coin),
         });
         Draft::mint(nonce, outputs.collect()).expiring(self.expiry)
+    }
+
+    pub(crate) fn secret(&self) -> Option<[u8; 32]> {
+        self.secret
     }
 
     pub(crate) fn seed(&self) -> u64 {
@@ -197,6 +231,11 @@ impl Stock {
     }
 }
 
-fn key_seed(seed: u64, owner: Owner) -> [u8; 32] {
-    Sha256::digest([seed, owner.into()].map(u64::to_be_bytes).as_flattened()).into()
+fn key_seed(secret: Option<[u8; 32]>, seed: u64, owner: Owner) -> [u8; 32] {
+    let numbers = [seed, owner.into()].map(u64::to_be_bytes);
+    Sha256::new()
+        .chain_update(secret.as_slice().as_flattened())
+        .chain_update(numbers.as_flattened())
+        .finalize()
+        .into()
 }

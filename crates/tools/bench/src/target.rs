@@ -2,13 +2,24 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_admin::{Admin, Audit};
 use tollgate_client::{ConnectArgs, Endpoint};
 use tollgate_local::LocalCluster;
+use tollgate_payment::LedgerId;
 
 const QUIET_WITHIN: Duration = Duration::from_secs(30);
+
+/// Refuses a ledger that the load tool has not made itself, unless `--worthless-ledger` names it. A load's mints are real
+/// money there. The flag takes the ID, so that a command that is run again at another cluster is refused again.
+pub fn ensure_worthless(ledger: LedgerId, named: Option<&str>) -> Result<()> {
+    ensure!(
+        named == Some(&ledger.to_string()),
+        "this would mint a great many coins into the ledger at --endpoints. Only if that holds nothing of value, add --worthless-ledger {ledger}"
+    );
+    Ok(())
+}
 
 /// How to reach every node of a local cluster, as its admin.
 pub fn endpoints_of(cluster: &LocalCluster) -> Result<Vec<Endpoint>> {

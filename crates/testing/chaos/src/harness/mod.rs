@@ -109,7 +109,8 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     let load =
         LoadArgs { expire_after: args.load.expire_after.or(scenario.expire_after), ..args.load.clone() };
     let mut traffic =
-        RecordedLoad::prepare(endpoints, cluster.issuer()?, &load, threads, args.seed, &record).await?;
+        RecordedLoad::prepare(endpoints, cluster.issuer()?, &load, threads, args.seed, &record, false)
+            .await?;
     if scenario.advances_clocks {
         traffic.recording_client.distrust_clocks();
     }

@@ -11,6 +11,8 @@ use tollgate_trace::Sampling;
 use super::report;
 use crate::LoadPart;
 
+const ENDPOINTS_HELP: &str = "A running cluster's nodes, separated by commas. TOLLGATE_ENDPOINTS is not read";
+
 /// Measure throughput and latency under a workload, and check every answer
 ///
 /// It starts a local cluster and removes it afterwards, unless it is given --endpoints. The load is
@@ -18,7 +20,7 @@ use crate::LoadPart;
 /// It exits with an error if any answer was wrong.
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
-#[command(mut_arg("endpoints", |flag| flag.help("A running cluster's nodes, separated by commas")))]
+#[command(mut_arg("endpoints", |flag| flag.env(None).help(ENDPOINTS_HELP)))]
 pub struct Args {
     #[command(subcommand)]
     pub(super) command: Option<BenchCommand>,
@@ -129,6 +131,9 @@ pub(super) struct LocalArgs {
 pub(super) struct RemoteArgs {
     #[command(flatten)]
     pub issuer: IssuerArgs,
+    /// The ledger's ID, to confirm that it holds nothing of value. A benchmark mints coins, and never redeems them
+    #[arg(long, value_name = "ID", requires = "endpoints")]
+    pub worthless_ledger: Option<String>,
     /// When the mints of the starting coins expire. Like the seed, it decides the coins' IDs, so give the same to every
     /// run that shares them. Choose a time after the import's end, and at most an hour after its start
     #[arg(long, value_name = "UNIX_SECONDS")]

@@ -23,7 +23,10 @@ use super::results::{Measurement, Results, Setup};
 use super::{capacity, traces, usage};
 use crate::display::{millis, whole};
 use crate::minting::mint_idle_coins;
-use crate::{Conduct, Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+use crate::{
+    Conduct, Load, Plan, RunningLoad, Stock, Workload, audit_when_quiet, endpoints_of, ensure_worthless,
+    mint_stock,
+};
 
 /// A hung node must not make the next run miss its start.
 const TRACES_WITHIN: Duration = Duration::from_secs(5);
@@ -51,7 +54,13 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
     let seed = options.seed.unwrap_or_else(|| rand::random::<u32>().into());
-    let stock = Stock::new(ledger, &workload, options.coins, seed)?;
+    let stock = match session.cluster {
+        Some(_) => Stock::new(ledger, &workload, options.coins, seed)?,
+        None => {
+            ensure_worthless(ledger.id, options.remote.worthless_ledger.as_deref())?;
+            Stock::guarded(ledger, &workload, options.coins, seed, &options.remote.issuer.key()?)?
+        }
+    };
     let expiry = options.remote.import_expiry.map_or(stock.expiry(), Expiry);
     let stock = Arc::new(stock.expiring(expiry));
     let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options))?;
