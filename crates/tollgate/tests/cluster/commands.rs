@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 use tollgate_client::CoinState;
+use tollgate_local::Spec;
 
 use crate::support::{EXPIRY, TestCluster, eventually, to};
 
@@ -189,4 +190,16 @@ async fn an_audit_needs_only_majorities_and_names_the_nodes_that_are_missing() {
         !output.status.success() && text.contains("no majority: no totals came from node-2, node-3"),
         "{text}"
     );
+}
+
+#[tokio::test]
+async fn a_token_in_a_flag_overrides_those_of_the_environment() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    cluster.shards().await;
+    let payer = format!("--token {}", cluster.local.client_token().unwrap());
+    for flag in [&payer, "--token-file admin/client.token"] {
+        let mut list = tollgate(&cluster, &format!("credential list {flag}"));
+        let said = list.env("TOLLGATE_TOKEN_FILE", "admin/admin.token").output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains("the `admin` scope"), "{flag} acted as the admin");
+    }
 }

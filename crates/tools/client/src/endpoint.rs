@@ -94,12 +94,17 @@ pub struct ConnectArgs {
     /// The certificate authority to trust for https endpoints [default: the system's]
     #[arg(long, env = "TOLLGATE_CA", value_name = "FILE")]
     pub ca: Option<PathBuf>,
-    /// The credential to present. Other users of this machine can see a flag: prefer the variable or a file
-    #[arg(long, env = "TOLLGATE_TOKEN", hide_env_values = true)]
+    /// The credential to present. Other users of this machine can see a flag: prefer a file, or the variable TOLLGATE_TOKEN
+    #[arg(long, conflicts_with = "token_file")]
     pub token: Option<String>,
-    /// A file that holds the credential
-    #[arg(long, env = "TOLLGATE_TOKEN_FILE", value_name = "FILE")]
+    /// A file that holds the credential [default: the variable TOLLGATE_TOKEN_FILE, or else TOLLGATE_TOKEN]
+    #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
+    // The variables have fields of their own, so that either flag overrides both of them.
+    #[arg(long, hide = true, env = "TOLLGATE_TOKEN", hide_env_values = true)]
+    pub default_token: Option<String>,
+    #[arg(long, hide = true, env = "TOLLGATE_TOKEN_FILE")]
+    pub default_token_file: Option<PathBuf>,
 }
 
 impl ConnectArgs {
@@ -121,7 +126,11 @@ impl ConnectArgs {
             }
             endpoint = endpoint.with_ca(pem);
         }
-        match (&self.token_file, &self.token) {
+        let credential = match (&self.token_file, &self.token) {
+            (None, None) => (&self.default_token_file, &self.default_token),
+            flags => flags,
+        };
+        match credential {
             (Some(path), _) => endpoint.with_token(read(path)?.trim()),
             (None, Some(token)) => endpoint.with_token(token),
             (None, None) => Ok(endpoint),
