@@ -1,9 +1,10 @@
 //! `tollgate up`: a cluster on this machine, until Ctrl-C.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_local::{Addresses, LocalCluster, Spec};
 
@@ -19,7 +20,7 @@ const THINGS_TO_TRY: [&str; 6] =
 /// The data is kept, so the next `up` carries on from where this one stopped.
 #[derive(clap::Args)]
 pub struct Args {
-    /// How many nodes. More than last time adds nodes to the running cluster [default: 3]
+    /// How many nodes. To add nodes, stop the cluster and start it with more [default: 3]
     #[arg(long, short, value_parser = clap::value_parser!(u16).range(1..=1000))]
     nodes: Option<u16>,
     /// Where to keep the cluster
@@ -38,6 +39,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let _lock = lock(&args.dir)?;
     let mut cluster = prepare(&args)?;
     tokio::select! {
         failure = serve(&mut cluster, &args) => failure?,
@@ -50,6 +52,21 @@ pub async fn run(args: Args) -> Result<()> {
         _ = interrupt.recv() => {}
     }
     Ok(())
+}
+
+/// Keeps a second `up` away from the folder, for as long as the returned file is open.
+fn lock(dir: &Path) -> Result<File> {
+    let open = tollgate_durable::create_folder(dir).and_then(|()| File::open(dir));
+    let folder = open.with_context(|| format!("cannot create {}", dir.display()))?;
+    match folder.try_lock() {
+        Ok(()) => Ok(folder),
+        Err(TryLockError::WouldBlock) => {
+            bail!("the cluster in {} is already running; stop its `up` first", dir.display())
+        }
+        Err(TryLockError::Error(error)) => {
+            Err(error).with_context(|| format!("cannot lock {}", dir.display()))
+        }
+    }
 }
 
 fn prepare(args: &Args) -> Result<LocalCluster> {
@@ -121,9 +138,7 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
     let (admin, first) = (args.dir.join("admin"), cluster.node(0));
     let admin = admin.display();
     println!("\nReady. In another terminal, try:\n");
-    if cluster.spec().secure || first.api_address.port() != DEFAULT_PORT {
-        println!("  export TOLLGATE_ENDPOINTS={}", first.endpoint());
-    }
+    println!("  export TOLLGATE_ENDPOINTS={}", cluster.endpoints().join(","));
     if cluster.spec().secure {
         println!("  export TOLLGATE_CA={admin}/ca.pem TOLLGATE_TOKEN_FILE={admin}/admin.token");
     }

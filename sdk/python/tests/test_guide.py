@@ -19,7 +19,7 @@ def examples(language: str) -> str:
 def test_the_guide() -> None:
     with up() as cluster:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("TOLLGATE_")}
-        environment["TOLLGATE_ENDPOINTS"] = cluster.endpoints[0]
+        environment["TOLLGATE_ENDPOINTS"] = ",".join(cluster.endpoints)
         environment["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
         for command in (
             [sys.executable, "-c", examples("python")],

@@ -131,16 +131,20 @@ async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
 struct UpProcess {
     process: Child,
     nodes: Vec<Pid>,
+    /// What it advises for `TOLLGATE_ENDPOINTS`.
+    endpoints: String,
 }
 
 impl UpProcess {
     fn start(dir: &Path, args: &str) -> Self {
         let mut process =
             tollgate(dir, &format!("up --set cores=1 {args}")).stdout(Stdio::piped()).spawn().unwrap();
-        let lines = BufReader::new(process.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let before_ready = lines.take_while(|line| !line.starts_with("Ready"));
+        let mut lines = BufReader::new(process.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
+        let before_ready = lines.by_ref().take_while(|line| !line.starts_with("Ready"));
         let pids = before_ready.filter_map(|line| Pid::from_raw(line.split_once("pid ")?.1.parse().ok()?));
-        Self { nodes: pids.collect(), process }
+        let nodes = pids.collect();
+        let endpoints = lines.find_map(|line| Some(line.split_once("TOLLGATE_ENDPOINTS=")?.1.to_owned()));
+        Self { nodes, endpoints: endpoints.expect("it did not start"), process }
     }
 
     /// Returns whether it ended well.
@@ -180,4 +184,34 @@ async fn up_keeps_its_data_grows_and_leaves_no_process_behind() {
     assert_eq!(audit["unspent"], "100");
     kill_process(up.nodes[0], Signal::STOP).unwrap();
     up.end(Signal::KILL).await;
+}
+
+#[test]
+fn up_does_not_overwrite_a_plan() {
+    let (dir, plan) = (tempfile::tempdir().unwrap(), "# an operator's own");
+    fs::write(dir.path().join("cluster.toml"), plan).unwrap();
+    // The port is taken, so that an `up` which goes on ends too.
+    let taken = std::net::TcpListener::bind(("127.0.0.1", some_port())).unwrap();
+    let args = format!("up --dir . --nodes 1 --port {}", taken.local_addr().unwrap().port());
+    fails(dir.path(), &args, "cluster.toml would be overwritten");
+    assert_eq!(fs::read_to_string(dir.path().join("cluster.toml")).unwrap(), plan);
+}
+
+#[test]
+fn a_second_up_leaves_the_first_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    let _up = UpProcess::start(dir.path(), &format!("--port {}", some_port()));
+    fails(dir.path(), "up --nodes 4", "is already running");
+    let data = dir.path().join("tollgate-data");
+    assert!(data.join("node-1/ready").exists() && !data.join("node-4").exists());
+}
+
+#[test]
+fn the_advice_of_up_outlasts_its_first_node() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = UpProcess::start(dir.path(), &format!("--port {}", some_port()));
+    assert_eq!(up.endpoints.split(',').count(), 3);
+    kill_process(up.nodes[0], Signal::KILL).unwrap();
+    succeeds(dir.path(), &format!("wallet --endpoints {} new", up.endpoints));
+    succeeds(dir.path(), &format!("wallet --endpoints {} mint 100", up.endpoints));
 }

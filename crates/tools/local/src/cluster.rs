@@ -38,7 +38,13 @@ impl LocalCluster {
         tollgate_durable::create_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let cluster = Self::describe(dir, SavedCluster { nodes: spec.nodes + spec.validators, spec })?;
         let plan = cluster.dir.join("cluster.toml");
-        fs::write(&plan, cluster.plan()?)?;
+        let text = cluster.plan()?;
+        ensure!(
+            !plan.exists() || fs::read_to_string(&plan).is_ok_and(|earlier| earlier == text),
+            "{} would be overwritten; move it, or choose another folder",
+            plan.display()
+        );
+        fs::write(&plan, text)?;
         let mut init = cluster.command();
         init.arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir);
         if let Some([archive, mirror]) = &cluster.spec.archive {
