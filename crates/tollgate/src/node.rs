@@ -74,7 +74,7 @@ pub fn run(args: Args) -> Result<()> {
 fn move_disk(MoveDiskArgs { data_dir }: MoveDiskArgs) -> Result<()> {
     let (data, path) = (DataDir(data_dir.clone()), data_dir.display());
     let node = data.load()?.with_context(|| format!("{path} holds no node's data"))?.node;
-    data.bind()?;
+    data.move_here()?;
     println!("{path} now holds the data of {node}. Start the node.");
     Ok(())
 }

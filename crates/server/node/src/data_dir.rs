@@ -1,10 +1,11 @@
 //! The files that a node keeps beside its replicas: its identity, its place, and its last view of the cluster.
 
-use std::os::unix::fs::PermissionsExt;
+use std::fs::File;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_directory::{JoinInfo, View};
+use tollgate_directory::{JoinInfo, NodeProfile, View};
 use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_file};
 use tollgate_topology::NodeId;
 
@@ -15,6 +16,7 @@ pub const FOUNDING_DATA: &str = "data";
 
 const VERSION: u32 = 9;
 const IDENTITY: &str = "identity";
+const JOIN_TOKEN: &str = "join-token";
 const PLACE: &str = "place";
 const VIEW: &str = "view";
 /// A node cannot start without a view, and an older one would bring revoked credentials back.
@@ -41,7 +43,7 @@ impl DataDir {
         let identity = self.0.join(IDENTITY);
         save(&identity, &(join_info.node, &join_info.genesis))?;
         // The genesis holds the key of the coins' tags.
-        let identity = std::fs::File::open(identity)?;
+        let identity = File::open(identity)?;
         identity.set_permissions(PermissionsExt::from_mode(0o600))?;
         Ok(identity.sync_all()?)
     }
@@ -71,34 +73,81 @@ impl DataDir {
         }
     }
 
+    /// Keeps other processes out of the directory until the file is dropped. The storage takes the same lock.
+    pub(crate) fn lock(&self) -> Result<File, Failure> {
+        tollgate_durable::create_folder(&self.0)?;
+        tollgate_storage::lock(&self.0)
+    }
+
+    /// The token with which to join. It is saved first, so that a node that cannot write never joins, and one that
+    /// fails after joining gets the same ID again.
+    pub(crate) fn join_token(&self, profile: &NodeProfile) -> Result<u64, Failure> {
+        let path = self.0.join(JOIN_TOKEN);
+        let saved = match load::<(NodeProfile, u64)>(&path) {
+            Err(failure) if failure.kind == FailureKind::Corrupt => None,
+            saved => saved?,
+        };
+        let token = saved.filter(|(of, _)| of == profile).map_or_else(rand::random, |(_, token)| token);
+        save(&path, &(profile, token)).map(|()| token)
+    }
+
     pub(crate) fn open(&self, config: &NodeConfig) -> Result<Storage, Failure> {
+        // Once the ID has been used, no empty disk may get it again.
+        remove_durably(&self.0.join(JOIN_TOKEN))?;
         if !has_been_opened(&self.0)? {
             self.bind()?;
         }
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
     }
 
-    /// Records that the directory belongs where it is now. The caller answers for there being no other copy in use.
-    pub fn bind(&self) -> Result<(), Failure> {
+    /// Lets a stopped node keep data that has moved here. The caller answers for there being no other copy in use.
+    pub fn move_here(&self) -> Result<(), Failure> {
+        let _lock = self.lock()?;
+        self.bind()?;
+        // The operator is often root, and the node could not read a file that only root may.
+        let (owner, place) = (self.0.join(IDENTITY).metadata()?, File::open(self.0.join(PLACE))?);
+        if place.metadata()?.uid() != owner.uid() {
+            std::os::unix::fs::fchown(&place, Some(owner.uid()), Some(owner.gid()))?;
+        }
+        Ok(place.sync_all()?)
+    }
+
+    /// Records that the directory belongs where it is now.
+    fn bind(&self) -> Result<(), Failure> {
         save(&self.0.join(PLACE), &Place::of(&self.0)?)
     }
 
     /// `tollgate init` cannot write to the disk where a founding node will keep its data. So at the first
     /// start, the identity moves from the node's folder to the configured data directory.
+    ///
+    /// The node does not start while the original exists. An empty disk would otherwise get the identity again, and
+    /// empty disks could found the same ledger a second time.
     fn take_over(&self, founding: &Self) -> Result<(), Failure> {
-        let is_unused = !self.0.join(IDENTITY).try_exists()? && !has_been_opened(&self.0)?;
-        if is_unused
-            && !has_been_opened(&founding.0)?
-            && let Some(join_info) = founding.load()?
-        {
-            self.stamp(&join_info)?;
-            // Were it back after a power cut, a later empty disk would start under this node's old ID.
-            let old = founding.0.join(IDENTITY);
-            if let Err(error) = std::fs::remove_file(&old).and_then(|()| tollgate_durable::sync_name(&old)) {
-                tracing::warn!(%error, dir = %founding.0.display(), "cannot remove the identity file after copying it; delete this directory by hand");
-            }
+        let original = founding.0.join(IDENTITY);
+        if !original.try_exists()? || has_been_opened(&founding.0)? {
+            return Ok(());
         }
-        Ok(())
+        let _lock = self.lock()?;
+        if self.0.canonicalize()? == founding.0.canonicalize()? {
+            return Ok(());
+        }
+        let Some(join_info) = founding.load()? else { return Ok(()) };
+        if !self.0.join(IDENTITY).try_exists()? && !has_been_opened(&self.0)? {
+            self.stamp(&join_info)?;
+        } else if self
+            .load()
+            .is_ok_and(|own| own.is_some_and(|it| it.genesis.ledger != join_info.genesis.ledger))
+        {
+            return Ok(());
+        }
+        remove_durably(&original).map_err(|error| {
+            let (original, copy) = (original.display(), self.0.display());
+            std::io::Error::other(format!(
+                "cannot remove {original}: {error}. The node's identity is now in {copy}, and an empty disk must never \
+                 get it again. Delete that file, and start the node again"
+            ))
+            .into()
+        })
     }
 
     /// `None` if the directory has never been assigned to a node.
@@ -129,6 +178,14 @@ fn save(path: &Path, value: &impl BorshSerialize) -> Result<(), Failure> {
 
 fn load<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Failure> {
     Ok(small_file::load(path, VERSION)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
+}
+
+fn remove_durably(path: &Path) -> std::io::Result<()> {
+    if path.try_exists()? {
+        std::fs::remove_file(path)?;
+        tollgate_durable::sync_name(path)?;
+    }
+    Ok(())
 }
 
 fn damaged(message: &str) -> Failure {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -122,16 +122,23 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
                 );
                 tracing::warn!("this node {reason}. It joins as a new node, and then sets the copy aside");
             }
+            // The directory may be in use by a running node, which sees it at another path.
+            let mut lock = data_dir.lock()?;
+            let is_unchanged = data_dir.load()?.map(|it| it.node) == discards;
+            ensure!(is_unchanged, "another process has just used {}", data_dir.0.display());
             let starting = Starting::serve(&config, &identity, &api_listener, api_runtime.handle())?;
             let profile = config.profile(&identity.certificate().name);
             let from = peer_listener.local_addr()?.ip();
-            let request = JoinRequest { profile, token: rand::random(), discards };
+            let request = JoinRequest { token: data_dir.join_token(&profile)?, profile, discards };
             let join_info = join(&identity, from, &config.seeds, request, &starting, &reason).await?;
             // Not before, since the directory admits the node only if its groups can do without the data.
             if discards.is_some() {
+                drop(lock);
                 tollgate_storage::set_aside(&data_dir.0)?;
+                lock = data_dir.lock()?;
             }
             data_dir.stamp(&join_info)?;
+            drop(lock);
             (join_info, data_dir.open(&config)?)
         }
     };

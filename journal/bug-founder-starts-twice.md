@@ -1,0 +1,17 @@
+# Empty disks founded the same ledger again from a read-only folder
+
+- **Outcome:** Fixed.
+- **Test:** `a_founder_does_not_run_while_an_empty_disk_could_get_its_identity_again`, in the cluster's tests.
+- **Cost:** A founder whose folder is read-only, and whose data is elsewhere, does not start until the operator has deleted `data/identity` from the folder.
+
+## How it showed
+
+The nodes' folders were read-only, and their data was on other disks. They later started while those were not mounted, served an empty ledger under the same ID, and its audit passed.
+
+## The cause
+
+The first start copied the founder's identity to the data directory, and only warned if it could not delete the original.
+
+## The fix
+
+Every start now deletes an original that is left, and fails if it cannot.

@@ -1,0 +1,17 @@
+# A node that could not write its data directory took a new ID at every start
+
+- **Outcome:** Fixed.
+- **Test:** `a_node_that_cannot_write_its_data_directory_takes_no_id` and `a_node_that_fails_after_its_join_gets_the_same_id_again`, in the cluster's tests.
+- **Cost:** One more small file, `join-token`, which exists only until the node has started.
+
+## How it showed
+
+Three such nodes were restarted every 2 s. The IDs reached n121, and a repair took 76 s instead of 9 s, since each join made the planner wait.
+
+## The cause
+
+The node joined before it wrote anything, with a new random token each time.
+
+## The fix
+
+It saves the token first, and uses it again until it has opened its storage.

@@ -1,0 +1,17 @@
+# Under the systemd unit, nothing was archived to a shared directory
+
+- **Outcome:** Fixed.
+- **Test:** `under_the_units_umask_other_users_of_the_group_can_use_the_archive`, in the cluster's tests.
+- **Cost:** The group `tollgate` needs the same number on every machine.
+
+## How it showed
+
+With the unit's umask and a user whose number differed between machines, every node said that it could not tell whether it shares its archive.
+
+## The cause
+
+`UMask=0077` made each node's files unreadable for the others.
+
+## The fix
+
+The umask is 0007, and the deployment guide creates the group with a fixed number. The state directory stays closed to the group.
