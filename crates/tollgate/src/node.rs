@@ -8,7 +8,7 @@ use tollgate_node::DataDir;
 use tollgate_node::config::{LogFormat, NodeConfig};
 use tracing_subscriber::EnvFilter;
 
-use crate::operate::{self, DrainArgs, NodeArgs};
+use crate::operate::{self, DrainArgs, NodeArgs, RemoveArgs};
 use crate::{
     block_on, folders,
     settings::{OTHER_KEYS, SettingFlags},
@@ -44,8 +44,7 @@ enum NodeCommand {
     Drain(DrainArgs),
     /// Cancel a drain, so that the node gets work again
     Undrain(NodeArgs),
-    /// Remove a node that is drained or permanently dead, and revoke its certificate
-    Remove(NodeArgs),
+    Remove(RemoveArgs),
     MoveDisk(MoveDiskArgs),
 }
 

@@ -1,15 +1,18 @@
 //! Commands that act on a running cluster's nodes and settings, and audit its ledger.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tollgate_admin::{Admin, Audit, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
+use tollgate_topology::NodeId;
 use toml::Table;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// `node drain` stops watching once none of its endpoints has answered for this long.
+const WATCH_PATIENCE: Duration = Duration::from_secs(120);
 
 const VOUCH_RISK: &str = "\
 A replica that restarts waits to hear from the others of its shard, because its disk may have gone back in
@@ -68,19 +71,32 @@ pub async fn drain(DrainArgs { no_wait, target: NodeArgs { node, connect: to } }
     let admin = connect(&to).await?;
     admin.drain(&node).await?;
     println!("Draining {node}. It goes on without this command.");
-    if no_wait { Ok(()) } else { watch_drain(&admin, &node).await }
+    if no_wait { Ok(()) } else { watch_drain(&to, &node).await }
 }
 
-async fn watch_drain(admin: &Admin, node: &str) -> Result<()> {
-    let is_it = |it: &&NodeStatus| it.name == node || it.id.0.to_string() == node.trim_start_matches('n');
-    let mut shown = None;
+async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
+    let admins = to.endpoints()?.into_iter().map(Admin::new).collect::<Result<Vec<_>, _>>()?;
+    let (mut asked, mut heard_at, mut id, mut shown) = (0, Instant::now(), None, None);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let status = match admin.status().await {
-            Err(Error::Refused { retry: true, .. }) => continue,
+        let status = match admins[asked % admins.len()].status().await {
+            Err(error @ Error::Unreachable(_)) if heard_at.elapsed() > WATCH_PATIENCE => {
+                return Err(error).context("cannot reach the cluster to watch the drain, which goes on");
+            }
+            Err(error @ (Error::Unreachable(_) | Error::Refused { retry: true, .. })) => {
+                if matches!(error, Error::Refused { .. }) {
+                    heard_at = Instant::now();
+                }
+                asked += 1;
+                continue;
+            }
             status => status?,
         };
-        let found = status.nodes.iter().rfind(is_it).with_context(|| format!("{node} has been removed"))?;
+        heard_at = Instant::now();
+        id = id.or_else(|| find_drained(&status.nodes, node));
+        let found = status.nodes.iter().find(|it| Some(it.id) == id);
+        let found = found.filter(|it| !matches!(it.state, NodeState::Replaced | NodeState::Removed));
+        let found = found.with_context(|| format!("{node} has been removed or replaced"))?;
         ensure!(found.state != NodeState::Active, "the drain was called off");
         if found.state == NodeState::Drained {
             println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
@@ -92,15 +108,42 @@ async fn watch_drain(admin: &Admin, node: &str) -> Result<()> {
     }
 }
 
+/// A name comes before an ID, as it does at the nodes. Of several nodes with one name, it is the one that is draining.
+fn find_drained(nodes: &[NodeStatus], name: &str) -> Option<NodeId> {
+    let named = nodes.iter().filter(|it| it.name == name);
+    let named = named.max_by_key(|it| (matches!(it.state, NodeState::Draining | NodeState::Drained), it.up));
+    named.map(|it| it.id).or_else(|| name.trim_start_matches('n').parse().ok().map(NodeId))
+}
+
 pub async fn undrain(args: NodeArgs) -> Result<()> {
     connect(&args.connect).await?.undrain(&args.node).await?;
     println!("{} takes work again.", args.node);
     Ok(())
 }
 
-pub async fn remove(args: NodeArgs) -> Result<()> {
-    connect(&args.connect).await?.remove(&args.node).await?;
-    println!("{} is removed, and its certificate no longer works.", args.node);
+/// Remove a node that is drained or permanently dead, and revoke its certificate
+///
+/// This cannot be undone, so it is refused unless every shard of the node has a serving majority without it. A name
+/// stands for every ID that the node has had. An ID removes one of its disks alone, and leaves the certificate to the rest.
+#[derive(clap::Args)]
+pub struct RemoveArgs {
+    /// Remove it even though these shards, which the refusal names, may be lost for good
+    #[arg(long, value_name = "SHARDS", value_delimiter = ',')]
+    accept_loss: Vec<String>,
+    #[command(flatten)]
+    target: NodeArgs,
+}
+
+pub async fn remove(
+    RemoveArgs { accept_loss, target: NodeArgs { node, connect: to } }: RemoveArgs,
+) -> Result<()> {
+    let removed = connect(&to).await?.remove_accepting_loss(&node, &accept_loss).await?;
+    match Vec::from_iter(removed.namesakes.iter().map(|id| format!("n{id}"))).join(", ") {
+        others if others.is_empty() => println!("{node} is removed, and its certificate no longer works."),
+        others => {
+            println!("{node} is removed. Its certificate still works, since {others} has the same name.")
+        }
+    }
     Ok(())
 }
 
@@ -158,7 +201,7 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
 /// Check that the ledger's totals add up, while no payments are being made
 ///
 /// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
-/// the shards must cover every ID. Exits with an error if not. A majority of each shard is enough, and nodes that
+/// the shards must cover every ID. Exits with an error if not. A leader and a majority of each shard are enough, and nodes that
 /// do not report are named.
 #[derive(clap::Args)]
 pub struct AuditArgs {
@@ -181,7 +224,9 @@ pub async fn audit(args: AuditArgs) -> Result<()> {
         println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
         println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
-        absent.iter().for_each(|node| println!("NOT CHECKED: replicas on {node}, which did not report"));
+        absent.iter().for_each(|node| {
+            println!("NOT CHECKED: replicas on {node}, which did not report or have yet to catch up")
+        });
         if problems.is_empty() {
             let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
             println!("The books balance, no claim is left, and {which} agree.");
@@ -189,7 +234,7 @@ pub async fn audit(args: AuditArgs) -> Result<()> {
     }
     ensure!(
         problems.is_empty(),
-        "the audit failed; it needs a majority of each shard, and no payments under way"
+        "the audit failed; it needs a leader and a majority of each shard, and no payments under way"
     );
     Ok(())
 }

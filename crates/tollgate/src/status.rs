@@ -29,6 +29,9 @@ pub struct Args {
     /// Only ask every node whether a zone may be restarted now, and fail if not
     #[arg(long, conflicts_with_all = ["shards", "json"])]
     restartable: bool,
+    /// With --restartable, ask about one node instead, as a cluster with fewer than three zones must
+    #[arg(long, requires = "restartable")]
+    one_node: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -37,6 +40,15 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    if args.one_node {
+        connect(&args.connect)
+            .await?
+            .check_node_restartable()
+            .await
+            .context("do not restart any node now")?;
+        println!("Every replica has caught up. One node may be restarted.");
+        return Ok(());
+    }
     if args.restartable {
         connect(&args.connect).await?.check_restartable().await.context("do not restart any node now")?;
         println!("Every replica has caught up. One zone may be restarted.");

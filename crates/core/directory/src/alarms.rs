@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, NodeId, Now};
 
 use crate::{
-    Alarm, AlarmKind, NodeRecord, NodeState, NodeStatus, ReplicaState, ShardStatus,
+    Alarm, AlarmKind, CommandError, NodeLifecycle, NodeRecord, NodeState, NodeStatus, ReplicaState,
+    ShardStatus, View,
     cluster::{ClusterModel, GroupInfo},
+    giving_up::groups_at_stake,
     timeouts::DOWN_AFTER,
 };
 
@@ -22,8 +24,12 @@ const _: () = assert!(
 /// Returns the alarms, the most severe first. Each group raises only its most severe one.
 pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[ShardStatus]) -> Vec<Alarm> {
     let of_groups = cluster.groups.iter().filter_map(|group| of_group(cluster, group));
-    let mut alarms: Vec<Alarm> =
-        nodes.iter().filter_map(of_node).chain(of_groups).chain(reported(cluster)).collect();
+    let mut alarms: Vec<Alarm> = nodes
+        .iter()
+        .filter_map(|node| of_node(cluster, node))
+        .chain(of_groups)
+        .chain(reported(cluster))
+        .collect();
     alarms.extend(nodes.iter().filter_map(of_clock).chain(of_ledger_time(shards)));
     alarms.sort_by_key(|alarm| alarm.kind);
     alarms
@@ -42,16 +48,23 @@ fn reported(cluster: &ClusterModel) -> Vec<Alarm> {
     by_kind.into_values().map(sum_up).collect()
 }
 
-fn of_node(node: &NodeStatus) -> Option<Alarm> {
+fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
     let NodeStatus { name, zone, silent_s, memory, .. } = node;
     let (kind, message) = match node.state {
         NodeState::Drained | NodeState::Replaced | NodeState::Removed => return None,
-        NodeState::GivenUp => (
-            AlarmKind::NodeDown,
-            format!(
-                "{name} in zone {zone} is given up for dead; start it, or run `tollgate node remove {name}`"
-            ),
-        ),
+        NodeState::GivenUp => {
+            let advice = match &groups_at_stake(cluster, &[node.id], Now::ZERO)[..] {
+                [] => {
+                    let exact_name = cluster.view.exact_name(cluster.hosts[node.id].node);
+                    format!("start it, or if it will never be back, run `tollgate node remove {exact_name}`")
+                }
+                groups => format!(
+                    "start it with the disk that it had, and do not wipe or remove it: {} may need that disk",
+                    CommandError::list(groups)
+                ),
+            };
+            (AlarmKind::NodeDown, format!("{name} in zone {zone} is given up for dead; {advice}"))
+        }
         _ if *silent_s >= DOWN_AFTER.as_secs() => {
             (AlarmKind::NodeDown, format!("{name} in zone {zone} has been silent for {silent_s} s"))
         }
@@ -117,7 +130,7 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
             "is waiting: {} has restarted, and cannot prove its disk current without {}. {}",
             name(node),
             Vec::from_iter(absent.iter().map(|it| name(it.id))).join(", "),
-            rejoin_advice(name(node), &absent, false)
+            rejoin_advice(cluster.view, name(node), &absent, false)
         );
         alarm(AlarmKind::RejoinStalled, Some(node), trouble)
     } else if group.leaderless && (group.report.is_some() || 2 * up <= wanted) {
@@ -134,22 +147,27 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
 }
 
 /// What to do about a node that cannot rejoin until it hears from the `awaited` ones.
-pub fn rejoin_advice(waiter: &str, awaited: &[&NodeRecord], is_in_doubt: bool) -> String {
-    let names = |is_retired: bool| {
-        let nodes = awaited.iter().filter(|node| node.lifecycle.is_retired() == is_retired);
-        Vec::from_iter(nodes.map(|node| format!("{} (ID {})", node.profile.name, node.id))).join(", ")
-    };
+pub fn rejoin_advice(view: &View, waiter: &str, awaited: &[&NodeRecord], is_in_doubt: bool) -> String {
     let otherwise = match is_in_doubt {
         true => "see \"A disk in doubt\" in the runbook".to_owned(),
         false => format!("if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"),
     };
-    match (names(false), names(true)) {
-        (startable, gone) if startable.is_empty() && !gone.is_empty() => {
+    let remedy = |node: &&NodeRecord| {
+        let name = format!("{} (ID {})", node.profile.name, node.id);
+        if node.lifecycle == NodeLifecycle::Removed {
+            format!("{name} has been removed, and cannot come back")
+        } else if node.lifecycle == NodeLifecycle::Replaced || view.namesakes(node).next().is_some() {
             format!(
-                "The disk of {gone} is gone for good, and a node that has taken its name cannot answer for it; {otherwise}"
+                "{name} has also run on another disk, which cannot answer for this one. If the disk of {} is only \
+                 unmounted or set aside, put it back",
+                node.id
             )
+        } else {
+            format!("Start {name} with the disk that it had")
         }
-        (startable, _) if startable.is_empty() => format!("Bring those nodes back; or, {otherwise}"),
-        (startable, _) => format!("Start {startable} with the disk that it had; or, {otherwise}"),
+    };
+    match awaited {
+        [] => format!("Bring those nodes back; or, {otherwise}"),
+        _ => format!("{}; or, {otherwise}", Vec::from_iter(awaited.iter().map(remedy)).join(". ")),
     }
 }

@@ -1,7 +1,7 @@
 //! The view combined with the latest reports: the model from which the leader plans and answers status requests.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ops::{Index, IndexMut},
 };
 
@@ -31,6 +31,7 @@ impl<T> IndexMut<NodeId> for PerNode<T> {
 }
 
 pub(crate) struct ClusterModel<'a> {
+    pub view: &'a View,
     pub settings: Settings,
     pub hosts: ShardHosts<'a>,
     /// The shards in ID order, then the directory.
@@ -53,6 +54,8 @@ pub(crate) struct ShardHost<'a> {
     pub wanted: bool,
     /// True if the node is not expected back, so its replicas are replaced ahead of any other move.
     pub lost: bool,
+    /// True if the node has been silent for some seconds. One that has only just joined is neither up nor down.
+    pub is_down: bool,
     /// True if the node may be given leaderships.
     pub steady: bool,
     /// The node's last report, or `None` if the node is not up.
@@ -77,6 +80,7 @@ impl<'a> ClusterModel<'a> {
         let mut hosts = ShardHosts::new(&view.nodes, replication.into());
         for host in &mut hosts.all.0 {
             host.heard = monitor.heard(now, host.id);
+            host.is_down = monitor.is_down(now, host.id);
             host.steady = monitor.is_steady(now, host.id);
             host.lost = match host.node.lifecycle {
                 NodeLifecycle::Active => false,
@@ -100,7 +104,7 @@ impl<'a> ClusterModel<'a> {
                 weight: weight as u64,
             }
         };
-        Self { settings: view.settings, hosts, groups: view.routes().map(group).collect() }
+        Self { view, settings: view.settings, hosts, groups: view.routes().map(group).collect() }
     }
 
     /// Each node's load: the sum of its groups' weights, counted twice where it leads.
@@ -147,11 +151,26 @@ impl<'a> ShardHosts<'a> {
     /// The hosts as they are before any has reported.
     pub fn new(nodes: &'a [NodeRecord], replication: usize) -> Self {
         let mut zones: BTreeMap<&str, usize> = BTreeMap::new();
+        let (mut names, mut addresses) = (BTreeSet::new(), BTreeSet::new());
         let host = |node: &'a NodeRecord| {
             let unused = zones.len();
             let zone = *zones.entry(&node.profile.zone).or_insert(unused);
-            let wanted = node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards();
-            ShardHost { id: node.id, node, zone, wanted, lost: false, steady: false, heard: None }
+            // A node that has joined in another's place gets nothing while that one's disk is still needed. The operator
+            // is about to put that disk back, and whatever this one held would go with it.
+            let has_its_place = !node.lifecycle.is_retired()
+                && names.insert(&node.profile.name) & addresses.insert(&node.profile.peer_address);
+            let wanted =
+                has_its_place && node.lifecycle == NodeLifecycle::Active && node.profile.role.hosts_shards();
+            ShardHost {
+                id: node.id,
+                node,
+                zone,
+                wanted,
+                lost: false,
+                is_down: false,
+                steady: false,
+                heard: None,
+            }
         };
         let mut hosts = Self { all: PerNode(nodes.iter().map(host).collect()), replication, per_zone: 1 };
         let counts =

@@ -8,7 +8,8 @@ use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DirectoryCommand {
-    /// Admits a node under a new ID, in place of any that had its peer address. Answered by [`CommandReply::Joined`].
+    /// Admits a node under a new ID. Any that had its name or peer address must be down, and is replaced as soon as its
+    /// groups can do without it. Answered by [`CommandReply::Joined`].
     Join {
         profile: NodeProfile,
         /// A random number that stays the same across retries, so that they all get the same node ID.
@@ -18,8 +19,13 @@ pub enum DirectoryCommand {
     },
     Drain(NodeId),
     Undrain(NodeId),
-    /// Forgets a node that is drained or down, and revokes its certificate.
-    Remove(NodeId),
+    /// Forgets nodes that are drained or down, for good. A certificate is revoked with the last node of its name.
+    /// Answered by [`CommandReply::Removed`].
+    Remove {
+        nodes: Vec<NodeId>,
+        /// The groups that the operator allows to be left without a majority.
+        accept_loss: Vec<GroupId>,
+    },
     /// Lets the replicas of one node, or of all, trust their disks for this long. A disk that was in fact rolled
     /// back can then lose payments. It covers only the processes that are running now, and needs no directory.
     /// Answered by [`CommandReply::Vouched`].
@@ -72,6 +78,10 @@ pub enum CommandReply {
     },
     Joined(Box<JoinInfo>),
     Status(Box<ClusterStatus>),
+    /// The other nodes that have the name of a removed one. Its certificate works for as long as there are any.
+    Removed {
+        namesakes: Vec<NodeId>,
+    },
     /// The nodes that have taken the vouch. There is at least one.
     Vouched(Vec<NodeId>),
 }
@@ -119,8 +129,22 @@ pub enum CommandError {
     TooLittleMemory { missing_bytes: u64 },
     #[error("it shares {group} with {node}, which is down; wait until that is back or repaired")]
     PartnerDown { group: GroupId, node: NodeId },
-    #[error("{0} has no majority up without the data on this disk")]
-    DataNeeded(GroupId),
+    #[error("there is no majority up and serving without the data on this disk, for {}", Self::list(.0))]
+    DataNeeded(Vec<GroupId>),
+    #[error("{0} is still running under that name and address")]
+    StillUp(NodeId),
     #[error("it is up and still holds {0} replicas; drain it first")]
     NotDrained(u32),
+}
+
+impl CommandError {
+    /// Whether the reports of the next few seconds may end this refusal.
+    pub fn awaits_evidence(&self) -> bool {
+        matches!(self, Self::DataNeeded(_) | Self::StillUp(_))
+    }
+
+    /// The groups' names, in the form that the command line takes.
+    pub fn list(groups: &[GroupId]) -> String {
+        Vec::from_iter(groups.iter().map(GroupId::to_string)).join(",")
+    }
 }

@@ -1,11 +1,14 @@
 //! The leader's decisions about nodes and credentials. Each is taken with every earlier one applied.
 
+use std::cell::LazyCell;
+
 use tollgate_probe::reached;
-use tollgate_topology::{NodeId, Now, Scope};
+use tollgate_topology::{GroupId, NodeId, Now, Scope};
 
 use crate::{
     CommandError, DirectoryCommand, NodeLifecycle, NodeProfile, NodeRecord, View,
-    cluster::{ClusterModel, GroupInfo, ShardHost},
+    cluster::{ClusterModel, ShardHost},
+    giving_up::groups_at_stake,
     monitor::ClusterMonitor,
     planner::TAKE_UP_TO_PERCENT,
     state::{DirectoryEntry, DirectoryState},
@@ -15,9 +18,10 @@ use crate::{
 /// For all credentials together. Every lane of every node keeps a copy, and a node may fetch them all in one call.
 const MAX_CREDENTIAL_BYTES: usize = 32 << 20;
 
-/// The entry that carries out `command`, or the reason not to.
+/// The entry that carries out `command`, which arrived at `asked_at`, or the reason not to.
 pub(crate) fn command(
     command: &DirectoryCommand,
+    asked_at: Now,
     state: &DirectoryState,
     cluster: &ClusterModel,
 ) -> Result<DirectoryEntry, CommandError> {
@@ -25,10 +29,14 @@ pub(crate) fn command(
     let present =
         |id| view.node(id).filter(|node| !node.lifecycle.is_retired()).ok_or(CommandError::UnknownNode(id));
     let facts = match command {
-        DirectoryCommand::Join { token, .. } if state.joined.contains_key(token) => Vec::new(),
         DirectoryCommand::Join { profile, token, discards } => {
-            discards.map_or(Ok(()), |old| check_discard(old, cluster))?;
-            return join(profile, *token, view, cluster);
+            let entry = match state.joined.contains_key(token) {
+                true => DirectoryEntry::default(),
+                false => join(profile, *token, view, cluster)?,
+            };
+            // A disk that has only moved looks like a copy, and so do all disks whose machines' IDs have changed.
+            check_spare(discards.as_slice(), &[], asked_at, cluster)?;
+            return Ok(entry);
         }
         &DirectoryCommand::Drain(id) => {
             let node = present(id)?;
@@ -43,13 +51,19 @@ pub(crate) fn command(
             }
             _ => Vec::new(),
         },
-        &DirectoryCommand::Remove(id) => {
-            let node = view.node(id).ok_or(CommandError::UnknownNode(id))?;
-            check_removal(id, cluster)?;
-            vec![with_lifecycle(node, NodeLifecycle::Removed)]
+        DirectoryCommand::Remove { nodes, accept_loss } => {
+            let records = nodes.iter().map(|&id| view.node(id).ok_or(CommandError::UnknownNode(id)));
+            let mut records = records.collect::<Result<Vec<_>, _>>()?;
+            records.retain(|node| node.lifecycle != NodeLifecycle::Removed);
+            let nodes = Vec::from_iter(records.iter().map(|node| node.id));
+            nodes.iter().try_for_each(|&node| check_drained_or_down(node, cluster))?;
+            check_spare(&nodes, accept_loss, asked_at, cluster)?;
+            records.into_iter().map(|node| with_lifecycle(node, NodeLifecycle::Removed)).collect()
         }
         DirectoryCommand::Vouch { .. } | DirectoryCommand::Status => Vec::new(),
-        DirectoryCommand::ByAdmin { .. } => return self::command(command.authorize(view)?, state, cluster),
+        DirectoryCommand::ByAdmin { .. } => {
+            return self::command(command.authorize(view)?, asked_at, state, cluster);
+        }
         DirectoryCommand::Issue(credential) => {
             if view.credential(&credential.name).is_some() {
                 return Err(CommandError::NameTaken(credential.name.clone()));
@@ -79,16 +93,27 @@ pub(crate) fn command(
     Ok(DirectoryEntry { facts, ..DirectoryEntry::default() })
 }
 
-/// Marks nodes as given up once their grace period has run out, and as active again if they have returned.
-pub(crate) fn lifecycles(now: Now, view: &View, monitor: &ClusterMonitor) -> Vec<Fact> {
+/// Marks nodes as replaced once another runs in their place, as given up once their grace period has run out, and as
+/// active again if they have returned.
+pub(crate) fn lifecycles(now: Now, view: &View, replication: u8, monitor: &ClusterMonitor) -> Vec<Fact> {
+    let cluster = LazyCell::new(|| ClusterModel::new(now, view, replication, monitor));
     let is_up = |node: &NodeRecord| monitor.heard(now, node.id).is_some();
     // True if somebody has put a replaced node's old disk back, and the node that replaced it is gone.
-    let is_restored = |node: &NodeRecord| {
-        let mut rivals =
-            view.nodes.iter().filter(|other| other.id != node.id && collide(&other.profile, &node.profile));
-        rivals.all(|rival| rival.lifecycle != NodeLifecycle::Removed && monitor.is_down(now, rival.id))
+    let is_restored = |node: &NodeRecord| rivals(view, node).all(|rival| monitor.is_down(now, rival.id));
+    // The successor may be the older of the two, if its disk has been put back.
+    let is_replaceable = |node: &NodeRecord| {
+        let successors = rivals(view, node).filter(|rival| !rival.lifecycle.is_retired());
+        let since = successors.filter_map(|rival| monitor.heard(now, rival.id)).map(|it| it.up_since).max();
+        since.is_some_and(|since| groups_at_stake(&cluster, &[node.id], since).is_empty())
     };
     let change = |node: &NodeRecord| match node.lifecycle {
+        NodeLifecycle::Active | NodeLifecycle::Draining | NodeLifecycle::GivenUp
+            if monitor.is_down(now, node.id) && is_replaceable(node) =>
+        {
+            reached("directory: node replaced by a join");
+            tracing::info!(node = %node.id, name = node.profile.name, "another node has replaced this one");
+            Some(with_lifecycle(node, NodeLifecycle::Replaced))
+        }
         NodeLifecycle::Active if monitor.is_overdue(now, node.id, view) => {
             reached("directory: node given up");
             tracing::warn!(node = %node.id, name = node.profile.name, "giving up a silent node");
@@ -115,26 +140,34 @@ fn join(
     if view.revoked_names().any(|name| name == profile.name) {
         return Err(CommandError::NameRevoked(profile.name.clone()));
     }
-    let mut facts = Vec::new();
     for old in view.nodes.iter().filter(|old| !old.lifecycle.is_retired() && collide(&old.profile, profile)) {
-        // Two nodes cannot listen on one address, but two can be given one certificate by mistake.
-        if old.profile.peer_address != profile.peer_address && cluster.hosts[old.id].is_up() {
+        let host = &cluster.hosts[old.id];
+        // Two nodes can be given one certificate by mistake.
+        if old.profile.peer_address != profile.peer_address && host.is_up() {
             return Err(CommandError::NameTaken(profile.name.clone()));
         }
-        reached("directory: node replaced by a join");
-        facts.push(with_lifecycle(old, NodeLifecycle::Replaced));
+        // The address is only what the newcomer states. If the old process is gone, it is down in a few seconds.
+        if !host.is_down {
+            return Err(CommandError::StillUp(old.id));
+        }
     }
     let id = NodeId(view.nodes.len() as u32 + 1);
-    facts.push(Fact::Node(NodeRecord { id, profile: profile.clone(), lifecycle: NodeLifecycle::Active }));
-    Ok(DirectoryEntry { facts, joined: Some((token, id)), receipt: None })
+    let node = NodeRecord { id, profile: profile.clone(), lifecycle: NodeLifecycle::Active };
+    Ok(DirectoryEntry { facts: vec![Fact::Node(node)], joined: Some((token, id)), receipt: None })
 }
 
-/// A disk that has only moved looks like a copy, and so do all disks whose machines' IDs have changed. Its data may be
-/// given up only if every group can be repaired without it.
-fn check_discard(old: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
-    let remains = |node| node != old && cluster.hosts[node].is_present();
-    let needy = cluster.groups_on(old).find(|group| !group.route.membership.has_quorum(remains));
-    needy.map_or(Ok(()), |group| Err(CommandError::DataNeeded(group.route.group)))
+/// Applies [the rule for giving up a disk](crate::giving_up).
+fn check_spare(
+    nodes: &[NodeId],
+    accept_loss: &[GroupId],
+    asked_at: Now,
+    cluster: &ClusterModel,
+) -> Result<(), CommandError> {
+    let at_stake = groups_at_stake(cluster, nodes, asked_at);
+    match at_stake.iter().all(|group| accept_loss.contains(group)) {
+        true => Ok(()),
+        false => Err(CommandError::DataNeeded(at_stake)),
+    }
 }
 
 fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), CommandError> {
@@ -164,14 +197,10 @@ fn check_drain(leaver: &ShardHost, cluster: &ClusterModel) -> Result<(), Command
     }
 }
 
-fn check_removal(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
-    let has_majority_up =
-        |group: &GroupInfo| group.route.membership.has_quorum(|it| cluster.hosts[it].is_up());
+fn check_drained_or_down(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandError> {
     match cluster.groups_on(node).count() {
         replicas @ 1.. if cluster.hosts[node].is_up() => Err(CommandError::NotDrained(replicas as u32)),
-        // Two dead partners must not keep each other from being removed.
-        _ if cluster.groups_on(node).all(has_majority_up) => Ok(()),
-        _ => check_partners(node, cluster),
+        _ => Ok(()),
     }
 }
 
@@ -183,6 +212,12 @@ fn check_partners(node: NodeId, cluster: &ClusterModel) -> Result<(), CommandErr
         }
     }
     Ok(())
+}
+
+/// The other nodes with this node's name or address, of which only one can run at a time.
+fn rivals<'a>(view: &'a View, node: &'a NodeRecord) -> impl Iterator<Item = &'a NodeRecord> {
+    let others = view.nodes.iter().filter(|it| it.id != node.id && it.lifecycle != NodeLifecycle::Removed);
+    others.filter(|other| collide(&other.profile, &node.profile))
 }
 
 fn collide(one: &NodeProfile, other: &NodeProfile) -> bool {

@@ -15,6 +15,7 @@ mod command;
 mod decide;
 mod directory;
 mod genesis;
+mod giving_up;
 mod horizon;
 mod message;
 mod monitor;

@@ -38,14 +38,20 @@ pub(crate) struct ClusterMonitor {
 pub(crate) struct LastReport {
     incarnation: Incarnation,
     at: Now,
-    up_since: Now,
+    pub up_since: Now,
     stopping: bool,
     wall_clock: Timestamp,
     pub memory: MemoryUsage,
     pub alarms: Vec<Alarm>,
     pub traffic: Traffic,
-    /// The replicas of each lane.
-    pub lanes: Vec<Vec<ReplicaReport>>,
+    pub lanes: Vec<LaneReplicas>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct LaneReplicas {
+    replicas: Vec<ReplicaReport>,
+    /// The time in the stamp that the report echoed. It was made after that, however late it arrived.
+    made_after: Now,
 }
 
 /// The latest report of a group's leader.
@@ -95,7 +101,7 @@ impl ClusterMonitor {
         Self { began: now, nodes, joined, last_in_outage, groups, sample_at: now + SAMPLE_EVERY }
     }
 
-    pub fn record_report(&mut self, now: Now, origin: Origin, lane_report: LaneReport) {
+    pub fn record_report(&mut self, now: Now, origin: Origin, made_after: Now, lane_report: LaneReport) {
         for report in lane_report.replicas.iter().filter(|report| report.state == ReplicaState::Leading) {
             self.record_leader_report(now, origin.node, report);
         }
@@ -104,8 +110,8 @@ impl ClusterMonitor {
         let (up_since, mut replicas) = earlier
             .filter(|heard| heard.incarnation == incarnation && now < heard.at + DOWN_AFTER)
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
-        replicas.resize(lanes.into(), Vec::new());
-        replicas[usize::from(lane)] = lane_report.replicas;
+        replicas.resize(lanes.into(), LaneReplicas::default());
+        replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
         let LaneReport { memory, traffic, stopping, alarms, wall_clock, .. } = lane_report;
         let heard = LastReport {
             incarnation,
@@ -241,8 +247,16 @@ impl ClusterMonitor {
 
 impl LastReport {
     pub fn replica(&self, group: GroupId) -> Option<&ReplicaReport> {
-        let lane = &self.lanes[usize::from(group.lane_key()) % self.lanes.len()];
-        lane.iter().find(|report| report.route.group == group)
+        self.lane_of(group).replicas.iter().find(|report| report.route.group == group)
+    }
+
+    /// The replica's report, if that was certainly made after `since`.
+    pub fn replica_since(&self, group: GroupId, since: Now) -> Option<&ReplicaReport> {
+        self.replica(group).filter(|_| self.lane_of(group).made_after > since)
+    }
+
+    fn lane_of(&self, group: GroupId) -> &LaneReplicas {
+        &self.lanes[usize::from(group.lane_key()) % self.lanes.len()]
     }
 }
 

@@ -55,10 +55,10 @@ pub enum NodeLifecycle {
     Draining,
     /// The node has been silent for longer than the grace period. It is active again as soon as it reports.
     GivenUp,
-    /// A newer node has taken this node's address. This one is active again only if it reports while the newer one is
-    /// silent.
+    /// Another node runs under this node's name or address. Its disk may only be unmounted, so it keeps its votes until
+    /// its replicas are rebuilt. It is active again only if it reports while the other one is silent.
     Replaced,
-    /// Gone for good, and its certificate is revoked.
+    /// Gone for good. Its certificate is revoked once every node of its name is.
     Removed,
 }
 

@@ -57,6 +57,8 @@ pub struct ReplicaReport {
     /// The range and membership that the replica has applied. A replica that knows neither yet names no members.
     pub route: Route,
     pub state: ReplicaState,
+    /// It has rejoined, and its disk holds all that any earlier start of its node acknowledged.
+    pub is_current: bool,
     pub coins: u64,
     /// Roughly the memory that the replica takes.
     pub bytes: u64,

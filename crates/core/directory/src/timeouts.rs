@@ -15,6 +15,8 @@ pub const FRESH_FOR_MS: u64 = 10_000;
 /// An agent repeats a command this often, and gives it up after `COMMAND_WITHIN`.
 pub const RESEND_EVERY: Duration = Duration::from_millis(500);
 pub const COMMAND_WITHIN: Duration = Duration::from_secs(8);
+/// How long a command that gives up a disk may wait for the reports that would allow it.
+pub const EVIDENCE_WITHIN: Duration = Duration::from_secs(5);
 
 /// An agent repeats a vouch this often, and leaves out any node that has not taken it within `VOUCH_WITHIN`.
 pub const VOUCH_RESEND_EVERY: Duration = Duration::from_millis(250);
@@ -29,6 +31,9 @@ const _: () = {
     assert!(DOWN_AFTER.as_millis() < FRESH_FOR_MS as u128);
     // A new leader may take `DOWN_AFTER` before it answers commands, and a command outlasts that.
     assert!(DOWN_AFTER.as_millis() + RESEND_EVERY.as_millis() < COMMAND_WITHIN.as_millis());
+    // A node that stopped just before a join is known to be down in time, and the refusal of a command still arrives.
+    assert!(DOWN_AFTER.as_millis() < EVIDENCE_WITHIN.as_millis());
+    assert!(EVIDENCE_WITHIN.as_millis() + 2 * RESEND_EVERY.as_millis() < COMMAND_WITHIN.as_millis());
     // A vouch takes two round trips, and has time to repeat each.
     assert!(4 * VOUCH_RESEND_EVERY.as_millis() < VOUCH_WITHIN.as_millis());
 };

@@ -61,17 +61,42 @@ impl View {
         self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|position| &self.nodes[position])
     }
 
-    /// The newest node with this name, or else the one with this ID (`n7` or `7`).
-    pub fn find_node(&self, name: &str) -> Option<&NodeRecord> {
-        let named = self.nodes.iter().rfind(|node| node.profile.name == name);
-        named.or_else(|| self.node(NodeId(name.trim_start_matches('n').parse().ok()?)))
+    /// The nodes that an operator may mean: those with this name, or else the one with this ID (`n7` or `7`). A machine
+    /// has had several IDs if it has had several disks. Those in service come first, and then the newest.
+    pub fn find_nodes(&self, name: &str) -> Vec<&NodeRecord> {
+        let mut found = Vec::from_iter(self.named(name).rev());
+        found.sort_by_key(|node| match node.lifecycle {
+            NodeLifecycle::Active | NodeLifecycle::Draining => 0,
+            NodeLifecycle::GivenUp => 1,
+            NodeLifecycle::Replaced => 2,
+            NodeLifecycle::Removed => 3,
+        });
+        if found.is_empty() {
+            found.extend(name.trim_start_matches('n').parse().ok().and_then(|id| self.node(NodeId(id))));
+        }
+        found
+    }
+
+    /// What an operator must type to mean this node and no other.
+    pub fn exact_name(&self, node: &NodeRecord) -> String {
+        let ids = std::iter::successors(Some(node.id.to_string()), |id| Some(format!("n{id}")));
+        let mut names = [node.profile.name.clone()].into_iter().chain(ids);
+        names.find(|name| self.find_nodes(name) == [node]).expect("only so many names are taken")
+    }
+
+    /// The other nodes of this node's name that have not been removed.
+    pub fn namesakes<'a>(&'a self, node: &'a NodeRecord) -> impl Iterator<Item = &'a NodeRecord> {
+        self.named(&node.profile.name).filter(|it| it.id != node.id && it.lifecycle != NodeLifecycle::Removed)
+    }
+
+    fn named<'a>(&'a self, name: &str) -> impl DoubleEndedIterator<Item = &'a NodeRecord> {
+        self.nodes.iter().filter(move |node| node.profile.name == name)
     }
 
     /// The certificate names that no node may use any more.
     pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
         let removed = self.nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Removed);
-        let last_of_its_name = |node: &&NodeRecord| self.find_node(&node.profile.name) == Some(node);
-        removed.filter(last_of_its_name).map(|node| node.profile.name.as_str())
+        removed.filter(|node| self.namesakes(node).next().is_none()).map(|node| node.profile.name.as_str())
     }
 
     pub fn credential(&self, name: &str) -> Option<&Credential> {

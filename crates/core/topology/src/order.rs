@@ -20,8 +20,8 @@ pub enum ChangeKind {
     /// entry, the group's leaders finish or undo it by themselves. If a move to `to` is already under way, that move is
     /// changed to replace `from`, provided that `from` is silent.
     Move { from: Option<NodeId>, to: NodeId },
-    /// Removes a voter without a successor, if it is silent and the others are up to date. Only for a node whose disk
-    /// is known to be gone: one that is merely silent may come back with a copy that the group needs.
+    /// Removes a voter without a successor, if it is silent and the others are up to date. Only for a node that
+    /// has been removed: any other may come back with a copy that the group needs.
     Drop(NodeId),
     /// Hands leadership to the voter on this node.
     Lead(NodeId),

@@ -114,6 +114,13 @@ pub struct Issued {
     pub token: String,
 }
 
+/// What a removal has left.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Removed {
+    /// The IDs that still have the removed node's name. Its certificate is revoked only if there are none.
+    pub namesakes: Vec<u32>,
+}
+
 /// Writes sums as strings in JSON, so that JavaScript cannot round them.
 mod as_text {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};

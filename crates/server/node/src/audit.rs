@@ -1,6 +1,7 @@
 //! The audit: collects the totals of every replica of every shard, and checks that they agree and add up.
 //!
-//! It needs a majority of each shard, and no directory. The voters that it could not hear are named in its result.
+//! It needs each shard's leader and a majority in that leader's term, and no directory. Replicas without a leader can
+//! agree on a state that lacks the last accepted payments. The voters that it could not count are named in its result.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
 use tollgate_admin_api::Audit;
 use tollgate_directory::View;
-use tollgate_lane::ShardAudit as Books;
+use tollgate_lane::{Inspection, ShardAudit as Books};
 use tollgate_topology::{GroupId, IdRange, NodeId, Route};
 
 use crate::lanes::Lanes;
@@ -19,15 +20,13 @@ const PRESENT_WITHIN: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 
 /// What each of a shard's voters said, if anything.
-type VoterReports = Vec<(NodeId, Option<Books>)>;
+type VoterReports = Vec<(NodeId, Option<Inspection>)>;
 
 pub async fn audit(lanes: &Lanes, view: &View, replication: u8) -> Audit {
     let shards = view.shards.routes();
     let voters = BTreeSet::from_iter(shards.iter().flat_map(|it| it.membership.voters()).map(|it| it.node));
-    // The directory has no totals, so this costs a node nothing. Without it, each shard would wait for a dead node anew.
-    let is_present = async |&node| {
-        timeout(PRESENT_WITHIN, lanes.inspect(node, GroupId::DIRECTORY)).await.is_ok().then_some(node)
-    };
+    // Without this, each shard would wait for a dead node anew.
+    let is_present = async |&node| is_present(lanes, node).await.then_some(node);
     let present = BTreeSet::from_iter(join_all(voters.iter().map(is_present)).await.into_iter().flatten());
 
     // A lane does nothing else while it counts, so no node is given many shards at once.
@@ -36,13 +35,18 @@ pub async fn audit(lanes: &Lanes, view: &View, replication: u8) -> Audit {
     judge(reports.collect().await, |node| crate::alarms::names(view, [node].into_iter()))
 }
 
+/// Whether a process with this ID answers. The directory has no totals, so asking for them costs the node nothing.
+pub async fn is_present(lanes: &Lanes, node: NodeId) -> bool {
+    timeout(PRESENT_WITHIN, lanes.inspect(node, GroupId::DIRECTORY)).await.is_ok()
+}
+
 async fn ask(lanes: &Lanes, shard: Route, present: &BTreeSet<NodeId>) -> (Route, VoterReports) {
     let ask = async |node| {
         if !present.contains(&node) {
             return (node, None);
         }
         let inspection = timeout(ANSWER_WITHIN, lanes.inspect(node, shard.group)).await;
-        (node, inspection.ok().flatten().map(|inspection| inspection.audit))
+        (node, inspection.ok().flatten())
     };
     let voters = Vec::from_iter(shard.membership.voters().map(|voter| voter.node));
     let reports = join_all(voters.into_iter().map(ask)).await;
@@ -53,6 +57,15 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
     let mut ranges = Vec::new();
     for (Route { group: shard, membership, .. }, reports) in &shards {
+        let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
+        let term = leaders.map(|leader| leader.term).max();
+        if term.is_none() {
+            let trouble = "has no leader, so the totals may lack its payments; see `tollgate status`";
+            audit.problems.push(format!("shard {shard} {trouble}"));
+        }
+        let counts = |it: &&Inspection| it.has_caught_up && term.is_none_or(|term| it.term == term);
+        let books = reports.iter().map(|(node, it)| (*node, it.as_ref().filter(counts).map(|it| &it.audit)));
+        let reports = Vec::from_iter(books);
         let silent = Vec::from_iter(reports.iter().filter(|(_, books)| books.is_none()).map(|it| it.0));
         audit.absent.extend(silent.iter().copied().map(&name));
         if !membership.has_quorum(|node| !silent.contains(&node)) {
@@ -60,7 +73,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
             audit.problems.push(format!("shard {shard} has no majority: no totals came from {names}"));
         }
         let mut agreed: Option<(NodeId, &Books)> = None;
-        for (node, books) in reports.iter().filter_map(|(node, books)| Some((*node, books.as_ref()?))) {
+        for (node, books) in reports.iter().filter_map(|(node, books)| Some((*node, (*books)?))) {
             audit.replicas += 1;
             let (first, expected) = *agreed.get_or_insert((node, books));
             if books != expected {
@@ -111,7 +124,8 @@ mod tests {
             let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
             let route =
                 Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };
-            (route, nodes.map(|node| (node, Some(books))).to_vec())
+            let report = |leads| Inspection { applied: 9, audit: books, has_caught_up: true, term: 1, leads };
+            (route, nodes.map(|node| (node, Some(report(node == nodes[0])))).to_vec())
         };
         let mut shards = vec![shard(lower, 100, 0, 30), shard(upper, 0, 10, 60)];
         spoil(&mut shards);
@@ -119,7 +133,17 @@ mod tests {
     }
 
     fn on_every_replica(shard: &mut (Route, VoterReports), change: impl Fn(&mut Books)) {
-        shard.1.iter_mut().flat_map(|(_, books)| books).for_each(change);
+        shard.1.iter_mut().flat_map(|(_, report)| report).for_each(|report| change(&mut report.audit));
+    }
+
+    #[test]
+    fn replicas_that_agree_prove_nothing_without_a_leader_whom_they_follow() {
+        let spoil_followers = |change: fn(&mut Inspection)| {
+            problems(|it| it[0].1[1..].iter_mut().flat_map(|(_, report)| report).for_each(change))
+        };
+        assert!(problems(|it| it[0].1[0].1 = None).contains("has no leader"));
+        assert!(spoil_followers(|it| it.has_caught_up = false).contains("has no majority"));
+        assert!(spoil_followers(|it| it.term = 2).contains("has no majority"));
     }
 
     #[test]
@@ -127,7 +151,7 @@ mod tests {
         assert_eq!(problems(|_| {}), "");
         assert_eq!(problems(|it| it[0].1[1].1 = None), "");
         assert!(problems(|it| (it[0].1[1].1, it[0].1[2].1) = (None, None)).contains("came from n2, n3"));
-        assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().digest = 8).contains("but n2 has"));
+        assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().audit.digest = 8).contains("but n2 has"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.unspent += 1)).contains("is not unspent"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.claims = 2)).contains("2 claims"));
         assert!(

@@ -53,7 +53,7 @@ pub async fn join(
                     explain("a seed answers, but the directory does not");
                     tracing::warn!(seed, "cannot join yet: the directory does not answer")
                 }
-                Ok(Err(needed @ CommandError::DataNeeded(_))) => {
+                Ok(Err(needed)) if needed.awaits_evidence() => {
                     explain(&needed.to_string());
                     tracing::warn!("cannot join yet: {needed}");
                     break;

@@ -101,8 +101,7 @@ impl Node {
     /// Whether it has joined in the place of a lost disk, and some group has yet to make up for that.
     pub fn is_being_rebuilt(&self) -> bool {
         let (view, name) = (self.view.borrow().clone(), self.identity.certificate().name);
-        let is_lost =
-            |id| view.node(id).is_some_and(|it| it.profile.name == name && it.lifecycle.is_retired());
+        let is_lost = |id| id != self.id && view.node(id).is_some_and(|it| it.profile.name == name);
         let is_short =
             |voters: Vec<NodeId>| voters.len() < self.replication.into() || voters.into_iter().any(is_lost);
         view.nodes.iter().any(|it| is_lost(it.id))

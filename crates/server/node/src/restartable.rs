@@ -1,4 +1,4 @@
-//! Whether a zone may be restarted now.
+//! Whether a zone, or a single node, may be restarted now.
 //!
 //! A replica that restarts must hear from every other voter, so a restart is safe only while every group is whole. The
 //! directory's reports are seconds old, and cannot show that. So the directory only lists the groups and the nodes, and
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_directory::{ClusterStatus, NodeState};
 use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId, Route};
@@ -17,8 +17,18 @@ use tollgate_topology::{GroupId, NodeId, Route};
 use crate::catching_up::CLOSE_BEHIND;
 use crate::node::{Node, NodeStage, PeerCall};
 
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// Every voter must by then have stored what its leader had applied when it was asked.
+const STORED_WITHIN: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const CALLS_AT_ONCE: usize = 128;
+
+/// What the operator wants to restart.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Restart {
+    AnyZone,
+    AnyNode,
+}
 
 /// What a node says of itself at the moment that it is asked.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -35,8 +45,23 @@ pub async fn sound_replicas(node: &Node) -> SoundReplicas {
         let is_sound = takes_part && status.has_caught_up && status.lag < CLOSE_BEHIND;
         Some((status.route.filter(|_| is_sound)?, status.phase == Phase::Leading))
     };
-    let mut replicas = node.lane_stats().await.replicas;
-    replicas.retain(|_| node.stage() == NodeStage::Ready);
+    let (mut replicas, deadline) = (node.lane_stats().await.replicas, Instant::now() + STORED_WITHIN);
+    // A voter whose disk hangs lags by few entries while payments are few, and yet can acknowledge none.
+    let led = replicas.iter().map(|it| &it.status).filter(|it| it.phase == Phase::Leading);
+    let mut unstored = BTreeMap::from_iter(led.map(|it| (it.group, it.applied)));
+    loop {
+        for ReplicaStatus { group, applied, lag, .. } in replicas.iter().map(|it| &it.status) {
+            if unstored.get(group).is_some_and(|&index| applied.saturating_sub(*lag) >= index) {
+                unstored.remove(group);
+            }
+        }
+        if unstored.is_empty() || Instant::now() >= deadline {
+            break;
+        }
+        sleep(POLL_INTERVAL).await;
+        replicas = node.lane_stats().await.replicas;
+    }
+    replicas.retain(|it| node.stage() == NodeStage::Ready && !unstored.contains_key(&it.status.group));
     SoundReplicas {
         node: node.id,
         replicas: replicas.into_iter().filter_map(|it| sound(it.status)).collect(),
@@ -44,7 +69,7 @@ pub async fn sound_replicas(node: &Node) -> SoundReplicas {
 }
 
 /// Returns the first reason not to restart, if there is one.
-pub async fn check(node: &Node, status: &ClusterStatus) -> Result<(), String> {
+pub async fn check(node: &Node, status: &ClusterStatus, restart: Restart) -> Result<(), String> {
     let request = borsh::to_vec(&PeerCall::SoundReplicas).expect("a vector takes any bytes");
     let ask = async |address: String| -> Option<SoundReplicas> {
         let call = tollgate_mesh::call(&node.identity, node.config.peer_ip(), &address, &request);
@@ -52,11 +77,12 @@ pub async fn check(node: &Node, status: &ClusterStatus) -> Result<(), String> {
     };
     let peers = status.nodes.iter().filter(|it| it.id != node.id && it.replicas > 0);
     let calls = Vec::from_iter(peers.map(|peer| ask(peer.peer_address.clone())));
-    let answers: Vec<_> = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect().await;
+    let answers = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect::<Vec<_>>();
+    let (answers, own) = tokio::join!(answers, sound_replicas(node));
 
     let mut groups: BTreeMap<GroupId, BTreeMap<NodeId, (Route, bool)>> =
         status.shards.iter().chain([&status.directory]).map(|it| (it.group, BTreeMap::new())).collect();
-    for answer in answers.into_iter().flatten().chain([sound_replicas(node).await]) {
+    for answer in answers.into_iter().flatten().chain([own]) {
         for replica in answer.replicas {
             groups.entry(replica.0.group).or_default().insert(answer.node, replica);
         }
@@ -65,20 +91,21 @@ pub async fn check(node: &Node, status: &ClusterStatus) -> Result<(), String> {
     groups.iter().try_for_each(|(&group, replicas)| {
         let subject =
             if group == GroupId::DIRECTORY { "the directory".into() } else { format!("shard {group}") };
-        check_group(status, &known, replicas).map_err(|trouble| format!("{subject} {trouble}"))
+        check_group(status, restart, &known, replicas).map_err(|trouble| format!("{subject} {trouble}"))
     })
 }
 
 /// `known` holds the first prefix of every shard that is being checked.
 fn check_group(
     status: &ClusterStatus,
+    restart: Restart,
     known: &BTreeSet<u32>,
     replicas: &BTreeMap<NodeId, (Route, bool)>,
 ) -> Result<(), String> {
     let leaders = replicas.values().filter(|(_, leads)| *leads).map(|(route, _)| route);
-    let leader = leaders
-        .max_by_key(|route| route.term)
-        .ok_or("has no leader, or one that is not ready or whose followers lag")?;
+    let leader = leaders.max_by_key(|route| route.term).ok_or(
+        "has no leader, or one that is not ready, or a replica that lags or whose disk does not sync",
+    )?;
     let members = &leader.membership;
     if leader.range.last.checked_add(1).is_some_and(|next| !known.contains(&next)) {
         return Err("is being split".into());
@@ -95,6 +122,17 @@ fn check_group(
         let agrees = |(own, _): &(Route, bool)| (own.term, &own.membership) == (leader.term, members);
         if !replicas.get(&voter.node).is_some_and(agrees) {
             return Err(format!("has a replica on {name} that is silent or has yet to catch up"));
+        }
+    }
+    // With one replica no restart avoids an outage, so the answer only says that the cluster is whole.
+    if restart == Restart::AnyZone && status.replication > 1 {
+        let zone_of = |node| status.nodes.iter().find(|it| it.id == node).map(|it| &it.zone);
+        let is_needed = |zone: &&String| !members.has_quorum(|node| zone_of(node) != Some(zone));
+        if let Some(zone) = members.nodes().filter_map(zone_of).find(is_needed) {
+            return Err(format!(
+                "has no majority without zone {zone}. Add nodes in another zone, or restart one node at a time: see \
+                 `tollgate status --restartable --one-node`"
+            ));
         }
     }
     match members.voters().count() {

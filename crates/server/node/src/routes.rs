@@ -2,13 +2,15 @@
 
 use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 
-use axum::extract::rejection::{JsonRejection, PathRejection};
-use axum::extract::{Path, State};
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
-use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Vouch, VouchHere};
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::Deserialize;
+use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Removed, Vouch, VouchHere};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
@@ -23,6 +25,7 @@ use crate::alarms::{names, own_alarms};
 use crate::catching_up::is_out_of_touch;
 use crate::metrics::Snapshot;
 use crate::node::{Node, NodeStage};
+use crate::restartable::Restart;
 use crate::{access, audit, coalesce, confirmation, console, guards, restartable};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -30,6 +33,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 type ThisNode = State<Arc<Node>>;
 type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
 type Param<T> = std::result::Result<Path<T>, PathRejection>;
+type QueryParam<T> = std::result::Result<Query<T>, QueryRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Node>) -> Router {
@@ -50,7 +54,8 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/node/vouch", post(vouch_here).layer(confirmed_afresh));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
-        .merge(coalesce::route("/v1/restartable", get(may_restart)));
+        .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
+        .merge(coalesce::route("/v1/restartable/node", get(|node| may_restart(node, Restart::AnyNode))));
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     let guarded = guarded.route_layer(from_fn_with_state(node.clone(), guards::after_trying));
@@ -64,7 +69,7 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
         NodeStage::CatchingUp | NodeStage::Waiting => match awaited(&node).await {
             Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
             None if node.is_being_rebuilt() => {
-                "the replicas of the node's lost disk are being rebuilt".into()
+                "the replicas of the node's earlier disk have yet to be rebuilt".into()
             }
             None if is_out_of_touch(&node, &node.lane_stats().await) => {
                 "the node has yet to hear from the directory, or from a node that knows where it is".into()
@@ -76,12 +81,15 @@ async fn ready(node: ThisNode) -> Result<&'static str> {
     Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
 }
 
-async fn may_restart(node: ThisNode) -> Result<&'static str> {
+async fn may_restart(node: ThisNode, restart: Restart) -> Result<&'static str> {
     let status = ask_status(&node, DirectoryCommand::Status).await?;
-    restartable::check(&node, &status).await.map_err(|why_not| {
+    restartable::check(&node, &status, restart).await.map_err(|why_not| {
         ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_restartable", why_not).retry_after(RETRY_AFTER)
     })?;
-    Ok("one zone may be restarted\n")
+    Ok(match restart {
+        Restart::AnyZone => "one zone may be restarted\n",
+        Restart::AnyNode => "one node may be restarted\n",
+    })
 }
 
 async fn stats(State(node): ThisNode) -> Json<NodeStats> {
@@ -144,21 +152,58 @@ async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Setti
 }
 
 async fn drain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    order(&node, &headers, DirectoryCommand::Drain(find(&node, &param(name)?)?)).await
+    order(&node, &headers, DirectoryCommand::Drain(find(&node, &param(name)?).await?)).await
 }
 
 async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    order(&node, &headers, DirectoryCommand::Undrain(find(&node, &param(name)?)?)).await
+    order(&node, &headers, DirectoryCommand::Undrain(find(&node, &param(name)?).await?)).await
 }
 
-async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    order(&node, &headers, DirectoryCommand::Remove(find(&node, &param(name)?)?)).await
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RemoveQuery {
+    /// The names of shards, separated by commas.
+    #[serde(default)]
+    accept_loss: String,
+}
+
+/// A name stands for every ID that has had it, since they share the certificate.
+async fn remove(
+    node: ThisNode,
+    headers: HeaderMap,
+    name: Param<String>,
+    query: QueryParam<RemoveQuery>,
+) -> Result<Json<Removed>> {
+    let (name, view) = (param(name)?, node.view.borrow().clone());
+    let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
+    let named = HashSet::<_>::from_iter(query.accept_loss.split(','));
+    let groups = view.routes().map(|route| route.group);
+    let accept_loss = groups.filter(|group| named.contains(group.to_string().as_str())).collect();
+    let command = DirectoryCommand::Remove { nodes: find_all(&node, &name)?, accept_loss };
+    tracing::info!(?command, "an admin gives a command");
+    match node.lanes.command(by_admin(&node, &headers, command)).await {
+        Ok(CommandReply::Removed { namesakes }) => {
+            Ok(Json(Removed { namesakes: namesakes.into_iter().map(|it| it.0).collect() }))
+        }
+        Ok(other) => unreachable!("{other:?} answers another command"),
+        Err(CommandError::DataNeeded(groups)) => {
+            let groups = CommandError::list(&groups);
+            let message = format!(
+                "nothing was removed: without {name}, there is no majority up and serving for {groups}. Start it, or \
+                 its partners, with the disks that they had. A removal cannot be undone, and THE COINS OF THESE \
+                 SHARDS MAY THEN BE LOST FOR GOOD. Only if the disk no longer exists, add `--accept-loss {groups}`"
+            );
+            Err(ApiError::new(StatusCode::CONFLICT, "data_needed", message))
+        }
+        Err(refusal) => Err(refused(refusal)),
+    }
 }
 
 async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
     let Vouch { node: name, seconds } = read(vouch)?;
     tracing::warn!(node = ?name, seconds, "an admin vouches for disks");
-    let command = DirectoryCommand::Vouch { node: name.map(|name| find(&node, &name)).transpose()?, seconds };
+    let id = if let Some(name) = name { Some(find(&node, &name).await?) } else { None };
+    let command = DirectoryCommand::Vouch { node: id, seconds };
     let CommandReply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
         unreachable!("that answers another command")
     };
@@ -260,9 +305,28 @@ fn param<T>(param: Param<T>) -> Result<T> {
     param.map(|Path(value)| value).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
 }
 
-fn find(node: &Node, name: &str) -> Result<NodeId> {
+/// The node that an operator means. If several IDs have had the name, that is the one that is running. The view cannot
+/// tell which, since it does not change while the directory is stalled.
+async fn find(node: &Node, name: &str) -> Result<NodeId> {
+    let found = find_all(node, name)?;
+    if found.len() == 1 {
+        return Ok(found[0]);
+    }
+    let is_running = async |&id| audit::is_present(&node.lanes, id).await.then_some(id);
+    let mut answers = FuturesUnordered::from_iter(found.iter().map(is_running));
+    while let Some(answer) = answers.next().await {
+        if let Some(running) = answer {
+            return Ok(running);
+        }
+    }
+    Ok(found[0])
+}
+
+/// Never empty.
+fn find_all(node: &Node, name: &str) -> Result<Vec<NodeId>> {
+    let found = Vec::from_iter(node.view.borrow().find_nodes(name).into_iter().map(|it| it.id));
     let unknown = || ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("there is no node {name}"));
-    node.view.borrow().find_node(name).map(|found| found.id).ok_or_else(unknown)
+    Some(found).filter(|it| !it.is_empty()).ok_or_else(unknown)
 }
 
 fn refused(refusal: CommandError) -> ApiError {

@@ -1,5 +1,6 @@
 //! Background tasks: following the cluster's view, reloading certificates, and measuring memory and traffic.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,8 +64,12 @@ fn adopt(node: &Node, view: &View) {
     if view.node(node.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
         process::die("it has been removed from the cluster");
     }
-    // Retired nodes are left out, since a replacement may now have the same address.
-    let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
+    // A replaced node is dialled for as long as it has replicas, since its disk may come back. If its successor
+    // answers at that address instead, the handshake fails.
+    let holders = HashSet::<_>::from_iter(view.routes().flat_map(|route| route.membership.nodes()));
+    let members = view.nodes.iter().filter(|it| {
+        !it.lifecycle.is_retired() || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
+    });
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     trust(&node.identity, view);
     node.keyring.write().follow(view);

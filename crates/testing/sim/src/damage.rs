@@ -9,10 +9,11 @@ impl World {
     pub fn damage_log(&mut self, server: usize) {
         let (node, drive) =
             (self.servers[server].node.expect("the server has joined"), self.servers[server].drive.clone());
-        if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
+        let is_proved = self.rng.chance(0.2);
+        if self.rng.chance(0.25) || !self.try_to_lose_data(node, is_proved) {
             reached("fault: an unsynced write torn");
             drive.borrow_mut().tear();
-        } else if self.rng.chance(0.2) {
+        } else if is_proved {
             reached("fault: a log proved damaged");
             self.lose_disk(server, false);
         } else {

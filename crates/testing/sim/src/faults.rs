@@ -182,7 +182,7 @@ impl World {
             Fault::WorstTwin => _ = self.plan_twin_fault(victim),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
-                if self.raft_checker.try_to_lose_data(node) {
+                if self.try_to_lose_data(node, true) {
                     self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
@@ -261,10 +261,10 @@ impl World {
     /// the loss.
     pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) -> bool {
         self.crash_for(victim, outage);
-        let server = &mut self.servers[victim];
-        if !server.node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
+        if !self.servers[victim].node.is_some_and(|node| self.try_to_lose_data(node, false)) {
             return false;
         }
+        let server = &mut self.servers[victim];
         reached("fault: a disk rolled back");
         self.copied.insert(victim);
         tracing::info!(node = ?server.node, backup, "rolled back");

@@ -25,6 +25,7 @@ mod clients;
 mod clock;
 mod damage;
 mod disk;
+mod drops;
 mod event_queue;
 mod faults;
 mod horizon;

@@ -68,7 +68,7 @@ impl World {
             OperatorAction::Split => _ = self.order_split(id)?,
             OperatorAction::Lead => self.order(id, ChangeKind::Lead(member)),
             OperatorAction::Drop if group.membership.voters().count() >= self.mix.replication.into() => {
-                self.order(id, ChangeKind::Drop(member));
+                self.order_drop(id, member);
             }
             OperatorAction::Grow if self.servers.len() < MAX_SERVERS => {
                 let zone = self.rng.number(0..=self.mix.zones - 1);
@@ -112,9 +112,10 @@ impl World {
         let deaths = self.servers.iter().filter(|server| server.destroyed.is_some()).count();
         for server in 0..self.servers.len() {
             match &self.servers[server] {
-                &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => {
-                    self.command(IGNORED_TAG, DirectoryCommand::Remove(node))
-                }
+                &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => self.command(
+                    IGNORED_TAG,
+                    DirectoryCommand::Remove { nodes: vec![node], accept_loss: Vec::new() },
+                ),
                 &Server { node: Some(node), .. } if intervenes && self.rng.chance(0.1) => {
                     self.command(IGNORED_TAG, DirectoryCommand::Undrain(node))
                 }

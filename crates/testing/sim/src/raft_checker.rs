@@ -274,6 +274,16 @@ impl RaftChecker {
 }
 
 impl GroupRecord {
+    /// Every membership that the group has had, the oldest first.
+    pub fn memberships(&self) -> impl DoubleEndedIterator<Item = &Membership> {
+        self.replaced.iter().map(|(_, members)| members).chain([&self.membership])
+    }
+
+    /// Whether the disk of a member, or of a former one, has lost some of what it acknowledged.
+    pub fn has_forgotten(&self, replica: ReplicaId) -> bool {
+        self.stale.contains_key(&replica) || self.removed.get(&replica) == Some(&true)
+    }
+
     /// Whether the holders are a majority of some membership that has been in force since the entry before `index`.
     fn could_commit(&self, index: u64, holds: impl Fn(NodeId) -> bool) -> bool {
         let since = self.replaced.iter().filter(|(until, _)| until + 1 >= index).map(|(_, members)| members);

@@ -73,14 +73,18 @@ impl World {
         *self.steps_taken.entry(what).or_default() += 1;
     }
 
-    /// Whether a group has lost its majority for good. No fault does that on purpose, but a voter may be dropped as
-    /// dead just as another loses its disk. A new member counts only once some surviving replica knows of it.
+    /// Whether a group has lost its majority for good. No fault does that on purpose, but a new member counts only once
+    /// some surviving replica knows of it. A majority that was lost by dropping a sound voter is no excuse.
     pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
         let group = &self.raft_checker.groups[&id];
         // The operator can vouch for single groups, so what a disk has forgotten of the others is no excuse.
         let remembers = |node| exists(node) && group.stale.keys().all(|replica| replica.node != node);
-        let is_lost = |members: &Membership| !members.nodes().all(exists) && !members.has_quorum(remembers);
+        let is_lost = |members: &Membership| {
+            !members.nodes().all(exists)
+                && !members.has_quorum(remembers)
+                && !self.had_a_majority_of_true_disks(id, members)
+        };
         self.memberships_in_force(id).any(is_lost)
     }
 

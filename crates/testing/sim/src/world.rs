@@ -16,6 +16,7 @@ use crate::archive::{SimArchive, SimUpload};
 use crate::archive_checker::ArchiveChecker;
 use crate::clients::Clients;
 use crate::disk::DiskQueue;
+use crate::drops::OrderedDrop;
 use crate::event_queue::{EventQueue, Time};
 use crate::faults::{Fault, FaultStep};
 use crate::horizon::{HorizonChecker, HorizonEvent};
@@ -84,6 +85,7 @@ pub struct World {
     pub targeted_faults: Vec<Fault>,
     /// True if a zone is to be lost during one of the next moves.
     pub is_zone_loss_due: bool,
+    pub ordered_drops: Vec<OrderedDrop>,
     /// The protocol steps that were taken during the current event.
     pub steps: Vec<&'static str>,
     /// How often each step and each rare branch has been taken in this run.
@@ -139,6 +141,7 @@ impl World {
             copied: BTreeSet::new(),
             targeted_faults: Vec::new(),
             is_zone_loss_due: false,
+            ordered_drops: Vec::new(),
             steps: Vec::new(),
             steps_taken: BTreeMap::new(),
             faults: 0,

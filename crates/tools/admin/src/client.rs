@@ -9,7 +9,9 @@ use tollgate_client::Endpoint;
 use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
-use crate::{Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Settings, Vouch, VouchHere};
+use crate::{
+    Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Removed, Settings, Vouch, VouchHere,
+};
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const AUDIT_EVERY: Duration = Duration::from_millis(250);
@@ -55,9 +57,14 @@ impl Admin {
         send(self.request(Method::GET, "/readyz")).await.is_ok()
     }
 
-    /// Succeeds only if every replica of every group has just said that it has caught up.
+    /// Succeeds only if every replica of every group has just said that it has caught up, and no zone holds a majority.
     pub async fn check_restartable(&self) -> Result<(), Error> {
         act(self.request(Method::GET, "/v1/restartable")).await
+    }
+
+    /// Like [`Self::check_restartable`], for a restart of one node and not of a zone.
+    pub async fn check_node_restartable(&self) -> Result<(), Error> {
+        act(self.request(Method::GET, "/v1/restartable/node")).await
     }
 
     pub async fn stats(&self) -> Result<NodeStats, Error> {
@@ -122,8 +129,15 @@ impl Admin {
         act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}/drain"))).await
     }
 
-    pub async fn remove(&self, node: &str) -> Result<(), Error> {
-        act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
+    /// Refused with the code `data_needed` while some shard has no serving majority without the node.
+    pub async fn remove(&self, node: &str) -> Result<Removed, Error> {
+        self.remove_accepting_loss(node, &[]).await
+    }
+
+    /// Removes the node even if that leaves these shards without a majority for good.
+    pub async fn remove_accepting_loss(&self, node: &str, shards: &[String]) -> Result<Removed, Error> {
+        let path = format!("/v1/admin/nodes/{node}?accept_loss={}", shards.join(","));
+        fetch(self.request(Method::DELETE, &path)).await
     }
 
     /// Vouches for the processes that are running now and that this node can reach. Returns the names of those that

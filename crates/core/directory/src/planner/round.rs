@@ -6,10 +6,14 @@ use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
 use super::{Goals, leader_load::LeaderLoad};
+use crate::NodeLifecycle;
 use crate::cluster::{ClusterModel, GroupInfo, PerNode};
 
 /// Each leadership transfer or split pauses its shard briefly, so a node is asked for only this many at once.
 const PAUSES_PER_NODE: u32 = 2;
+/// No shard is split while one of its nodes has this many replicas. Each takes memory, files and heartbeats, and shards
+/// never merge. With the default `split_coins`, so many hold four billion coins or more.
+const MAX_REPLICAS: u32 = 2048;
 /// The gap between two nodes must exceed a group's weight by a quarter, and by this share of the mean load, before
 /// it is worth a handover.
 const MARGIN_PERCENT: u64 = 1;
@@ -21,6 +25,8 @@ pub(super) struct PlanningRound<'a> {
     /// The step that each group has been ordered to take, in this round or a recent one.
     steps: BTreeMap<GroupId, ChangeKind>,
     busy: PerNode<ActiveTransfers>,
+    /// Each node's replicas, counting those that the splits in `steps` will make.
+    replicas: PerNode<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,9 +39,11 @@ struct ActiveTransfers {
 impl<'a> PlanningRound<'a> {
     pub fn new<'b>(cluster: &'a ClusterModel, pending: impl Iterator<Item = &'b GroupChange>) -> Self {
         let steps = pending.map(|order| (order.group, order.step)).collect();
-        let mut round =
-            Self { cluster, orders: Vec::new(), steps, busy: cluster.hosts.each(ActiveTransfers::default()) };
+        let (busy, replicas) = (cluster.hosts.each(ActiveTransfers::default()), cluster.hosts.each(0));
+        let mut round = Self { cluster, orders: Vec::new(), steps, busy, replicas };
         for group in &cluster.groups {
+            let shards = if matches!(round.step_of(group), Some(ChangeKind::Split(_))) { 2 } else { 1 };
+            group.route.membership.nodes().for_each(|node| round.replicas[node] += shards);
             // A learner that has its snapshot no longer counts as a transfer. It may wait long for a missing voter, and
             // must not hold up repairs meanwhile.
             let learner = group.route.membership.learner().map(|learner| learner.id.node);
@@ -78,11 +86,15 @@ impl<'a> PlanningRound<'a> {
             ChangeKind::Move { to, .. } => {
                 self.busy[leader].sending < limit && self.busy[to].receiving < limit
             }
+            ChangeKind::Split(_) if group.voters().any(|node| self.replicas[node] >= MAX_REPLICAS) => false,
             ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].pauses < PAUSES_PER_NODE,
         };
         if has_room {
             let route = group.route;
             self.count(leader, step);
+            if matches!(step, ChangeKind::Split(_)) {
+                group.voters().for_each(|node| self.replicas[node] += 1);
+            }
             self.steps.insert(route.group, step);
             let order = GroupChange {
                 group: route.group,
@@ -136,9 +148,9 @@ impl<'a> PlanningRound<'a> {
         let lost: Vec<NodeId> =
             leaving.iter().copied().filter(|&it| hosts[it].lost && it != leader).collect();
 
-        // A restarted replica must hear from every voter, so a voter whose disk is known to be gone is dropped at once.
-        // One that is only silent keeps its vote until its replacement has caught up.
-        if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.lifecycle.is_retired()) {
+        // A restarted replica must hear from every voter, so one that can never come back is dropped at once. Any other
+        // keeps its vote until its successor has caught up: even a disk that was replaced may only be unmounted.
+        if let Some(&gone) = lost.iter().find(|&&node| hosts[node].node.lifecycle == NodeLifecycle::Removed) {
             reached("directory: dropping a lost replica");
             return Some(ChangeKind::Drop(gone));
         }

@@ -30,13 +30,13 @@ fn a_node_may_not_give_up_data_that_a_group_needs_for_its_majority() {
         let profile = model.view().node(NodeId(node)).unwrap().profile.clone();
         model.command(DirectoryCommand::Join { profile, token: node.into(), discards: Some(NodeId(node)) })
     };
-    // The directory takes both for up, since their last reports are fresh.
     model.stop(4);
-    model.stop(5);
     assert!(rejoin(&mut model, 4).is_ok());
+    model.stop(5);
     assert!(matches!(rejoin(&mut model, 5), Err(CommandError::DataNeeded(_))));
 
     let mut unreplicated = SimulatedCluster::found(genesis(2, 1, 1).unwrap(), 1_000);
+    unreplicated.stop(2);
     assert!(matches!(rejoin(&mut unreplicated, 2), Err(CommandError::DataNeeded(_))));
 }
 
@@ -45,11 +45,11 @@ fn a_node_name_is_unique_and_is_not_reused_after_removal() {
     let mut model = SimulatedCluster::new(6);
     let impostor = NodeProfile { name: "node-6".into(), ..profile(7, 2) };
     assert_eq!(model.join(impostor.clone()), Err(CommandError::NameTaken("node-6".into())));
-    assert_eq!(model.command(DirectoryCommand::Remove(NodeId(6))), Err(CommandError::NotDrained(12)));
+    assert_eq!(model.remove(6), Err(CommandError::NotDrained(12)));
 
     drain(&mut model, 6).unwrap();
     model.settle();
-    model.command(DirectoryCommand::Remove(NodeId(6))).unwrap();
+    model.remove(6).unwrap();
     assert!(model.view().revoked_names().eq(["node-6"]));
     assert_eq!(model.join(impostor), Err(CommandError::NameRevoked("node-6".into())));
 }

@@ -185,3 +185,14 @@ fn two_hot_slots_in_one_shard_are_split_apart() {
     assert!(holders(100).is_disjoint(&holders(2000)));
     assert_eq!(model.run(300), WorkDone::default());
 }
+
+#[test]
+fn splits_end_before_a_node_has_more_replicas_than_it_can_run() {
+    let mut model = SimulatedCluster::new(3);
+    let settings = tollgate_directory::Settings { split_coins: 1, ..Default::default() };
+    model.command(tollgate_directory::DirectoryCommand::Configure(settings)).unwrap();
+    while model.run(10).splits > 0 {
+        assert!(model.groups.len() <= 2048, "each node has {} replicas", model.groups.len());
+    }
+    assert_eq!(model.groups.len(), 2048);
+}

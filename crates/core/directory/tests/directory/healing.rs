@@ -5,7 +5,7 @@ use tollgate_topology::NodeId;
 
 use crate::{
     growing::assert_even_and_still,
-    model::{SimulatedCluster, WorkDone, profile},
+    model::{SimulatedCluster, SimulatedShard, WorkDone, profile},
 };
 
 fn alarms(model: &mut SimulatedCluster) -> Vec<AlarmKind> {
@@ -104,7 +104,7 @@ fn a_node_that_returns_empty_replaces_itself_at_once() {
     assert_eq!(model.join(profile(1, 0)), Ok(NodeId(7)));
     assert!(model.settle() < 45);
     assert_eq!(model.view().node(NodeId(1)).unwrap().lifecycle, NodeLifecycle::Replaced);
-    assert_eq!((model.work.drops, model.work.copies), (13, 13));
+    assert_eq!((model.work.drops, model.work.copies), (0, 13));
     assert_eq!(alarms(&mut model), []);
     assert_even_and_still(&mut model);
 }
@@ -115,7 +115,7 @@ fn a_zone_whose_nodes_are_all_removed_is_rebuilt_in_the_others() {
     [3, 6].into_iter().for_each(|node| model.stop(node));
     model.run(5);
     for node in [3, 6] {
-        model.command(DirectoryCommand::Remove(NodeId(node))).unwrap();
+        model.remove(node).unwrap();
     }
     model.settle();
     assert_eq!(alarms(&mut model), []);
@@ -240,14 +240,20 @@ fn a_dead_machine_that_has_had_two_node_ids_is_no_outage() {
     model.stop(4);
     assert_eq!(model.join(profile(4, 0)), Ok(NodeId(7)));
     model.settle();
-    // The machine runs on its first disk again for a moment, and then dies.
+    // The machine runs on its first disk again for a moment, and then dies. A partner is restarting meanwhile, so the
+    // second disk cannot be given up.
+    let holds_7 = |shard: &&SimulatedShard| shard.voters().contains(&NodeId(7));
+    let partner = model.shards().find(holds_7).unwrap().voters().into_iter().find(|&it| it != NodeId(7));
+    model.catching_up.extend(partner);
     model.stop(7);
     model.start(4);
     model.run(10);
     assert_eq!(lifecycles(&model), [NodeLifecycle::Active; 2]);
     model.stop(4);
+    model.run(5);
+    model.catching_up.clear();
 
-    model.run(70);
+    model.run(65);
     assert_eq!(lifecycles(&model), [NodeLifecycle::GivenUp; 2]);
     model.settle();
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);

@@ -3,6 +3,7 @@
 mod commands;
 mod credentials;
 mod founding;
+mod giving_up;
 mod growing;
 mod healing;
 #[allow(dead_code)]

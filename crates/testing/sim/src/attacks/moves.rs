@@ -1,6 +1,6 @@
 //! Attacks on moves and repairs. Neither may leave a group less able to bear a loss than it was before.
 
-use std::time::Duration;
+use std::{mem::take, time::Duration};
 
 use tollgate_directory::DirectoryCommand;
 use tollgate_lane::Phase;
@@ -10,7 +10,7 @@ use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
-use crate::server::SimInput;
+use crate::server::{Server, SimInput};
 
 /// The real planner drains a node. The only fault is the loss of that node's zone, one of three.
 pub fn zone_mid_move(script: &mut AttackScript) {
@@ -44,6 +44,38 @@ pub fn slow_reboot(script: &mut AttackScript) {
     script.world.crash(server);
     script.world.lose_disk(server, true);
     script.world.cuts.clear();
+    expect_a_leader(script, "one disk was lost");
+}
+
+/// Like [`slow_reboot`], but the node runs on an empty disk meanwhile, and so the directory takes its own for replaced.
+pub fn unmounted_disk(script: &mut AttackScript) {
+    let ([leader, doomed, unmounted], outsiders) = (script.members(), script.outsiders::<3>());
+    move_directory_away(script);
+    script.pay(leader);
+    let server = server_of(script, unmounted);
+    let successors = [&outsiders[..], &[NodeId(7)]].concat();
+    script.world.cuts.push(Cut { from: vec![leader, doomed], to: successors, only: Some(SHARD) });
+    script.world.crash(server);
+    let machine = &mut script.world.servers[server];
+    let disk =
+        (take(&mut machine.drive), machine.node.take(), machine.view.clone(), take(&mut machine.backups));
+    let has_joined = |script: &AttackScript| script.world.servers[server].node.is_some();
+    script.repeat("the join", |script| script.world.join(server), has_joined);
+    script.wait(Duration::from_secs(15));
+
+    let doomed = server_of(script, doomed);
+    script.world.crash(doomed);
+    script.world.lose_disk(doomed, true);
+    // The stand-in moves to a machine of its own, since it may by now hold other shards.
+    script.world.crash(server);
+    let machine = &mut script.world.servers[server];
+    let mut stand_in = Server::new(machine.profile.clone(), machine.node, machine.view.clone());
+    (stand_in.drive, stand_in.backups) = (take(&mut machine.drive), take(&mut machine.backups));
+    (machine.drive, machine.node, machine.view, machine.backups) = disk;
+    script.world.servers.push(stand_in);
+    script.world.start(server);
+    script.world.cuts.clear();
+    script.wait(Duration::from_secs(3));
     expect_a_leader(script, "one disk was lost");
 }
 

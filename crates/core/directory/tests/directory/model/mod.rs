@@ -36,6 +36,8 @@ pub struct SimulatedCluster {
     pub slow: BTreeSet<NodeId>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
     pub rejoining: BTreeMap<NodeId, NodeId>,
+    /// Nodes whose replicas follow their leaders, and have yet to get back what an old disk has forgotten.
+    pub catching_up: BTreeSet<NodeId>,
     /// The chance that a message is lost, and also that it is copied.
     pub unreliability: f64,
     pub work: WorkDone,
@@ -90,6 +92,7 @@ impl SimulatedCluster {
             memory_limits: BTreeMap::new(),
             slow: BTreeSet::new(),
             rejoining: BTreeMap::new(),
+            catching_up: BTreeSet::new(),
             unreliability: 0.0,
             work: WorkDone::default(),
             most_receiving: 0,
@@ -138,6 +141,10 @@ impl SimulatedCluster {
         self.saved_views.insert(join_info.node, join_info.view);
         self.start(join_info.node.0);
         Ok(join_info.node)
+    }
+
+    pub fn remove(&mut self, node: u32) -> CommandOutcome {
+        self.command(DirectoryCommand::Remove { nodes: vec![NodeId(node)], accept_loss: Vec::new() })
     }
 
     /// Adds nodes, which take their zones in turn.
@@ -276,6 +283,7 @@ impl SimulatedCluster {
             };
             ReplicaReport {
                 route: shard.route.clone(),
+                is_current: !self.rejoining.contains_key(&node) && !self.catching_up.contains(&node),
                 coins: shard.coins,
                 bytes: shard.coins * BYTES_PER_COIN,
                 load: (self.true_load(shard) * noise) as u32,
