@@ -86,6 +86,12 @@ pub fn decode(entry: &[u8]) -> impl Iterator<Item = Write> {
     std::iter::from_fn(move || (!from.is_finished()).then(|| decode_one(&mut from, &mut last)))
 }
 
+/// A leader applies its own entries from memory. One that could not be decoded would be committed, and would then stop
+/// every replica at every start. This stops only the leader, before the entry is in any log.
+pub fn assert_decodable(entry: &[u8], writes: usize) {
+    assert_eq!(decode(entry).count(), writes, "an entry decodes to the writes that it was made of");
+}
+
 fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
     match from.number() {
         CLAIM => Write::Claim { payment: from.id(), ticket: Ticket::unpack(from, last), input: from.input() },
@@ -193,6 +199,16 @@ mod tests {
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })
+    }
+
+    #[test]
+    fn an_entry_that_is_cut_short_is_stopped() {
+        let entry =
+            encode(&[Write::AdvanceTime(Timestamp(1 << 40)), Write::RaiseHorizon(Expiry(1 << 30))], 0);
+        assert_decodable(&entry, 2);
+        for length in 0..entry.len() {
+            assert!(std::panic::catch_unwind(|| assert_decodable(&entry[..length], 2)).is_err());
+        }
     }
 
     proptest! {

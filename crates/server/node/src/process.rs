@@ -42,9 +42,9 @@ pub fn die(reason: impl Display) -> ! {
 
 pub fn die_of(failure: Failure) -> ! {
     match failure.kind {
-        FailureKind::Corrupt => {
-            die(format_args!("{failure}. At its next start it sets the data aside and joins anew"))
-        }
+        FailureKind::Corrupt => die(format_args!(
+            "{failure}. At its next start it sets aside what is damaged, and has it copied anew"
+        )),
         _ => die(failure),
     }
 }

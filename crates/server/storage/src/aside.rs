@@ -45,6 +45,32 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     Ok(aside)
 }
 
+/// Makes an empty folder for what is left of one replica.
+pub(crate) fn new_folder(dir: &Path, group: &str) -> Result<PathBuf> {
+    let folder = free_name(dir, &format!("{SET_ASIDE}-replica-{group}"))?;
+    dir::create(&folder).map(|()| folder)
+}
+
+/// Durably gives a file, or each file of a folder, a second name. It need not exist.
+pub(crate) fn link(from: &Path, to: &Path) -> Result<()> {
+    if !dir::exists(from)? {
+        return Ok(());
+    }
+    let link = |from: &Path, to: &Path| {
+        // Not every file system has hard links.
+        let copy = |_| fs::copy(from, to).and_then(|_| fs::File::open(to)?.sync_all());
+        fs::hard_link(from, to).or_else(copy).at(from)
+    };
+    if !from.metadata().at(from)?.is_dir() {
+        return link(from, to).and_then(|()| dir::sync_parent(to));
+    }
+    dir::create(to)?;
+    for path in dir::list(from)? {
+        link(&path, &to.join(path.file_name().expect("a listed file has a name")))?;
+    }
+    dir::sync(to)
+}
+
 /// The first of `name`, `name-2`, `name-3` and so on that `dir` does not have.
 fn free_name(dir: &Path, name: &str) -> Result<PathBuf> {
     let (mut path, mut number) = (dir.join(name), 1);

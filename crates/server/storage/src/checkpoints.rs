@@ -43,6 +43,14 @@ pub struct CheckpointFile {
 }
 
 impl CheckpointFile {
+    fn open(path: &Path, group: GroupId) -> Result<Self> {
+        let (file, summary) = SealedFile::open::<CheckpointSummary>(path, FORMAT_VERSION)?;
+        if summary.group != group {
+            return Err(file.damage(&format!("it is the checkpoint of group {}", summary.group)));
+        }
+        Ok(Self { file, summary })
+    }
+
     pub fn header(&self) -> &CheckpointHeader {
         &self.summary.header
     }
@@ -86,7 +94,7 @@ impl Checkpoints {
     pub fn open(data_dir: &Path, is_new: bool, groups: impl Iterator<Item = GroupId>) -> Result<Self> {
         let (dir, list) = (&data_dir.join(CHECKPOINTS), data_dir.join(CHECKPOINTED));
         let listed: Option<BTreeSet<GroupId>> =
-            if is_new && !dir::exists(&list)? { None } else { Some(small_file::load_record(&list)?) };
+            if is_new && !dir::exists(&list)? { None } else { Some(listed(data_dir)?) };
         let groups: HashMap<_, _> = groups.map(|group| (path_of(dir, group), group)).collect();
         let mut by_group = HashMap::new();
         for path in dir::list(dir)? {
@@ -94,16 +102,7 @@ impl Checkpoints {
                 fs::remove_file(&path).at(&path)?;
                 continue;
             };
-            let (file, summary) = SealedFile::open::<CheckpointSummary>(&path, FORMAT_VERSION)?;
-            if summary.group != group {
-                return Err(file.damage(&format!("it is the checkpoint of group {}", summary.group)));
-            }
-            by_group.insert(group, Arc::new(CheckpointFile { file, summary }));
-        }
-        let is_lost =
-            |group| listed.as_ref().is_some_and(|it| it.contains(group)) && !by_group.contains_key(group);
-        if let Some((path, _)) = groups.iter().find(|(_, group)| is_lost(group)) {
-            return Err(Failure::corrupt("this checkpoint is missing")).at(path);
+            by_group.insert(group, Arc::new(CheckpointFile::open(&path, group)?));
         }
         // Makes those deletions durable, and also any checkpoint that was renamed just before a crash.
         dir::sync(dir)?;
@@ -161,6 +160,30 @@ impl Checkpoints {
         checkpoint.file.delete()?;
         dir::sync(&self.dir)
     }
+}
+
+/// The groups that must have a checkpoint.
+pub fn listed(data_dir: &Path) -> Result<BTreeSet<GroupId>> {
+    small_file::load_record(&data_dir.join(CHECKPOINTED))
+}
+
+/// Reads the whole of the group's checkpoint, if it has one.
+pub fn verify(data_dir: &Path, group: GroupId, is_listed: bool) -> Result<Option<CheckpointHeader>> {
+    let path = path_in(data_dir, group);
+    if !dir::exists(&path)? {
+        return if is_listed {
+            Err(Failure::corrupt("this checkpoint is missing")).at(&path)
+        } else {
+            Ok(None)
+        };
+    }
+    let checkpoint = CheckpointFile::open(&path, group)?;
+    (0..checkpoint.piece_count()).try_for_each(|number| checkpoint.piece(number).map(drop))?;
+    Ok(Some(checkpoint.summary.header))
+}
+
+pub fn path_in(data_dir: &Path, group: GroupId) -> PathBuf {
+    path_of(&data_dir.join(CHECKPOINTS), group)
 }
 
 fn path_of(dir: &Path, group: GroupId) -> PathBuf {

@@ -24,7 +24,8 @@ pub enum FailureKind {
     Full,
     /// A read, write or sync failed.
     Io,
-    /// The data is damaged, and only [`crate::set_aside`] helps.
+    /// The data is damaged. If a running node finds this, its next start drops the replicas that are hit. If a start
+    /// fails with this, only [`crate::set_aside`] helps.
     Corrupt,
     /// The data is intact, but another version of Tollgate wrote it.
     Version,
@@ -39,6 +40,14 @@ impl Failure {
 
     pub(crate) fn corrupt(message: impl fmt::Display) -> Self {
         Self::new(FailureKind::Corrupt, message)
+    }
+}
+
+/// Passes any other failure on, and keeps damage for the caller to deal with.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Result<T>> {
+    match result {
+        Err(failure) if failure.kind != FailureKind::Corrupt => Err(failure),
+        result => Ok(result),
     }
 }
 

@@ -63,7 +63,10 @@ impl Files {
                 }
                 on_done(DiskDone::PieceWritten { group, token });
             }
-            DiskJob::WritePage { group, number, bytes } => self.write_page(group, number, &bytes)?,
+            DiskJob::WritePage { group, number, bytes } => {
+                self.write_page(group, number, &bytes)?;
+                self.shared.page_backlog.remove(bytes.len());
+            }
             // The lane queued a flush of its history before this job, so those rows are already synced.
             DiskJob::FinishCheckpoint { group, token } => {
                 let draft = self.drafts.remove(&group).expect("a checkpoint was begun");

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
 use tollgate_topology::GroupId;
 
 use crate::{
@@ -23,23 +24,64 @@ pub struct Pages {
     dir: PathBuf,
 }
 
+/// The bytes of the pages that wait in memory for the files thread.
+pub struct PageBacklog {
+    bytes: Mutex<usize>,
+    shrunk: Condvar,
+    most_bytes: usize,
+}
+
+impl PageBacklog {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { bytes: Mutex::new(0), shrunk: Condvar::new(), most_bytes }
+    }
+
+    /// Blocks while the backlog is full. That paces a replay, or a follower that catches up, neither of which can refuse
+    /// its entries.
+    pub fn add(&self, bytes: usize) {
+        let mut waiting = self.bytes.lock();
+        self.shrunk.wait_while(&mut waiting, |waiting| *waiting >= self.most_bytes);
+        *waiting += bytes;
+    }
+
+    pub fn remove(&self, bytes: usize) {
+        *self.bytes.lock() -= bytes;
+        self.shrunk.notify_all();
+    }
+
+    /// True well before it is full, so that new payments are refused before a lane has to wait.
+    pub fn is_long(&self) -> bool {
+        *self.bytes.lock() > self.most_bytes / 4
+    }
+}
+
 /// The group and number of a page, and where its one frame lies.
 type PageLabel = (GroupId, u64, Range<u64>);
 
 impl Pages {
-    /// Checks that the pages which checkpoints name are there, and deletes the others: replaying the log brings them
-    /// back.
+    pub fn at(dir: &Path) -> Self {
+        Self { dir: dir.to_owned() }
+    }
+
+    pub fn check_present(&self, group: GroupId, numbers: Range<u64>) -> Result<()> {
+        for path in numbers.map(|number| self.path(group, number)) {
+            if !dir::exists(&path)? {
+                return Err(Failure::corrupt("this page is missing")).at(&path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes the pages that no checkpoint names: replaying the log brings them back.
     pub fn open(dir: &Path, needed: Vec<(GroupId, Range<u64>)>) -> Result<Self> {
-        let pages = Self { dir: dir.to_owned() };
+        let pages = Self::at(dir);
         for folder in dir::list(dir)? {
             if !needed.iter().any(|(group, _)| pages.folder(*group) == folder) {
                 fs::remove_dir_all(&folder).at(&folder)?;
             }
         }
         for (group, numbers) in needed {
-            if pages.retain(group, |number| numbers.contains(&number))? != numbers.end - numbers.start {
-                return Err(Failure::corrupt("a page of this spool is missing")).at(&pages.folder(group));
-            }
+            pages.retain(group, |number| numbers.contains(&number))?;
         }
         Ok(pages)
     }
@@ -70,19 +112,19 @@ impl Pages {
         page.ok_or_else(|| Failure::corrupt("this page is missing")).at(&self.path(group, number))
     }
 
-    /// Deletes the group's other pages, and returns how many are left. A crash may bring some back until the next start.
-    pub fn retain(&self, group: GroupId, keep: impl Fn(u64) -> bool) -> Result<u64> {
-        let (folder, mut kept) = (self.folder(group), 0);
+    /// Deletes the group's other pages. A crash may bring some back until the next start.
+    pub fn retain(&self, group: GroupId, keep: impl Fn(u64) -> bool) -> Result<()> {
+        let folder = self.folder(group);
         if !folder.try_exists().at(&folder)? {
-            return Ok(0);
+            return Ok(());
         }
         for path in dir::list(&folder)? {
             match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
-                Some(number) if keep(number) => kept += 1,
+                Some(number) if keep(number) => {}
                 _ => fs::remove_file(&path).at(&path)?,
             }
         }
-        Ok(kept)
+        Ok(())
     }
 
     pub fn delete(&self, group: GroupId) -> Result<()> {
@@ -98,7 +140,7 @@ impl Pages {
         dir::list(&self.dir).unwrap_or_default().iter().map(|folder| dir::size_bytes(folder)).sum()
     }
 
-    fn folder(&self, group: GroupId) -> PathBuf {
+    pub fn folder(&self, group: GroupId) -> PathBuf {
         self.dir.join(format!("{group}-{}", group.lane_key()))
     }
 

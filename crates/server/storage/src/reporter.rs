@@ -8,8 +8,8 @@ use std::{
 };
 
 use crate::{
-    dir::mark_damaged,
     failure::{Failure, FailureKind, Result},
+    salvage::mark_suspect,
 };
 
 pub struct FailureReporter {
@@ -23,19 +23,14 @@ impl FailureReporter {
         Self { dir: dir.to_owned(), on_failure: Box::new(on_failure), raised: Once::new() }
     }
 
-    /// If the failure is corruption, marks the data directory, so that the next start refuses to open it.
-    pub fn note(&self, failure: &Failure) {
-        if failure.kind == FailureKind::Corrupt
-            && let Err(error) = mark_damaged(&self.dir, &failure.message)
-        {
-            tracing::warn!(%error, "could not mark the data directory as damaged");
-        }
-    }
-
     /// Passes the first failure to the node's callback. If the callback does not end the process, this thread
     /// unwinds.
     pub fn raise(&self, failure: Failure) -> ! {
-        self.note(&failure);
+        if failure.kind == FailureKind::Corrupt
+            && let Err(error) = mark_suspect(&self.dir, &failure.message)
+        {
+            tracing::warn!(%error, "could not mark the data directory as suspect");
+        }
         self.raised.call_once(|| (self.on_failure)(failure));
         panic::resume_unwind(Box::new("storage has failed"))
     }

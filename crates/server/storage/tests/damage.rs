@@ -74,12 +74,16 @@ fn damage_is_reported_or_loses_nothing() {
 fn a_damaged_checkpoint_is_not_loaded() {
     let dir = tempdir().unwrap();
     let node = TestStorage::open(dir.path()).unwrap();
+    node.host(shard(0));
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 300), state(2, 300)]).unwrap();
     Damage::Flip { at: 500, bit: 0 }.apply(&files(&dir.path().join("checkpoints"))[0]);
 
-    assert!(node.disk.load_checkpoint(shard(0), &mut |piece| assert_eq!(piece, [1; 300])).is_err());
+    let mut loaded = Vec::new();
+    let load = || node.disk.load_checkpoint(shard(0), &mut |piece| loaded.push(piece.to_vec()));
+    assert!(panic::catch_unwind(AssertUnwindSafe(load)).is_err());
+    assert_eq!((loaded, node.failures.try_recv().unwrap().kind), (vec![vec![1; 300]], FailureKind::Corrupt));
     drop(node);
-    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+    assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), [shard(0)]);
 }
 
 #[test]
@@ -154,10 +158,10 @@ fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
     }
     node.disk.submit(DiskJob::DeleteCheckpoint(shard(1)));
     drop(node);
-    drop(TestStorage::open(dir.path()).unwrap());
+    assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), []);
 
     Damage::Delete.apply(&files(&dir.path().join("checkpoints"))[0]);
-    assert_eq!(TestStorage::open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+    assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), [shard(0)]);
 }
 
 /// An entry and the one that replaced it are both purged into the rewrite queue, which then loses its end.

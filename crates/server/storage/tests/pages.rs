@@ -2,11 +2,16 @@
 
 mod harness;
 
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
+
 use bytes::Bytes;
 use harness::*;
 use tempfile::TempDir;
 use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskJob, Piece};
-use tollgate_storage::FailureKind;
 use tollgate_topology::IdRange;
 
 fn page(number: u64) -> Bytes {
@@ -61,5 +66,33 @@ fn a_missing_page_is_damage() {
     checkpoint(&node, 5, 0..3);
     drop(node);
     std::fs::remove_file(&files(&dir.path().join("spool"))[1]).unwrap();
-    assert_eq!(TestStorage::open(dir.path()).err().unwrap().kind, FailureKind::Corrupt);
+    assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), [shard(0)]);
+}
+
+#[test]
+fn pages_that_the_disk_cannot_keep_up_with_take_only_so_much_memory() {
+    const PAGES: u64 = 300;
+    let dir = TempDir::new().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    let submitted = AtomicU64::new(0);
+    thread::scope(|scope| {
+        // The files thread stands still until the sender is dropped.
+        let (stall, stalled) = crossbeam_channel::bounded::<()>(0);
+        node.storage.read_page(shard(0), 0, move |_| _ = stalled.recv());
+        scope.spawn(|| {
+            for number in 0..PAGES {
+                write_pages(&node, number..number + 1);
+                submitted.fetch_add(1, SeqCst);
+            }
+        });
+        let most = (TINY.page_backlog_bytes / page(0).len()) as u64;
+        eventually("the backlog is full", || submitted.load(SeqCst) >= most);
+        thread::sleep(Duration::from_millis(200));
+        assert_eq!(submitted.load(SeqCst), most);
+        assert!(node.storage.is_behind_with_pages());
+        drop(stall);
+    });
+    assert_eq!(held(&node).len(), 10);
+    assert_eq!(node.storage.totals().spool_written_bytes, PAGES * 1000);
+    assert!(!node.storage.is_behind_with_pages());
 }

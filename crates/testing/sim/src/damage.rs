@@ -1,6 +1,10 @@
-//! Logs whose end is unreadable, with the three outcomes that `tollgate-storage` has for them.
+//! Damage to a disk: a replica that storage drops, and a log whose end is unreadable.
+//!
+//! `tollgate-storage` can tell a torn write from a lost one. The simulated disk also leaves that in doubt, since it is the
+//! quickest way to a disk that its node doubts.
 
 use tollgate_probe::reached;
+use tollgate_topology::GroupId;
 
 use crate::world::World;
 
@@ -19,6 +23,22 @@ impl World {
         } else {
             self.lose_synced_write(server);
         }
+    }
+
+    /// Damages any one replica, if its group can stand that. The server must have just crashed.
+    pub fn damage_replica(&mut self, server: usize) {
+        let (node, groups) = (self.servers[server].node, self.servers[server].drive.borrow().groups());
+        if !groups.is_empty() && node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
+            let group = self.rng.pick(&groups);
+            self.drop_replica(server, group);
+        }
+    }
+
+    pub fn drop_replica(&mut self, server: usize, group: GroupId) {
+        reached("fault: a replica dropped for damage");
+        tracing::info!(node = ?self.servers[server].node, %group, "dropped a replica");
+        let loses_history = group != GroupId::DIRECTORY && self.rng.chance(0.5);
+        self.servers[server].drive.borrow_mut().drop_replica(group, loses_history);
     }
 
     /// Loses the last synced write, in a way that the node cannot tell from a torn, unsynced write.

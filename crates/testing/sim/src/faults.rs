@@ -27,6 +27,8 @@ pub enum Fault {
     WorstRollback,
     /// A power cut, after which the end of the log is unreadable.
     DamagedLog,
+    /// A crash, after which storage drops one replica for damage and keeps the others.
+    DamagedReplica,
     /// The node hangs, a replacement starts from a backup, and later the first process wakes.
     Twin,
     /// The same, but it wakes when it can reach only a peer that is behind.
@@ -74,6 +76,7 @@ impl Fault {
         Self::WorstRollback,
         Self::WorstRollback,
         Self::DamagedLog,
+        Self::DamagedReplica,
         Self::Twin,
         Self::WorstTwin,
         Self::Wipe,
@@ -177,6 +180,10 @@ impl World {
             Fault::DamagedLog => {
                 self.crash_for(victim, outage);
                 self.damage_log(victim);
+            }
+            Fault::DamagedReplica => {
+                self.crash_for(victim, outage);
+                self.damage_replica(victim);
             }
             Fault::Twin => self.replace_hung_process(victim, outage),
             Fault::WorstTwin => _ = self.plan_twin_fault(victim),

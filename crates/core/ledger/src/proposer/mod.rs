@@ -446,7 +446,9 @@ impl Proposer {
         self.proposed += count;
         let time = self.timekeeper.take_time();
         self.entries.push_back((time, count));
-        (entry::encode(time.map(Write::AdvanceTime).iter().chain(writes), bytes), count)
+        let entry = entry::encode(time.map(Write::AdvanceTime).iter().chain(writes), bytes);
+        entry::assert_decodable(&entry, usize::from(time.is_some()) + count);
+        (entry, count)
     }
 
     /// The writes of this leader's oldest unapplied entry.

@@ -14,6 +14,7 @@
 //! The *manifest* names the runs and the forgotten ranges. A run is synced before the manifest names it, and
 //! deleted only after the manifest has stopped naming it.
 
+mod damage;
 mod filter;
 mod recent;
 mod row;
@@ -35,6 +36,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::{FineRange, GroupId, IdRange};
 
 pub use self::{
+    damage::find_damage,
     recent::{Frozen, Recent},
     row::{HistoryRow, key},
 };

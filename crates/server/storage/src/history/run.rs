@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     FORMAT_VERSION,
-    failure::Result,
+    failure::{Result, unless_damaged},
     sealed::{BODY_OFFSET, SealedFile, Writer},
 };
 
@@ -120,6 +120,19 @@ impl Run {
         let block = self.block(number)?;
         let at = block.as_chunks().0.partition_point(|row| HistoryRow::from_bytes(row).key < key);
         Ok(RunReader { run: self, number, block, at })
+    }
+
+    /// The rows of the blocks that pass their checksums, and the IDs that each other block may have held.
+    pub fn salvage(&self) -> Result<(Vec<HistoryRow>, Vec<IdRange>)> {
+        let (mut rows, mut lost, first_keys) = (Vec::new(), Vec::new(), &self.summary.first_keys);
+        for (number, &first) in first_keys.iter().enumerate() {
+            let last = first_keys.get(number + 1).map_or(u32::MAX, |&next| prefix(next));
+            match unless_damaged(self.block(number as u64))? {
+                Ok(block) => rows.extend(block.as_chunks().0.iter().map(HistoryRow::from_bytes)),
+                Err(_) => lost.push(IdRange { first: prefix(first), last }),
+            }
+        }
+        Ok((rows, lost))
     }
 
     pub fn delete(&self) -> Result<()> {

@@ -6,14 +6,16 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tollgate_multiraft::disk::{HistoryRecord, Piece};
+use tollgate_multiraft::disk::{Disk, HistoryRecord, Piece, Position};
 use tollgate_payment::PaymentId;
-use tollgate_storage::FailureKind;
+use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::{GroupId, IdRange};
 
 use super::{ExpectedLog, TestStorage, header, on_new_thread, rows, state};
 
 const CHECKPOINTED: GroupId = GroupId::DIRECTORY;
+/// The shard whose checkpoint needs the rows.
+const WITH_HISTORY: GroupId = GroupId::shard(0xf000_0000, 15);
 
 /// All that was written.
 pub struct SampleData {
@@ -27,9 +29,12 @@ impl SampleData {
     pub fn write(dir: &Path) -> Self {
         let (node, mut random) = (TestStorage::open(dir).unwrap(), SmallRng::seed_from_u64(0));
         let (pieces, rows) = (vec![state(1, 300), state(2, 300)], rows(0, 400));
-        let mut log = ExpectedLog([(CHECKPOINTED, (vec![1], Vec::new()))].into());
+        let mut log =
+            ExpectedLog([CHECKPOINTED, WITH_HISTORY].map(|group| (group, (vec![1], Vec::new()))).into());
         node.host(CHECKPOINTED);
+        node.host(WITH_HISTORY);
         node.insert(&rows);
+        node.checkpoint(WITH_HISTORY, header(1, IdRange::ALL), &pieces[..1]).unwrap();
         node.checkpoint(CHECKPOINTED, header(1, IdRange::ALL), &pieces).unwrap();
         let mut writes = 0;
         while writes < 200 || dir.join("log/0000000000000002.raftlog").exists() {
@@ -39,25 +44,47 @@ impl SampleData {
         Self { log, pieces, rows }
     }
 
-    /// Reads everything from a copy. It must give all that was written, or else report damage and remember it.
-    /// Returns whether it reported damage.
+    /// Reads everything from a copy. It must give all that was written, or else report damage and remember it: either the
+    /// directory stays shut, or it names the replicas that it has dropped, and gives all that the others wrote. Returns
+    /// whether it reported damage.
     pub fn check(&self, copy: &Path) -> bool {
-        let read_all = |node: &TestStorage| {
-            assert!(node.has_log(&self.log), "the log has changed without a word");
-            assert_eq!(node.count_held(&self.rows), self.rows.len());
-            assert_eq!(node.snapshot(CHECKPOINTED, 1)?, self.pieces);
-            Ok(())
+        let start = || {
+            let node = TestStorage::open(copy).map_err(|failure| (failure, true))?;
+            let outcome = panic::catch_unwind(AssertUnwindSafe(|| self.read_all(&node)));
+            let outcome = outcome
+                .unwrap_or_else(|_| Err(node.failures.try_recv().expect("a wrong answer, or a crash")));
+            outcome.map_err(|failure| (failure, false))
         };
-        on_new_thread(|| {
-            let outcome = TestStorage::open(copy).and_then(|node| {
-                let outcome = panic::catch_unwind(AssertUnwindSafe(|| read_all(&node)));
-                outcome.unwrap_or_else(|_| Err(node.failures.try_recv().expect("a wrong answer, or a crash")))
-            });
-            let Err(failure) = outcome else { return false };
+        let mut outcome = on_new_thread(start);
+        if let Err((failure, false)) = &outcome {
             assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
-            let failure = TestStorage::open(copy).err().expect("the damage is remembered");
-            assert!(failure.message.starts_with("found earlier"), "{failure}");
-            true
-        })
+            outcome = on_new_thread(start).map(|_| true);
+        }
+        let Err((failure, is_shut)) = outcome else { return outcome.unwrap() };
+        assert!(is_shut, "a second start met the same damage: {failure}");
+        assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
+        let failure = TestStorage::open(copy).err().expect("the damage is remembered");
+        assert!(failure.message.starts_with("found earlier"), "{failure}");
+        true
+    }
+
+    /// Returns whether a replica has been dropped.
+    fn read_all(&self, node: &TestStorage) -> Result<bool, Failure> {
+        let (mut log, mut dropped) = (self.log.clone(), Vec::new());
+        for stored in node.disk.stored().unwrap() {
+            let Some(dropped_at) = stored.dropped_at else { continue };
+            let entries = std::mem::take(&mut log.0.get_mut(&stored.group).expect("the group was written").1);
+            let last = entries.last().map(|it| Position { term: it.term, index: it.index });
+            assert_eq!((dropped_at, stored.checkpoint), (last.unwrap_or_default(), None));
+            dropped.push(stored.group);
+        }
+        assert!(node.has_log(&log), "the log has changed without a word");
+        if !dropped.contains(&CHECKPOINTED) {
+            assert_eq!(node.snapshot(CHECKPOINTED, 1)?, self.pieces);
+        }
+        if !dropped.contains(&WITH_HISTORY) {
+            assert_eq!(node.count_held(&self.rows), self.rows.len());
+        }
+        Ok(!dropped.is_empty())
     }
 }

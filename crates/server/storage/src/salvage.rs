@@ -1,0 +1,107 @@
+//! Makes damage cost only the replicas that it hits.
+//!
+//! A checkpoint, a page and an entry each belong to one group, and a block of history to the shards that its IDs fall
+//! in. At a start, a replica with a damaged part is *dropped*: its files and entries are set aside, and the log keeps only
+//! its state and the position that it had reached. Its group then sends it a snapshot.
+//!
+//! Every start checks the checkpoints, and that their pages exist. Reading the rest could take long, so that is done only
+//! after a process has met damage and has left the file `SUSPECT`, or once a checkpoint has proved damaged.
+//!
+//! Damage to what all groups share, such as the log's own records, cannot be pinned on a replica. It fails the start.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use tollgate_multiraft::disk::{Entry, StoredGroup};
+use tollgate_topology::GroupId;
+
+use crate::{
+    FORMAT_VERSION, HISTORY, SPOOL, aside, checkpoints, dir,
+    failure::{At, Failure, Result, unless_damaged},
+    history,
+    log::{LogReader, LogWriter},
+    pages::Pages,
+    reporter::catch_panic,
+    sealed::{Writer, encode},
+};
+
+const SUSPECT: &str = "SUSPECT";
+const READ_BYTES: usize = 1 << 20;
+
+/// Makes the next start read everything.
+pub fn mark_suspect(data_dir: &Path, reason: &str) -> Result<()> {
+    let marker = data_dir.join(SUSPECT);
+    fs::write(&marker, reason).at(&marker)?;
+    dir::sync(data_dir)
+}
+
+/// A crash at any step leaves the damage to be found again.
+pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogWriter) -> Result<()> {
+    let (marker, pages, stored) = (data_dir.join(SUSPECT), Pages::at(&data_dir.join(SPOOL)), log.stored()?);
+    let (mut headers, mut damaged) = (BTreeMap::new(), BTreeMap::new());
+    let listed = checkpoints::listed(data_dir)?;
+    for &StoredGroup { group, .. } in stored.iter().filter(|it| it.dropped_at.is_none()) {
+        let check = || {
+            let header = checkpoints::verify(data_dir, group, listed.contains(&group))?;
+            header.iter().try_for_each(|header| pages.check_present(group, header.pages.clone()))?;
+            Ok(header)
+        };
+        match unless_damaged(check())? {
+            Ok(header) => headers.extend(header.map(|header| (group, header))),
+            Err(damage) => drop(damaged.insert(group, damage)),
+        }
+    }
+    if damaged.is_empty() && !dir::exists(&marker)? {
+        return Ok(());
+    }
+
+    mark_suspect(data_dir, "the data was being checked")?;
+    let history = history::find_damage(&data_dir.join(HISTORY))?;
+    for &StoredGroup { group, .. } in &stored {
+        let check = || {
+            read_entries(log, group)?;
+            // A replica without a checkpoint gets all its rows again when the logs are replayed.
+            let Some(header) = headers.get(&group) else { return Ok(()) };
+            if group != GroupId::DIRECTORY && history.ranges.iter().any(|it| it.overlaps(&header.range)) {
+                return Err(Failure::corrupt("a block of its history fails its checksum"));
+            }
+            header.pages.clone().try_for_each(|number| pages.read_needed(group, number).map(drop))
+        };
+        if let Err(damage) = unless_damaged(catch_panic(check))? {
+            damaged.entry(group).or_insert(damage);
+        }
+    }
+
+    for (&group, damage) in &damaged {
+        let folder = aside::new_folder(data_dir, &group.to_string())?;
+        tracing::error!(%group, aside = %folder.display(), "{damage}. Setting this replica aside, and copying it anew");
+        let state = &stored.iter().find(|it| it.group == group).expect("it is stored").state;
+        save_log(log, group, state, &folder.join("log"))?;
+        // Once the log says that the replica is dropped, the files that are still in place count as left over.
+        aside::link(&checkpoints::path_in(data_dir, group), &folder.join("checkpoint"))?;
+        aside::link(&pages.folder(group), &folder.join("spool"))?;
+        writer.drop_replica(log, group)?;
+    }
+    history.remove()?;
+    fs::remove_file(&marker).at(&marker)?;
+    dir::sync(data_dir)
+}
+
+fn read_entries(log: &LogReader, group: GroupId) -> Result<()> {
+    let mut indexes = log.indexes(group)?;
+    while !indexes.is_empty() {
+        indexes.start += log.entries(group, indexes.clone(), READ_BYTES)?.len() as u64;
+    }
+    Ok(())
+}
+
+/// Writes a sealed file with a frame for each entry that can still be read. Its summary has the group's state.
+fn save_log(log: &LogReader, group: GroupId, state: &[u8], path: &Path) -> Result<()> {
+    let (mut file, mut frames) = (Writer::create(path, FORMAT_VERSION)?, Vec::new());
+    for index in log.indexes(group)? {
+        let read = unless_damaged(catch_panic(|| log.entries(group, index..index + 1, 0)))?;
+        for Entry { term, entry_type, context, data, .. } in read.unwrap_or_default() {
+            frames.push(file.append(&encode(&(index, term, entry_type as u8, context, data)))?);
+        }
+    }
+    file.seal(&(state, frames)).map(drop)
+}
