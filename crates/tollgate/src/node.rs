@@ -96,8 +96,8 @@ fn serve(args: Args) -> Result<()> {
 
 fn start_logging(config: &NodeConfig) -> Result<()> {
     // `raft-engine` logs every file that it opens, and warns that the unwritten end of the last one is
-    // corrupt.
-    let filter = format!("raft_engine=error,{}", config.log_level);
+    // corrupt. `h2`, `hyper` and `rustls` log what any stranger can send, as often as it likes.
+    let filter = format!("raft_engine=error,h2=off,hyper=off,rustls=off,{}", config.log_level);
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logs = logs.log_internal_errors(false);

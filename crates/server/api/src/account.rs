@@ -3,7 +3,7 @@
 //!
 //! This accounting happens before routing, so it bounds every route alike.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
 use axum::http::{Request, header::CONTENT_TYPE};
@@ -27,6 +27,9 @@ const BYTES_PER_HEADER: usize = 128;
 #[derive(Clone)]
 pub(crate) struct ClientQuotas {
     connections: Quota<ClientId>,
+    /// The most connections that clients may own together, and at one address.
+    owned_in_all: usize,
+    owned_at_address: usize,
     requests: Quota<ClientId>,
     request_bytes: Quota<ClientId>,
     response_bytes: Quota<ClientId>,
@@ -67,8 +70,14 @@ pub(crate) enum Refused {
 
 impl ClientQuotas {
     pub fn new(limits: Limits) -> Self {
+        // Every connection begins as an anonymous one, and there must be room for one more than those to displace them.
+        let owned = |limit: usize| {
+            limit.saturating_sub(limits.anonymous_connections + 1).max(limits.connections_per_client)
+        };
         Self {
             connections: Quota::new(limits.connections_per_client),
+            owned_in_all: owned(limits.connections),
+            owned_at_address: owned(limits.connections_per_address),
             requests: Quota::new(limits.requests_per_client),
             request_bytes: Quota::new(limits.body_bytes_per_client),
             response_bytes: Quota::new(limits.response_bytes_per_client),
@@ -87,7 +96,7 @@ impl<'a> Account<'a> {
         Self { service, quotas, allowance, memory, backlog, owner: Mutex::new(None) }
     }
 
-    pub fn admit(&self, asked: &Request<impl HttpBody>) -> Result<Admitted, Refused> {
+    pub fn admit(&self, from: IpAddr, asked: &Request<impl HttpBody>) -> Result<Admitted, Refused> {
         let token = bearer_token(asked.headers());
         let (caller, mut owner) = (self.service.authenticate(token).ok(), self.owner.lock());
         let payer = caller.filter(|caller| caller.scopes.is_client());
@@ -97,6 +106,7 @@ impl<'a> Account<'a> {
             *owner = Some(ConnectionOwner { client: payer.client, last_token: None, _connection: share });
             self.allowance.lift();
             self.memory.set_owner(payer.client);
+            self.memory.make_room(from, self.quotas.owned_in_all, self.quotas.owned_at_address);
         }
         let request = match &mut *owner {
             Some(owner) => {
@@ -155,7 +165,11 @@ impl Admitted {
         if let Ok(copy) = request.uri().to_string().try_into() {
             *request.uri_mut() = copy;
         }
-        let mut response = routes(request.map(|body| self.request_bytes.count(body, self.body))).await;
+        // The path decides, since the gRPC routes do not check the content type.
+        let is_call =
+            ["/tollgate.", "/grpc."].iter().any(|package| request.uri().path().starts_with(package));
+        let mut response =
+            routes(request.map(|body| self.request_bytes.count(body, self.body, is_call))).await;
         let Some(mut unsent) = self.response_bytes else { return response };
         if !unsent.grow(response.body().size_hint().exact().unwrap_or(0) as usize) {
             response = ApiError::rate_limited(READING_TOO_LITTLE).into_response();

@@ -24,6 +24,6 @@ mod stream;
 pub use auth::{Caller, Denied, bearer_token, require};
 pub use error::ApiError;
 pub use server::{ApiServer, Limits};
-pub use service::{Replier, Service, SingleCalls};
+pub use service::{JointStreams, Replier, Service};
 pub use tollgate_proto::Tag;
 pub use tollgate_topology::Scope;

@@ -4,12 +4,18 @@
 //! responses, and its [backlog](crate::backlog). When the sum passes the limit, the client that holds the most loses its
 //! largest connection. So a client that holds less than an equal share is never harmed. Refusing more would not do:
 //! what a client has sent and does not read stays for as long as its connection.
+//!
+//! The number of connections is shared out in the same way, so that there is always room for one more.
 
-use std::{collections::HashMap, sync::Arc};
+use std::time::{Duration, Instant};
+use std::{cmp::Reverse, collections::HashMap, net::IpAddr, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use tollgate_topology::ClientId;
+
+/// Anybody can get connections closed, so not every one is logged.
+const WARN_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub(crate) struct MemoryPool(Arc<Mutex<PoolState>>);
@@ -24,11 +30,14 @@ struct PoolState {
     /// The bodies and responses of all connections, closed ones too, whose payments may still be undecided. The rest
     /// goes with its connection, and must not count here: no quota bounds it, so one client could have all others refused.
     payload_bytes: usize,
+    warned_at: Option<Instant>,
 }
 
 struct OpenConnection {
     /// All anonymous connections count as one client.
     owner: Option<ClientId>,
+    /// Known only for a connection that has an owner.
+    address: Option<IpAddr>,
     bytes: usize,
     evicted: CancellationToken,
 }
@@ -62,7 +71,10 @@ impl MemoryPool {
         let (mut state, evicted) = (self.0.lock(), CancellationToken::new());
         state.opened += 1;
         let number = state.opened;
-        state.open.insert(number, OpenConnection { owner: None, bytes: 0, evicted: evicted.clone() });
+        state.open.insert(
+            number,
+            OpenConnection { owner: None, address: None, bytes: 0, evicted: evicted.clone() },
+        );
         Membership { memory: ConnectionMemory { pool: self.clone(), number }, evicted }
     }
 }
@@ -86,10 +98,40 @@ impl PoolState {
         let mut by_client = HashMap::<_, usize>::new();
         self.open.values().for_each(|it| *by_client.entry(it.owner).or_default() += it.bytes);
         let largest = self.open.iter().max_by_key(|(_, it)| (by_client[&it.owner], it.bytes));
-        let (&number, OpenConnection { owner, bytes, .. }) =
+        let (&number, &OpenConnection { owner, bytes, .. }) =
             largest.expect("some connection holds the bytes");
-        tracing::warn!(client = ?owner, bytes, "closing a connection, because clients hold too much memory");
+        if self.may_warn() {
+            tracing::warn!(client = ?owner, bytes, "closing a connection, because clients hold too much memory");
+        }
         self.close(number);
+    }
+
+    /// If clients own more than `limit` of these connections, the one that has the most of them loses its oldest.
+    fn keep_to(&mut self, limit: usize, is_counted: impl Fn(&OpenConnection) -> bool) {
+        if self.open.len() <= limit {
+            return;
+        }
+        let mut by_client = HashMap::<_, (usize, Reverse<u64>)>::new();
+        for (&number, connection) in self.open.iter().filter(|(_, it)| it.owner.is_some() && is_counted(it)) {
+            let (count, oldest) = by_client.entry(connection.owner).or_insert((0, Reverse(number)));
+            (*count, *oldest) = (*count + 1, Reverse(number).max(*oldest));
+        }
+        if by_client.values().map(|(count, _)| count).sum::<usize>() > limit
+            && let Some((client, (_, Reverse(oldest)))) = by_client.into_iter().max_by_key(|(_, it)| *it)
+        {
+            if self.may_warn() {
+                tracing::warn!(?client, "closing a connection, because clients have too many");
+            }
+            self.close(oldest);
+        }
+    }
+
+    fn may_warn(&mut self) -> bool {
+        let is_due = self.warned_at.is_none_or(|last| last.elapsed() >= WARN_EVERY);
+        if is_due {
+            self.warned_at = Some(Instant::now());
+        }
+        is_due
     }
 
     fn close(&mut self, number: u64) {
@@ -103,6 +145,14 @@ impl PoolState {
 impl ConnectionMemory {
     pub fn set_owner(&self, client: ClientId) {
         self.pool.0.lock().open.entry(self.number).and_modify(|it| it.owner = Some(client));
+    }
+
+    /// Call it once the connection has an owner. It closes another if clients now own too many, in all or at this address.
+    pub fn make_room(&self, address: IpAddr, limit_in_all: usize, limit_at_address: usize) {
+        let mut state = self.pool.0.lock();
+        state.open.entry(self.number).and_modify(|it| it.address = Some(address));
+        state.keep_to(limit_at_address, |it| it.address == Some(address));
+        state.keep_to(limit_in_all, |_| true);
     }
 
     pub fn charge(&self, bytes: usize) -> Charge {
@@ -127,6 +177,12 @@ impl Charge {
             self.memory.pool.0.lock().change(self, bytes);
             self.bytes = bytes;
         }
+    }
+
+    /// Moves so many of its bytes into a new charge.
+    pub fn split_off(&mut self, bytes: usize) -> Self {
+        self.bytes -= bytes;
+        Self { memory: self.memory.clone(), bytes, is_payload: self.is_payload }
     }
 
     /// False while closed connections have left so much behind that the pool holds twice its limit. That ends within
@@ -173,6 +229,15 @@ mod tests {
         drop(all);
         let state = pool.0.lock();
         assert_eq!((state.open.len(), state.open_bytes, state.payload_bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_client_that_holds_little_is_not_refused_for_what_others_have_left_behind() {
+        let (pool, quota) = (MemoryPool::new(100), crate::quota::Quota::new(usize::MAX));
+        let _left = Vec::from_iter((2..5).map(|client| hold(&pool, client, 80).1));
+        let admin = pool.open();
+        let mut request = quota.no_bytes_for(ClientId(1), &admin.memory);
+        assert!(request.grow(10) && !request.grow(2 << 20));
     }
 
     /// An evicted connection keeps its backlog until its tasks next run, and one client can have hundreds in that state.

@@ -11,6 +11,7 @@ use axum::body::{Body, Bytes, HttpBody};
 use axum::http::HeaderMap;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
+use tollgate_proto::MAX_BATCH_BYTES;
 use tollgate_topology::ClientId;
 use tonic::Status;
 
@@ -26,31 +27,56 @@ type Polled = Poll<Option<Result<Frame<Bytes>, axum::Error>>>;
 /// The bytes that one request holds of its client's quota. A request with no client has none, since the allowance of
 /// its anonymous connection bounds it.
 #[derive(Clone, Default)]
-pub(crate) struct Meter(Option<Arc<Mutex<Share<ClientId>>>>);
+pub(crate) struct Meter(Option<Arc<Mutex<Counted>>>);
+
+struct Counted {
+    share: Share<ClientId>,
+    /// The part of the share that is for bytes which were announced, and have yet to arrive.
+    prepaid: usize,
+}
 
 impl Meter {
     pub fn new(share: Share<ClientId>) -> Self {
-        Self(Some(Arc::new(Mutex::new(share))))
+        Self(Some(Arc::new(Mutex::new(Counted { share, prepaid: 0 }))))
     }
 
     pub fn charge(&self, bytes: usize) -> Result<(), Status> {
-        let has_room = self.0.as_ref().is_none_or(|share| share.lock().grow(bytes));
+        let has_room = self.0.as_ref().is_none_or(|it| it.lock().share.grow(bytes));
         if has_room { Ok(()) } else { Err(Status::resource_exhausted(SENDING_TOO_MUCH)) }
     }
 
-    /// What has been counted so far. It goes on counting until the result is dropped, and no longer.
+    /// Counts the next so many bytes of the body, except those that are counted already.
+    fn prepay(&self, bytes: usize) -> Result<(), axum::Error> {
+        let Some(mut counted) = self.0.as_ref().map(|it| it.lock()) else { return Ok(()) };
+        let missing = bytes.saturating_sub(counted.prepaid);
+        if !counted.share.grow(missing) {
+            return Err(axum::Error::new(Status::resource_exhausted(SENDING_TOO_MUCH)));
+        }
+        counted.prepaid += missing;
+        Ok(())
+    }
+
+    fn note_arrived(&self, bytes: usize) -> Result<(), axum::Error> {
+        self.prepay(bytes)?;
+        self.0.iter().for_each(|it| it.lock().prepaid -= bytes);
+        Ok(())
+    }
+
+    /// What has arrived so far. It goes on counting until the result is dropped, and no longer.
     pub fn split_off(&self) -> Option<Share<ClientId>> {
-        self.0.as_ref().map(|share| share.lock().split_off())
+        let Counted { share, prepaid } = &mut *self.0.as_ref()?.lock();
+        Some(share.split_off_all_but(*prepaid))
     }
 
     /// Streams are not read beyond this point, which leaves the rest for messages that have begun to arrive.
     pub fn is_half_full(&self) -> bool {
-        self.0.as_ref().is_some_and(|share| share.lock().is_quota_half_full())
+        self.0.as_ref().is_some_and(|it| it.lock().share.is_quota_half_full())
     }
 
     /// The body fails once its client has no room for it.
-    pub fn count(&self, body: Body, progress: Option<BodyProgress>) -> Body {
-        Body::new(MeteredRequest { body, meter: self.clone(), prepaid: 0, progress })
+    pub fn count(&self, body: Body, progress: Option<BodyProgress>, is_grpc: bool) -> Body {
+        let messages = is_grpc.then(GrpcFraming::default);
+        Body::new(MeteredRequest { body, meter: self.clone(), progress, messages })
     }
 }
 
@@ -62,19 +88,31 @@ pub(crate) fn is_over_quota(error: &(dyn Error + 'static)) -> bool {
 struct MeteredRequest {
     body: Body,
     meter: Meter,
-    /// Bytes that were announced and counted, and have yet to arrive.
-    prepaid: usize,
     /// Until the body has ended.
     progress: Option<BodyProgress>,
+    messages: Option<GrpcFraming>,
 }
 
-impl MeteredRequest {
-    fn prepay(&mut self, bytes: usize) -> Result<(), axum::Error> {
-        if bytes > self.prepaid {
-            self.meter.charge(bytes - self.prepaid).map_err(axum::Error::new)?;
-            self.prepaid = bytes;
+/// Follows the length prefixes of a gRPC body. The decoder reserves a message's whole length as soon as it has read that,
+/// and with huge pages, what is reserved is resident.
+#[derive(Default)]
+struct GrpcFraming {
+    /// How many of the five bytes of a prefix have arrived. `length` holds the last four of them.
+    prefix_bytes: u8,
+    length: u32,
+    missing: usize,
+}
+
+impl GrpcFraming {
+    /// Returns how much of the last message has yet to arrive.
+    fn follow(&mut self, mut data: &[u8]) -> usize {
+        while let Some((&byte, rest)) = data.get(self.missing..).and_then(<[u8]>::split_first) {
+            (data, self.length) = (rest, self.length << 8 | u32::from(byte));
+            self.prefix_bytes = (self.prefix_bytes + 1) % 5;
+            self.missing = if self.prefix_bytes == 0 { self.length as usize } else { 0 };
         }
-        Ok(())
+        self.missing -= data.len();
+        self.missing
     }
 }
 
@@ -84,8 +122,10 @@ impl HttpBody for MeteredRequest {
 
     fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Polled {
         // An announced length counts at once. Otherwise many bodies could each get halfway, and all fail.
-        let announced = self.body.size_hint().lower().try_into().unwrap_or(usize::MAX);
-        self.prepay(announced)?;
+        // No route takes more than a batch at a time, so counting more would only let a client hold memory for free.
+        if self.messages.is_none() {
+            self.meter.prepay(self.body.size_hint().lower().min(MAX_BATCH_BYTES as u64) as usize)?;
+        }
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(cx) else {
             self.progress.iter_mut().for_each(BodyProgress::note_nothing_waiting);
             return Poll::Pending;
@@ -94,8 +134,11 @@ impl HttpBody for MeteredRequest {
         let bytes = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
         self.progress.take_if(|_| frame.is_none());
         self.progress.iter_mut().for_each(|progress| progress.note_read(bytes));
-        self.prepay(bytes)?;
-        self.prepaid -= bytes;
+        self.meter.note_arrived(bytes)?;
+        if let Some((messages, data)) = self.messages.as_mut().zip(frame.as_ref().and_then(Frame::data_ref)) {
+            let reserved = messages.follow(data);
+            self.meter.prepay(reserved.min(MAX_BATCH_BYTES))?;
+        }
         Poll::Ready(frame.map(Ok))
     }
 
@@ -146,5 +189,32 @@ impl HttpBody for MeteredResponse {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::BodyExt;
+
+    use super::*;
+    use crate::{memory::MemoryPool, quota::Quota};
+
+    #[tokio::test]
+    async fn a_message_counts_from_its_prefix_on_and_stays_with_its_own_batch() {
+        let (quota, connection) = (Quota::new(10_000), MemoryPool::new(10_000).open());
+        let meter = Meter::new(quota.no_bytes_for(ClientId(1), &connection.memory));
+        // The prefix of a message of 1,000 bytes is cut in two, and follows a message of one byte.
+        let frames = [vec![0, 0, 0, 0, 1, 7, 0, 0, 0], vec![3, 232], vec![7; 1000]];
+        let frames = futures::stream::iter(frames.map(Ok::<_, Status>));
+        let mut body = meter.count(Body::from_stream(frames), None, true);
+        body.frame().await;
+        body.frame().await;
+        assert_eq!(quota.held_by(ClientId(1)), 1011);
+
+        drop(meter.split_off());
+        assert_eq!(quota.held_by(ClientId(1)), 1000);
+        body.frame().await;
+        assert_eq!(meter.split_off().unwrap().amount(), 1000);
+        assert_eq!(quota.held_by(ClientId(1)), 0);
     }
 }

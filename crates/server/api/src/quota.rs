@@ -8,6 +8,9 @@ use parking_lot::Mutex;
 
 use crate::memory::{Charge, ConnectionMemory};
 
+/// A client may hold this much even while others have filled the pool, so that they cannot get an admin refused.
+const ASSURED_BYTES: usize = 1 << 20;
+
 #[derive(Clone)]
 pub(crate) struct Quota<K> {
     limit: usize,
@@ -53,9 +56,11 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     /// Returns whether there was room for so much more.
     pub fn grow(&mut self, amount: usize) -> bool {
-        amount == 0
-            || (self.charge.as_ref().is_none_or(Charge::may_grow)
-                && self.grow_within(amount, self.quota.limit))
+        let is_pool_full = || self.charge.as_ref().is_some_and(|charge| !charge.may_grow());
+        amount == 0 || {
+            let limit = if is_pool_full() { self.quota.limit.min(ASSURED_BYTES) } else { self.quota.limit };
+            self.grow_within(amount, limit)
+        }
     }
 
     /// Grows even beyond the limit.
@@ -76,8 +81,13 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     /// Moves all of this share into a new one.
     pub fn split_off(&mut self) -> Self {
-        let charge = self.charge.as_ref().map(|charge| charge.memory().payload_charge());
-        mem::replace(self, Self { quota: self.quota.clone(), party: self.party, amount: 0, charge })
+        self.split_off_all_but(0)
+    }
+
+    pub fn split_off_all_but(&mut self, kept: usize) -> Self {
+        let amount = mem::replace(&mut self.amount, kept) - kept;
+        let charge = self.charge.as_mut().map(|charge| charge.split_off(amount));
+        Self { quota: self.quota.clone(), party: self.party, amount, charge }
     }
 
     pub fn is_quota_half_full(&self) -> bool {

@@ -39,7 +39,9 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Limits {
+    /// Clients may own all of these but the room for anonymous ones. Beyond that, the client with the most loses its oldest.
     pub connections: usize,
+    /// The same holds for these.
     pub connections_per_address: usize,
     /// A connection counts against the first credential with the `pay` or `feed` scope that it shows.
     pub connections_per_client: usize,
@@ -86,7 +88,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             connections: 4096,
-            connections_per_address: 1024,
+            connections_per_address: 1536,
             connections_per_client: 512,
             anonymous_connections: 512,
             anonymous_grace: Duration::from_secs(3),
@@ -106,6 +108,26 @@ impl Default for Limits {
             idle_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(20),
             stop_timeout: Duration::from_secs(5),
+        }
+    }
+}
+
+impl Limits {
+    /// The usual limits, with those on bytes scaled down so that clients hold an eighth of a small node's memory. They
+    /// shrink to an eighth at most, which still has room for the largest batch. Zero means that the memory is unknown.
+    pub fn for_memory(node_bytes: u64) -> Self {
+        let usual = Self::default();
+        let eight_pools = 8 * usual.memory_bytes as u64;
+        let share =
+            if node_bytes == 0 { 1.0 } else { (node_bytes as f64 / eight_pools as f64).clamp(0.125, 1.0) };
+        let scaled = |bytes: usize| (bytes as f64 * share) as usize;
+        Self {
+            memory_bytes: scaled(usual.memory_bytes),
+            stream_bytes: scaled(usual.stream_bytes),
+            stream_buffer_bytes_per_client: scaled(usual.stream_buffer_bytes_per_client),
+            body_bytes_per_client: scaled(usual.body_bytes_per_client),
+            response_bytes_per_client: scaled(usual.response_bytes_per_client),
+            ..usual
         }
     }
 }
@@ -242,7 +264,7 @@ impl ConnectionContext {
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
             request.extensions_mut().insert(AllowanceSpent(allowance.spent.clone()));
-            let (under_way, admitted) = (activity.begin(), account.admit(&request));
+            let (under_way, admitted) = (activity.begin(), account.admit(from, &request));
             let is_http1 = request.version() < Version::HTTP_2;
             let request =
                 request.map(|body| if is_http1 { Body::new(unread.watch(body)) } else { Body::new(body) });

@@ -86,6 +86,7 @@ type Answers = Vec<(Tag, ClientResponse)>;
 enum Destination {
     Stream(mpsc::UnboundedSender<Answers>),
     SingleCall(mpsc::UnboundedSender<Answers>),
+    BatchCall(mpsc::UnboundedSender<Answers>),
     /// Each unanswered request's own tag and replier, under the tag that it was given here.
     Joint(Mutex<Slab<(Tag, Replier)>>),
 }
@@ -103,40 +104,57 @@ impl Replier {
         (Self(Arc::new(Destination::SingleCall(sender))), receiver)
     }
 
+    /// The same for a call that makes several requests at once, and no more after those.
+    pub fn batch_call() -> (Self, mpsc::UnboundedReceiver<Answers>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(Arc::new(Destination::BatchCall(sender))), receiver)
+    }
+
     /// Never blocks. Answers to a client that has left are dropped.
     pub fn send(&self, answers: Answers) {
         match &*self.0 {
             _ if answers.is_empty() => {}
-            Destination::Stream(sender) | Destination::SingleCall(sender) => _ = sender.send(answers),
+            Destination::Stream(sender)
+            | Destination::SingleCall(sender)
+            | Destination::BatchCall(sender) => _ = sender.send(answers),
             Destination::Joint(calls) => {
-                for (place, answer) in answers {
-                    let (tag, replier) = calls.lock().remove(place as usize);
-                    replier.send(vec![(tag, answer)]);
+                let take = |(place, answer): (Tag, _)| (calls.lock().remove(place as usize), answer);
+                let answers = Vec::from_iter(answers.into_iter().map(take));
+                for run in answers.chunk_by(|((_, one), _), ((_, other), _)| one == other) {
+                    run[0].0.1.send(run.iter().map(|&((tag, _), answer)| (tag, answer)).collect());
                 }
             }
         }
     }
 }
 
-/// Makes one stream of many single calls, so that a node can tell when together they are a flood.
-pub struct SingleCalls(Replier);
+/// Makes one stream of a client's single calls, and another of its batches, so that a node can tell when together they are
+/// a flood. They are two, so that a single call does not wait behind a large batch.
+pub struct JointStreams {
+    single_calls: Replier,
+    batch_calls: Replier,
+}
 
-impl Default for SingleCalls {
+impl Default for JointStreams {
     fn default() -> Self {
-        Self(Replier(Arc::new(Destination::Joint(Mutex::default()))))
+        let joint = || Replier(Arc::new(Destination::Joint(Mutex::default())));
+        Self { single_calls: joint(), batch_calls: joint() }
     }
 }
 
-impl SingleCalls {
-    /// The replier through which to answer the requests. Those of a single call get new tags, and the joint replier.
+impl JointStreams {
+    /// The replier through which to answer the requests. Those of a call get new tags, and a joint replier.
     pub fn join(&self, replier: &Replier, requests: &mut [(Tag, ClientRequest<Bytes>)]) -> Replier {
-        let (Destination::Joint(calls), Destination::SingleCall(_)) = (&*self.0.0, &*replier.0) else {
-            return replier.clone();
+        let joint = match *replier.0 {
+            Destination::SingleCall(_) => &self.single_calls,
+            Destination::BatchCall(_) => &self.batch_calls,
+            Destination::Stream(_) | Destination::Joint(_) => return replier.clone(),
         };
+        let Destination::Joint(calls) = &*joint.0 else { unreachable!("both were made so") };
         for (tag, _) in requests {
             *tag = calls.lock().insert((*tag, replier.clone())) as Tag;
         }
-        self.0.clone()
+        joint.clone()
     }
 }
 
@@ -167,7 +185,7 @@ impl dyn Service {
             requests.iter().map(|request| request.deferred(stopped)).collect();
 
         let (replier, mut replies) =
-            if requests.len() == 1 { Replier::single_call() } else { Replier::channel() };
+            if requests.len() == 1 { Replier::single_call() } else { Replier::batch_call() };
         self.ask(caller, (0..).zip(requests).collect(), replier);
         let mut unanswered = answers.len();
         while unanswered > 0

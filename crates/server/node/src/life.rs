@@ -202,11 +202,11 @@ async fn listen(key: &str, address: String) -> Result<TcpListener> {
 
 fn server(node: &Arc<Node>) -> ApiServer {
     let server = ApiServer::new(node.clone()).routes(routes::router(node.clone()));
+    let usual = Limits::for_memory(node.memory_limit_bytes);
     if node.config.secure {
-        return server.tls(node.identity.api_server_config());
+        return server.limits(usual).tls(node.identity.api_server_config());
     }
     // Without credentials all callers are one client, so the limits for each client are lifted.
-    let usual = Limits::default();
     server.limits(Limits {
         connections_per_client: usual.connections,
         requests_per_client: usize::MAX,

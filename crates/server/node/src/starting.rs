@@ -6,7 +6,7 @@ use anyhow::Result;
 use axum::{Router, http::StatusCode, routing::get};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::oneshot};
-use tollgate_api::{ApiError, ApiServer, Caller, Denied, Replier, Service};
+use tollgate_api::{ApiError, ApiServer, Caller, Denied, Limits, Replier, Service};
 use tollgate_payment::Ledger;
 use tollgate_pki::Identity;
 
@@ -35,7 +35,10 @@ impl Starting {
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "starting", message).retry_after(RETRY_AFTER)
         };
         let routes = Router::new().route("/livez", get("alive\n")).fallback(refuse);
-        let mut server = ApiServer::new(Arc::new(NoLedger)).routes(routes).without_payments();
+        let mut server = ApiServer::new(Arc::new(NoLedger))
+            .routes(routes)
+            .without_payments()
+            .limits(Limits::for_memory(config.memory_limit_bytes()));
         if config.secure {
             server = server.tls(identity.api_server_config());
         }

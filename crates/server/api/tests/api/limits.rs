@@ -1,8 +1,10 @@
 //! Slow, greedy and oversized clients hold bounded resources, and stall only themselves.
 
 use axum::{body::Body, http::Request};
-use futures::{SinkExt, channel::mpsc::channel};
+use futures::{SinkExt, StreamExt, channel::mpsc::channel};
 use tokio::time::{sleep, timeout};
+use tollgate_known_bug::known_bug_async;
+use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
 use tower::ServiceExt;
 
 use super::*;
@@ -253,4 +255,56 @@ async fn one_client_cannot_take_all_the_connections() {
     while ask("client").await.status != 200 {
         tokio::time::sleep(A_WHILE / 10).await;
     }
+}
+
+#[tokio::test]
+async fn clients_that_take_every_connection_cannot_keep_an_admin_out() {
+    let few = Limits { connections_per_client: 4, anonymous_connections: 2, ..Limits::default() };
+    for limits in [Limits { connections: 7, ..few }, Limits { connections_per_address: 7, ..few }] {
+        let mut api = TestServer::with_limits(limits).await;
+        let (modest, _answers) = api.connect("shop").await.stream().await.unwrap();
+        let mut held = Vec::new();
+        for token in ["client", "client", "client", "client", "shop", "shop"] {
+            held.push(api.connect(token).await.stream().await.unwrap());
+            if held.len() == 4 {
+                // Clients now want one connection too many, and the one that has the most gives way.
+                modest.send([submission(1, 10)]).await.unwrap();
+                assert_eq!(api.next_asked().await.0, [submission(1, 10)]);
+            }
+        }
+        let response =
+            timeout(Duration::from_secs(30), call(api.address, Some("admin"), "GET /admin", "")).await;
+        assert_eq!(response.expect("the admin is kept waiting").status, 200);
+    }
+}
+
+#[tokio::test]
+async fn the_length_that_a_grpc_message_announces_counts_at_once() {
+    let api = TestServer::with_limits(Limits { body_bytes_per_client: 100_000, ..Limits::default() }).await;
+    let prefix = Bytes::from([&[0][..], &200_000u32.to_be_bytes()].concat());
+    let body = futures::stream::iter([std::io::Result::Ok(prefix)]).chain(futures::stream::pending());
+    let request = Request::post("/tollgate.v1.Tollgate/Submit").header("Authorization", "Bearer client");
+    let request = request.body(tonic::body::Body::new(Body::from_stream(body))).unwrap();
+    let response = connect(&api).await.oneshot(request).await.unwrap();
+    let status = tonic::Status::from_header_map(response.headers());
+    assert_eq!(status.map(|it| it.code()), Some(tonic::Code::ResourceExhausted));
+}
+
+#[tokio::test]
+async fn a_client_is_not_harmed_by_another_that_shares_its_proxys_connection() {
+    let test = async {
+        let mut api = TestServer::with_limits(Limits { memory_bytes: 1 << 20, ..Limits::default() }).await;
+        let proxy = connect(&api).await;
+        let mut request = tonic::Request::new(v1::SubmitRequest { payment: vec![0; 10].into() });
+        request.metadata_mut().insert("authorization", "Bearer shop".parse().unwrap());
+        let mut modest = TollgateClient::new(proxy.clone());
+        let verdict = tokio::spawn(async move { modest.submit(request).await });
+        let (requests, replier) = api.next_asked().await;
+
+        let hoard = Request::post("/v1/payments").header("Authorization", "Bearer client");
+        _ = proxy.oneshot(hoard.body(tonic::body::Body::new(Body::from(vec![b' '; 2 << 20]))).unwrap()).await;
+        replier.send(vec![(requests[0].0, ACCEPTED)]);
+        assert!(verdict.await.unwrap().is_ok(), "the modest client lost its answer");
+    };
+    known_bug_async("shared-proxy-connection", "the modest client lost its answer", test).await;
 }

@@ -51,6 +51,7 @@ impl Service for StubService {
             "client" => Ok(Caller { client: ClientId(1), scopes: Scope::Pay.into() }),
             "admin" => Ok(Caller { client: ClientId(2), scopes: Scope::Admin.into() }),
             "monitor" => Ok(Caller { client: ClientId(3), scopes: Scope::Metrics.into() }),
+            "shop" => Ok(Caller { client: ClientId(4), scopes: Scope::Pay.into() }),
             "old" => Err(Denied::Expired),
             _ => Err(Denied::Unknown),
         }

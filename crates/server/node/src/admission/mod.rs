@@ -17,7 +17,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
-use tollgate_api::{Replier, SingleCalls, Tag};
+use tollgate_api::{JointStreams, Replier, Tag};
 use tollgate_flow::{Cause, Demand, FairQueue, Served, StreamQueue};
 pub use tollgate_flow::{TaggedRequest, cost};
 use tollgate_payment::{ClientResponse, Retry, RetryReason};
@@ -83,7 +83,7 @@ struct AdmissionState {
 #[derive(Default)]
 struct ClientQueues {
     streams: FairQueue<Replier, QueuedStream>,
-    single_calls: SingleCalls,
+    joint_streams: JointStreams,
     account: Arc<MemoryAccount>,
 }
 
@@ -109,7 +109,7 @@ impl Admission {
     ) {
         let (now, offered, state) = (now - self.began, requests.len(), &mut *self.state.lock());
         let client = state.clients.enter(&client_id, ClientQueues::default);
-        let replier = &client.single_calls.join(replier, &mut requests);
+        let replier = &client.joint_streams.join(replier, &mut requests);
         let queued = client.streams.enter(replier, || {
             state.streams_opened += 1;
             let stream = Arc::new(self.open(state.streams_opened, client_id, &client.account, replier));

@@ -88,6 +88,33 @@ fn the_single_calls_of_a_client_are_one_stream() {
 }
 
 #[test]
+fn a_flood_of_small_batches_is_one_stream_and_leaves_a_burst_of_the_same_client_its_share() {
+    let (admission, now) = with_room_for(100_000);
+    let call = |now| {
+        let (replier, replies) = Replier::batch_call();
+        let batch = (0..3).map(|tag| (tag, ClientRequest::Submit(vec![0; 256].into())));
+        admission.offer(now, ClientId(1), batch.collect(), &replier);
+        replies
+    };
+    let (mut calls, burst) = (Vec::from_iter((0..1000).map(|_| call(now))), TestClient::of(1));
+    burst.ask(&admission, now, 256);
+    let parts = take(&admission, now, 4);
+    assert_eq!(burst.share_of(&parts), 256);
+    parts.into_iter().for_each(turn_away);
+
+    calls.push(call(now + 700 * MS));
+    admission.sweep(now + 760 * MS);
+    assert_eq!(admission.meters.refusals.lock().of(Cause::Flood), 3);
+    admission.sweep(now + 1010 * MS);
+    for mut replies in calls {
+        let mut tags =
+            Vec::from_iter(std::iter::from_fn(|| replies.try_recv().ok()).flatten().map(|it| it.0));
+        tags.sort_unstable();
+        assert_eq!(tags, [0, 1, 2]);
+    }
+}
+
+#[test]
 fn wide_payments_are_charged_for_their_width() {
     let (admission, now) = with_room_for(100_000);
     let (wide, narrow) =

@@ -1,0 +1,18 @@
+# One token filled a node's memory by announcing long messages
+
+- **Outcome:** Fixed.
+- **Test:** `the_length_that_a_grpc_message_announces_counts_at_once` and `a_message_counts_from_its_prefix_on_and_stays_with_its_own_batch`, in `api`.
+- **Cost:** None.
+
+## How it showed
+
+One token began thousands of gRPC calls, and sent each only a length prefix and one byte. With 1.4 MB, it made a node grow by 2.5 GiB, and every client was then told `ledger_full`.
+
+## The cause
+
+The gRPC decoder reserves a message's whole length when it reads the prefix, and with huge pages that memory is resident. The meter counted only the bytes that had arrived.
+
+## The fix
+
+The meter follows the prefixes, and counts each length when it is announced. That charge stays with its own message when a stream hands on the batch before it, or a client could hold large batches at the price of small ones.
+A gRPC call's `content-length` no longer counts, and an HTTP body's counts for 4 MiB at most, since neither makes the node keep more.

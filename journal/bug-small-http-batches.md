@@ -1,0 +1,17 @@
+# A flood of small HTTP batches was not recognised as a flood
+
+- **Outcome:** Fixed.
+- **Test:** `a_flood_of_small_batches_is_one_stream_and_leaves_a_burst_of_the_same_client_its_share`, in `node`.
+- **Cost:** A client's HTTP batches are served in the order of their arrival, so a small one may wait behind a large one of the same client.
+
+## How it showed
+
+It was a known limit. In the test, a thousand batches of three payments left a burst on the same client's gRPC stream almost no turns, and none of them was refused as a flood.
+
+## The cause
+
+Admission judges each stream by itself, and shares a client's turns among its streams. Each HTTP batch was a stream of its own, which never sent anything more.
+
+## The fix
+
+All the HTTP batches of one client are one stream, as its single calls already were.
