@@ -16,3 +16,10 @@ Addresses come from the directory. The node was told which ID led the directory,
 
 While a lane hears nothing from the directory, its node calls one member and one seed each second, in turn, and takes any view that is newer than its own. A call needs no ID, so it also reaches a node whose disk has been replaced.
 Readiness waits for the directory or for one such answer. It does not insist on the directory, since a load balancer would then remove every node that restarts while that is down.
+
+The simulator now drops a message whose sender lacks the address, and makes the same calls.
+
+## Changed tests
+
+The attack `departed-directory` found the directory through an ID alone, which no real node can do. Its script and limit are unchanged, but it now passes through a seed.
+The simulator takes the seeds to be up to date, except in `old-view` and `old-tombstone`, which have none.

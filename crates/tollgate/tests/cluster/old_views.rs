@@ -3,7 +3,8 @@
 use std::fs;
 
 use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch};
-use tollgate_client::Endpoint;
+use tollgate_client::{Client, Endpoint};
+use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentLookup, RetryReason, Verdict};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
@@ -11,7 +12,7 @@ use tollgate_topology::NodeId;
 use tonic::Code;
 
 use crate::access::code;
-use crate::support::{TestCluster, eventually, to, with_home, with_token};
+use crate::support::{PATIENCE, TestCluster, eventually, to, with_home, with_token};
 
 /// Issues an admin's token, and returns once it is on the node's disk.
 async fn issue_admin(cluster: &TestCluster, name: &str, known_to: Option<usize>) -> String {
@@ -102,6 +103,30 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
         client.get_payment(with_token(&token, v1::StatusRequest { payment_id: id.0.to_vec().into() })).await;
     let found = PaymentLookup::try_from(read_back.unwrap().into_inner());
     assert!(matches!(found, Ok(PaymentLookup::Unavailable(_))), "{found:?}");
+}
+
+/// To these nodes, this is no different from the test above, in which nothing was revoked.
+#[tokio::test]
+async fn nodes_that_all_missed_a_revocation_take_no_payment_with_that_token() {
+    let test = async {
+        let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+        let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
+        let status = eventually("the cluster to settle", is_settled).await;
+        let informed = &status.directory.voters;
+        let shard =
+            status.shards.iter().find(|it| it.voters.iter().all(|node| !informed.contains(node))).unwrap();
+        let number = |node: &NodeId| node.0 as usize - 1;
+        shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).kill());
+        cluster.admin(number(&informed[0])).revoke("client").await.unwrap();
+        cluster.local.kill_all();
+        shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).start().unwrap());
+
+        let revoked = door(&cluster, number(&shard.voters[0]), &cluster.local.client_token().unwrap());
+        let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
+        let answer = Client::new([revoked]).unwrap().with_deadline(PATIENCE).submit(&mint).await;
+        assert!(answer.is_err(), "the revoked token's payment was accepted");
+    };
+    known_bug_async("revoked-token-pays", "the revoked token's payment was accepted", test).await;
 }
 
 #[tokio::test]

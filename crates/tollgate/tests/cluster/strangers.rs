@@ -37,8 +37,10 @@ async fn acknowledgements_of_pings_that_were_never_sent_are_not_logged() {
 async fn the_bound_on_what_strangers_hold_follows_the_memory_limit() {
     let settings = vec![("memory_limit".into(), "1GiB".into())];
     let cluster = TestCluster::start_as(Spec { secure: true, settings, ..Spec::new(1) }).await;
-    let hold = async |_| {
-        let mut connection = cluster.grpc(0).connect().await.ok()?;
+    let hold = async |number: u8| {
+        // One address may have only a thousand of these calls.
+        let from = [127, 0, 3, 1 + number % 8].into();
+        let mut connection = cluster.grpc(0).local_address(Some(from)).connect().await.ok()?;
         let mut calls = Vec::new();
         for _ in 0..30 {
             let call =

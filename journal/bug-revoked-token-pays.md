@@ -1,0 +1,17 @@
+# A revoked token can pay at a node that reaches nobody who knows of the revocation
+
+- **Outcome:** Shown impossible.
+- **Test:** `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token`, in the cluster tests, which is expected to fail.
+- **Cost:** None.
+- **Still open:** Payments go on while the directory is down or out of reach. So a node that missed a revocation, and reaches no node that knows of it, still takes signed payments and status queries from that token,
+  and shows it metrics and alarms. It takes no command or vouch from it, and shows it no payment.
+
+## How it showed
+
+In the test, a shard's three nodes are down during a revocation. They start again after the directory's nodes have stopped, and accept a payment with the revoked token.
+
+## The cause
+
+Those nodes hold and hear exactly what they would if nothing had been revoked, so they must act alike in both cases. Either they take the payment, or the loss of two of the directory's nodes stops every shard.
+Waiting for every node to hear of a revocation would only make it impossible to revoke while one is down. We keep the payments going, since no token can spend a coin.
+[The rest of the bug](bug-revoked-admin.md) is fixed.
