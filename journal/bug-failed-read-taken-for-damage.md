@@ -1,7 +1,7 @@
 # One read or `stat` that failed during a start cut or erased a sound log
 
 - **Outcome:** Fixed.
-- **Test:** `no_failed_read_or_stat_of_a_start_costs_any_data`.
+- **Test:** `no_failed_read_or_stat_of_a_start_costs_any_data` and `a_failed_read_does_not_change_the_name_of_the_machine`.
 - **Cost:** A node whose disk keeps failing a read now exits at every start, until an operator replaces the disk.
 
 ## How it showed
@@ -16,4 +16,4 @@ does the same.
 ## The fix
 
 The file system that we give the engine notes a failed read, and the files that the engine has not opened. After either it refuses to truncate or create anything, and the start fails with the
-error. Storage and the node's data directory use `try_exists`.
+error. Storage and the node's data directory use `try_exists`. A failed read of `/etc/machine-id` also fails the start, where it used to make the data look like a copy from another machine.

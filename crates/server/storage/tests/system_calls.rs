@@ -1,4 +1,4 @@
-//! Runs storage in a child process whose system calls fail, are slow or are watched. See `harness/calls.c`.
+//! Runs storage in a child process whose system calls fail, are held up or are watched. See `harness/calls.c`.
 
 #![cfg(target_os = "linux")]
 
@@ -7,12 +7,11 @@ use std::{
     env, fs,
     path::{Path, PathBuf},
     process::Command,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
 };
 
 use tempfile::{TempDir, tempdir};
-use tollgate_multiraft::disk::{Disk, LogWrite};
+use tollgate_multiraft::disk::{Disk, Entry, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions, check_unmarked, set_aside};
 
 use crate::harness::{sample::SampleData, *};
@@ -120,33 +119,48 @@ fn data_that_is_set_aside_survives_any_interruptions_and_any_later_setting_aside
 
 #[test]
 fn a_read_that_races_with_purges_is_not_taken_for_damage() {
-    Shim::build().run("read during purges", tempdir().unwrap().path(), ("SLOW_READS", 1));
+    Shim::build().run("read during purges", tempdir().unwrap().path(), ("HOLD_READS", 1));
 }
 
-/// Reads old entries, as a leader does for a follower that is behind, while purges keep moving them.
+/// Reads old entries, as a leader does for a follower that is behind. One purge moves the last of them while the first is
+/// being read, and another purge moves them all during the second attempt.
 fn read_during_purges(data: &Path) {
-    const LAST: u64 = 150;
     let node = TestStorage::open_with(data, StorageOptions { log_file_bytes: 4 << 10, ..TINY }).unwrap();
-    let (quiet, busy, last) = (shard(0), shard(1), AtomicU64::new(1));
-    node.log(vec![LogWrite::State(busy, vec![1]), LogWrite::Append(quiet, vec![entry(1, 1, 10)])]).unwrap();
-    thread::scope(|scope| {
-        let read = || {
-            while let last @ ..LAST = last.load(SeqCst) {
-                assert_eq!(node.disk.entries(quiet, 1, last + 1, 1 << 20).len() as u64, last);
+    let (quiet, busy, slower, mut index) = (shard(0), shard(1), shard(2), 0);
+    let mut write_until_purged = |file: &Path, fills_rewrite_queue: bool| {
+        eventually("a file is purged", || {
+            index += 1;
+            let mut writes =
+                vec![LogWrite::Append(busy, vec![entry(index, 1, 4_000)]), LogWrite::Truncate(busy, index)];
+            if fills_rewrite_queue {
+                writes.push(LogWrite::Append(slower, vec![entry(index, 1, 60)]));
+                writes.push(LogWrite::Truncate(slower, index.saturating_sub(8)));
             }
-        };
-        thread::Builder::new().name("reader".into()).spawn_scoped(scope, read).unwrap();
-        for index in 2..=LAST {
-            let writes = vec![
-                LogWrite::Append(quiet, vec![entry(index, 1, 10)]),
-                LogWrite::Append(busy, vec![entry(index, 1, 4_000)]),
-                LogWrite::Truncate(busy, index),
-            ];
-            let logged = node.log(writes);
-            last.store(if logged.is_ok() { index } else { LAST }, SeqCst);
-            logged.unwrap();
-        }
-    });
+            node.log(writes).unwrap();
+            !file.exists()
+        })
+    };
+    let entries = Vec::from_iter((1..=3).map(|index| entry(index, 1, 10)));
+    // Returns the newest file, so the entry has been moved once that is gone.
+    let append = |entry: &Entry| {
+        node.log(vec![LogWrite::Append(quiet, vec![entry.clone()])]).unwrap();
+        files(&data.join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref())).unwrap()
+    };
+    entries[..2].iter().for_each(|entry| write_until_purged(&append(entry), false));
+    let purges = [(1, append(&entries[2]), false), (3, data.join("log/0000000000000001.rewrite"), true)];
+
+    for name in ["before-1", "hold-1", "before-3", "hold-3"] {
+        fs::write(data.join(name), "").unwrap();
+    }
+    let disk = node.disk.clone();
+    let reader =
+        thread::Builder::new().name("reader".into()).spawn(move || disk.entries(quiet, 1, 4, 1 << 20));
+    for (read, file, fills_rewrite_queue) in purges {
+        eventually("the reader is held up", || !data.join(format!("before-{read}")).exists());
+        write_until_purged(&file, fills_rewrite_queue);
+        fs::remove_file(data.join(format!("hold-{read}"))).unwrap();
+    }
+    assert_eq!(reader.unwrap().join().ok(), Some(entries), "{:?}", node.failures.try_recv());
 }
 
 /// Recovery checks the entries of only a file's last record, so a power cut must not be able to tear an earlier one.

@@ -2,7 +2,7 @@
 //
 // $FAIL_READ=N   the Nth read or stat fails with EIO
 // $DIE_AT=N      the process is killed before its Nth rename, unlink, mkdir or sync
-// $SLOW_READS    each read by the thread named "reader" takes 5 ms
+// $HOLD_READS    the Nth read by the thread named "reader" removes the file `before-N`, and waits while `hold-N` exists
 // $TRACE         each write and sync is printed, with the name of its file
 #define _GNU_SOURCE
 #include <errno.h>
@@ -36,10 +36,19 @@ static int is_due(const char *variable, atomic_long *calls, const char *path) {
     return dprintf(1, "\ninterfered with %s\n", path), 1;
 }
 
+static void hold(void) {
+    static int reads;
+    char name[1024];
+    snprintf(name, sizeof name, "%s/before-%d", getenv("DATA"), ++reads);
+    unlink(name);
+    snprintf(name, sizeof name, "%s/hold-%d", getenv("DATA"), reads);
+    while (!access(name, F_OK)) usleep(1000);
+}
+
 static int read_fails(const char *path) {
     static atomic_long calls;
     char thread[16] = "";
-    if (getenv("SLOW_READS") && !prctl(PR_GET_NAME, thread) && !strcmp(thread, "reader")) usleep(5000);
+    if (getenv("HOLD_READS") && !prctl(PR_GET_NAME, thread) && !strcmp(thread, "reader")) hold();
     return is_due("FAIL_READ", &calls, path) && (errno = EIO);
 }
 
