@@ -28,7 +28,7 @@ impl World {
     /// Damages any one replica, if its group can stand that. The server must have just crashed.
     pub fn damage_replica(&mut self, server: usize) {
         let (node, groups) = (self.servers[server].node, self.servers[server].drive.borrow().groups());
-        if !groups.is_empty() && node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
+        if !groups.is_empty() && node.is_some_and(|node| self.try_to_lose_data(node, false)) {
             let group = self.rng.pick(&groups);
             self.drop_replica(server, group);
         }
