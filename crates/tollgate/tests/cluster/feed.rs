@@ -62,7 +62,8 @@ async fn any_endpoint_serves_the_archive_and_then_the_spools_through_splits() {
     let saved = early.cursor().to_bytes();
 
     let mut settings = cluster.admin(0).status().await.unwrap().settings;
-    settings.split_coins = 40;
+    // However 300 coins fall on eight shards, one of them has at least 38.
+    settings.split_coins = 37;
     cluster.admin(0).configure(&settings).await.unwrap();
     eventually("a split", async || (cluster.shards().await.len() > 8).then_some(())).await;
     let second = mint_to(&cluster, &cluster.alice, 100).await;

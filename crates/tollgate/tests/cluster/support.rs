@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tollgate_admin::{Admin, Audit, ShardStatus};
-use tollgate_bench::{audit_when_quiet, endpoints_of};
+use tollgate_bench::{audit_when_quiet, endpoints_of, is_premature};
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
@@ -109,6 +109,20 @@ impl TestCluster {
 
     pub async fn accept_all(&self, payments: &[SignedPayment]) {
         self.submit_all(payments).await.into_iter().for_each(|answer| answer.unwrap());
+    }
+
+    /// An accepted mint with this lifetime. If the machine stalls for so long that it expires, it is signed again.
+    pub async fn short_lived_mint(&self, node: usize, lifetime: Duration) -> SignedPayment {
+        let attempt = async || {
+            let draft = Draft::mint(rand::random(), vec![to(&self.alice, 1)]);
+            let mint = self.sign(&draft.expiring(Expiry::after(lifetime)));
+            match self.via(node).submit(&mint).await {
+                Ok(()) => Some(mint),
+                Err(error) if error.is_expired() && !is_premature(mint.id()) => None,
+                Err(error) => panic!("{error}"),
+            }
+        };
+        eventually("a mint to be accepted before its expiry", attempt).await
     }
 
     /// Tries to spend each coin again. Only this finds a coin that was wrongly set free.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use tollgate_local::Spec;
-use tollgate_payment::{Draft, Expiry};
+use tollgate_payment::Expiry;
 
 use crate::support::*;
 
@@ -113,11 +113,7 @@ async fn one_node_without_the_archive_stops_neither_uploads_nor_horizons() {
     fs::remove_file(&mount).unwrap();
     cluster.local.start().await.unwrap();
     sleep(Duration::from_secs(20)).await;
-    let mint = |_| {
-        Draft::mint(rand::random(), vec![to(&cluster.alice, 1)])
-            .expiring(Expiry::after(Duration::from_secs(3)))
-    };
-    cluster.accept_all(&Vec::from_iter((0..100).map(mint).map(|draft| cluster.sign(&draft)))).await;
+    futures::future::join_all((0..100).map(|n| cluster.short_lived_mint(n, Duration::from_secs(3)))).await;
     sleep(Duration::from_secs(60)).await;
     let newest = cluster.shards().await.iter().map(|shard| shard.horizon).max().unwrap();
     let (lag_s, spooled) =
