@@ -54,16 +54,21 @@ async fn crash(harness: &mut Harness, moment: CrashPoint) -> Result<()> {
     };
     let kill = async {
         match moment {
-            CrashPoint::BeforeAnyCommit => harness.wait(0.5).await,
+            CrashPoint::BeforeAnyCommit => {
+                harness.wait(0.5).await;
+                let is_idle = async |harness: &Harness| {
+                    (held_claims(harness).await == 0).then(|| "the validator has made no claims".into())
+                };
+                harness.wait_until(is_idle).await?;
+            }
             CrashPoint::AtTheFirstAck => answered.notified().await,
         }
         harness.kill(&[VALIDATOR]);
-        harness.now()
+        anyhow::Ok(harness.now())
     };
     let (left, killed) = tokio::join!(at_once(payments, send), kill);
-    let left: Vec<SignedPayment> = left.into_iter().flatten().collect();
-    let claims: u64 = harness.operator.all_stats().await.iter().map(|node| node.claims).sum();
-    let claims = claims / harness.cluster.spec().replicas as u64;
+    let (left, killed): (Vec<SignedPayment>, _) = (left.into_iter().flatten().collect(), killed?);
+    let claims = held_claims(harness).await;
     harness.note(format_args!("{} payments are left in doubt, and {claims} claims are held", left.len()));
     if let CrashPoint::BeforeAnyCommit = moment {
         harness.report.figure("claims_in_flight", claims as f64);
@@ -82,4 +87,9 @@ async fn crash(harness: &mut Harness, moment: CrashPoint) -> Result<()> {
     harness.wait(CLAIMS_END_WITHIN_S + 0.1 - harness.seconds_since(killed)).await;
     at_once(ignored, take).await;
     harness.recover().await.map(drop)
+}
+
+async fn held_claims(harness: &Harness) -> u64 {
+    let on_all_replicas: u64 = harness.operator.all_stats().await.iter().map(|node| node.claims).sum();
+    on_all_replicas / harness.cluster.spec().replicas as u64
 }
