@@ -5,9 +5,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValue, PossibleValuesParser};
+use futures::future::select_ok;
 use serde_json::json;
 use tollgate_bench::ensure_worthless;
-use tollgate_client::{Client, ConnectArgs};
+use tollgate_client::{Client, ConnectArgs, Connection};
 use tollgate_payment::SecretKey;
 
 use crate::record::RecordEntry;
@@ -134,6 +135,10 @@ async fn watch_outside_cluster(args: &Args) -> Result<ScenarioReport> {
     let mut traffic =
         RecordedLoad::prepare(endpoints, issuer, &args.load, threads, seed, record, true).await?;
     traffic.recording_client.record.write(&RecordEntry::FaultsUnknown);
+    let leaders = async |endpoint| Connection::open(endpoint).await?.leaders().await;
+    let (shards, _) = select_ok(traffic.endpoints.iter().map(|it| Box::pin(leaders(it)))).await?;
+    let firsts = shards.iter().map(|shard| shard.first_prefix).collect();
+    traffic.recording_client.record.write(&RecordEntry::Shards(firsts));
     let start_at = args.start_at.map(|seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds));
     traffic.start(args.load.rate, start_at).await?;
     let seconds = args.seconds.unwrap_or(scenarios::USUAL_SECONDS);

@@ -69,6 +69,11 @@ pub enum RecordEntry {
     FeedRead,
     /// An output of this payment was called spent or missing before the payment's expiry, by a clock that is trusted.
     CalledSpentBeforeExpiry(ShortId),
+    /// Some node, link or store had a fault from the first time, and the cluster was healthy again at the second.
+    Disturbed(Micros, Micros),
+    /// The first prefix of each shard of an outside cluster, as the run began. It comes before any exchange.
+    /// Shards split but never merge, so two prefixes that it separates stay apart.
+    Shards(Vec<u32>),
 }
 
 /// One request to one endpoint, and its reply. A retry is an exchange of its own.
@@ -144,6 +149,17 @@ impl RecordedRequest {
     pub fn submit(payment: &Payment, forged: bool) -> Self {
         let inputs = payment.inputs().map(|input| input.coin.into()).collect();
         Self::Submit { payment: payment.id().into(), inputs, forged }
+    }
+
+    /// The payments whose shards the request needs.
+    pub fn needs(&self) -> Vec<ShortId> {
+        match self {
+            Self::Submit { payment, inputs, .. } => {
+                inputs.iter().map(|coin| coin.parent).chain([*payment]).collect()
+            }
+            Self::Status(payment) => vec![*payment],
+            Self::Coin(coin) => vec![coin.parent],
+        }
     }
 }
 

@@ -61,7 +61,8 @@ impl Connection {
         Ok(self.grpc.clone().get_ledger(self.request(v1::Empty {})).await?.into_inner())
     }
 
-    pub(crate) async fn leaders(&self) -> Result<Vec<v1::RangeLeader>, ConnectionError> {
+    /// Each range of IDs, with the endpoint that leads it as far as this node knows.
+    pub async fn leaders(&self) -> Result<Vec<v1::RangeLeader>, ConnectionError> {
         Ok(self.grpc.clone().get_leaders(self.request(v1::Empty {})).await?.into_inner().ranges)
     }
 

@@ -4,7 +4,8 @@
 //! the coin, so the claim's age is counted from the last time that a client was waiting on such a rival.
 //!
 //! A rival that is sent again and again may keep its claim, but it may not starve others: a payment that keeps retrying
-//! must not be refused for 10 s on end, however many holders the coin has had meanwhile.
+//! must not be refused for 10 s on end, however many holders the coin has had meanwhile, and whatever reasons it was
+//! given between one `input_held` and the next.
 //!
 //! An outage excuses a claim only if it may have hit the coin's shard or the holder's home.
 
@@ -13,18 +14,24 @@ use std::{fmt::Display, ops::Range};
 use hashbrown::HashMap;
 use tollgate_payment::RetryReason;
 
-use super::{Judgement, Promise, facts::RecordFacts};
+use super::{Facts, Judgement, Promise, facts::RecordFacts};
 use crate::record::{Micros, Outage, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
 const LONGEST_CLAIM_S: f64 = 10.0;
 /// If a refused client waits longer than this before it retries, the coin may have been free meanwhile.
 const LONGEST_ABSENCE: Micros = 1_500_000;
 
+/// Says whether a claim needs the shard of any prefix that passes the given test.
+type NeedsAny<'a> = &'a dyn Fn(&dyn Fn(u32) -> bool) -> bool;
+
 pub struct Claims<'a> {
+    facts: &'a Facts,
+    number: usize,
     part: &'a RecordFacts,
     /// Every submission that names a contested coin.
     attempts: HashMap<ShortCoinId, Vec<RecordedAttempt>>,
-    refusals: Vec<(RecordedAttempt, Vec<ShortCoinId>)>,
+    /// The refusals of those submissions, each with its inputs if it was `input_held`.
+    refusals: Vec<(RecordedAttempt, Option<Vec<ShortCoinId>>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -35,19 +42,27 @@ struct RecordedAttempt {
 }
 
 impl<'a> Claims<'a> {
-    pub fn new(part: &'a RecordFacts) -> Self {
-        Self { part, attempts: HashMap::new(), refusals: Vec::new() }
+    pub fn new(facts: &'a Facts, number: usize) -> Self {
+        Self { facts, number, part: &facts.parts[number], attempts: HashMap::new(), refusals: Vec::new() }
     }
 
     pub fn watch(&mut self, exchange: &RecordedExchange) {
         let RecordedRequest::Submit { payment, inputs, forged: false } = &exchange.request else { return };
         let attempt =
             RecordedAttempt { payment: *payment, asked: exchange.asked, answered: exchange.answered };
+        let mut is_contested = false;
         for coin in inputs.iter().filter(|coin| self.part.contested.contains(*coin)) {
             self.attempts.entry(*coin).or_default().push(attempt);
+            is_contested = true;
         }
-        if exchange.reply == RecordedReply::NotNow(RetryReason::InputHeld) {
-            self.refusals.push((attempt, inputs.clone()));
+        match exchange.reply {
+            RecordedReply::NotNow(RetryReason::InputHeld) => {
+                self.refusals.push((attempt, Some(inputs.clone())))
+            }
+            // A payment that lacks a parent is not yet owed its coins.
+            RecordedReply::NotNow(RetryReason::ParentUnseen) => {}
+            RecordedReply::NotNow(_) if is_contested => self.refusals.push((attempt, None)),
+            _ => {}
         }
     }
 
@@ -57,6 +72,20 @@ impl<'a> Claims<'a> {
         // For each payment, when its latest unbroken run of refusals began and ended.
         let mut waits: HashMap<ShortId, Range<Micros>> = HashMap::new();
         for (refused, inputs) in &self.refusals {
+            let Some(inputs) = inputs else {
+                let wait = waits
+                    .get_mut(&refused.payment)
+                    .filter(|wait| refused.asked <= wait.end + LONGEST_ABSENCE);
+                wait.into_iter().for_each(|wait| wait.end = wait.end.max(refused.answered));
+                continue;
+            };
+            if inputs.iter().all(|coin| self.was_untouched(coin, refused)) {
+                let description = format_args!(
+                    "{:?} was told that an acked output is held, with no rival",
+                    refused.payment
+                );
+                judgement.violation(Promise::AckIsVisible, description);
+            }
             let wait = waits.entry(refused.payment).or_insert(refused.asked..refused.answered);
             if refused.asked > wait.end + LONGEST_ABSENCE {
                 wait.start = refused.asked;
@@ -66,20 +95,25 @@ impl<'a> Claims<'a> {
                 inputs.iter().map(|coin| self.last_rival(coin, refused)).fold(0, Micros::max).min(wait.start);
             let claim = format_args!("the claims that held up {:?}", refused.payment);
             // A refusal names neither the coin nor its holder, so it may be any input and any rival for that.
-            let is_excuse = |outage: &Outage| {
+            let needs_any = |is_down: &dyn Fn(u32) -> bool| {
                 let rivals = inputs.iter().flat_map(|coin| self.rivals(coin, refused)).map(|it| it.payment);
-                inputs.iter().map(|coin| coin.parent).chain(rivals).any(|id| outage.covers(id.prefix()))
+                inputs.iter().map(|coin| coin.parent).chain(rivals).any(|id| is_down(id.prefix()))
             };
-            self.judge(from..refused.asked, is_excuse, claim, judgement);
+            self.judge(from..refused.asked, Some(&needs_any), claim, judgement);
         }
     }
 
     pub fn judge_watched(&self, life: Range<Micros>, needs: Option<[u32; 2]>, judgement: &mut Judgement) {
-        let is_excuse = |outage: &Outage| match needs {
-            Some(needs) => needs.iter().any(|&it| outage.covers(it)),
-            None => !outage.ranges.is_empty(),
-        };
-        self.judge(life, is_excuse, format_args!("a watched claim that needs {needs:08x?}"), judgement);
+        let needs_any = |is_down: &dyn Fn(u32) -> bool| needs.into_iter().flatten().any(is_down);
+        let known = needs.is_some().then_some(&needs_any as NeedsAny);
+        self.judge(life, known, format_args!("a watched claim that needs {needs:08x?}"), judgement);
+    }
+
+    /// Whether the coin's parent had been acked, and `refused` is the only submission that can have claimed it.
+    fn was_untouched(&self, coin: &ShortCoinId, refused: &RecordedAttempt) -> bool {
+        let is_alone = self.attempts[coin].get(1).is_none_or(|second| second.asked > refused.answered);
+        let is_only_record = self.facts.parts.len() == 1;
+        is_alone && is_only_record && self.facts.proved(self.number, &coin.parent) < refused.asked
     }
 
     /// The submissions of other payments for the coin that left before `refused` was answered, latest first.
@@ -110,12 +144,12 @@ impl<'a> Claims<'a> {
     fn judge(
         &self,
         life: Range<Micros>,
-        is_excuse: impl Fn(&Outage) -> bool,
+        needs_any: Option<NeedsAny>,
         claim: impl Display,
         judgement: &mut Judgement,
     ) {
         let Range { start: from, end: until } = life;
-        let seconds = self.longest_stretch_with_majority(from, until, is_excuse) as f64 / 1e6;
+        let seconds = self.longest_stretch_with_majority(from, until, needs_any) as f64 / 1e6;
         judgement.longest_claim_s = judgement.longest_claim_s.max(seconds);
         if seconds > LONGEST_CLAIM_S {
             let description = format_args!("{claim} lasted {seconds:.1} s between {from} and {until} µs");
@@ -127,12 +161,19 @@ impl<'a> Claims<'a> {
         &self,
         mut from: Micros,
         until: Micros,
-        is_excuse: impl Fn(&Outage) -> bool,
+        needs_any: Option<NeedsAny>,
     ) -> Micros {
+        let is_excuse = |outage: &Outage| match needs_any {
+            Some(needs_any) => needs_any(&|prefix| outage.covers(prefix)),
+            None => !outage.ranges.is_empty(),
+        };
         let meanwhile = self.part.outages.iter().filter(|outage| outage.from < until && from < outage.until);
         let mut gaps: Vec<_> = meanwhile.filter(|it| is_excuse(it)).map(|it| (it.from, it.until)).collect();
         if !self.part.faults_known && from < until {
-            gaps.extend(self.part.no_majority.range(from..until).map(|&at| (at, at)));
+            let is_needed =
+                |down| needs_any.is_none_or(|any| any(&|prefix| self.part.first_of_shard(prefix) == down));
+            let refusals = self.part.no_majority.range((from, 0)..(until, 0));
+            gaps.extend(refusals.filter(|&&(_, down)| is_needed(down)).map(|&(at, _)| (at, at)));
         }
         gaps.sort_unstable();
         let mut longest = 0;

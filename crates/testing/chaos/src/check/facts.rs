@@ -1,5 +1,8 @@
 //! What the records establish, before any answer is judged.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use hashbrown::{HashMap, HashSet};
 use tollgate_payment::{RejectReason, RetryReason};
 
@@ -28,8 +31,11 @@ pub struct RecordFacts {
     pub contested: HashSet<ShortCoinId>,
     pub outages: Vec<Outage>,
     pub faults_known: bool,
-    /// When each answer came that blamed a missing majority, to a tenth of a second.
-    pub no_majority: std::collections::BTreeSet<Micros>,
+    pub disturbed: Vec<Range<Micros>>,
+    /// When each answer came that blamed a missing majority, to a tenth of a second, with each shard that its request needed.
+    pub no_majority: BTreeSet<(Micros, u32)>,
+    /// The first prefix of each shard.
+    shards: BTreeSet<u32>,
     pub closing: Micros,
     pub ended: bool,
 }
@@ -41,6 +47,8 @@ struct PaymentHistory {
     sent: Micros,
     /// When an answer first called it accepted.
     acked: Micros,
+    /// When an answer first proved that it was accepted: its own ack, a descendant's, or an unspent output of either.
+    proved: Micros,
     rejected: Micros,
     expired: Micros,
     /// When the last status query was sent that did not find it, or zero.
@@ -55,7 +63,9 @@ impl Facts {
             contested: HashSet::new(),
             outages: Vec::new(),
             faults_known: true,
-            no_majority: Default::default(),
+            disturbed: Vec::new(),
+            no_majority: BTreeSet::new(),
+            shards: BTreeSet::new(),
             closing: NEVER,
             ended: false,
         };
@@ -77,6 +87,8 @@ impl Facts {
             }
             RecordEntry::FaultsUnknown => part.faults_known = false,
             RecordEntry::Outage(outage) => part.outages.push(outage.clone()),
+            RecordEntry::Disturbed(from, until) => part.disturbed.push(*from..*until),
+            RecordEntry::Shards(firsts) => part.shards.extend(firsts),
             RecordEntry::Closing(at) => part.closing = *at,
             RecordEntry::End => part.ended = true,
             RecordEntry::Misstated(payment, coin) => _ = self.misstated.insert(*payment, *coin),
@@ -111,6 +123,31 @@ impl Facts {
             if !self.is_accepted(&coin.parent) {
                 let description = format_args!("{payment:?} spent {coin:?}, whose parent was not accepted");
                 judgement.violation(Promise::AllOrNothing, description);
+            }
+        }
+    }
+
+    /// Passes each proof of acceptance on to the payment's ancestors. Needs [`Facts::learn_spends`] to be complete.
+    pub fn infer_ancestors(&mut self) {
+        let mut parents = Vec::from_iter(self.spenders.iter().map(|(coin, child)| (child.0, coin.parent)));
+        parents.sort_unstable_by_key(|(child, _)| *child);
+        for part in &mut self.parts {
+            let mut proofs =
+                Vec::from_iter(part.payments.iter().map(|(id, it)| (it.acked.min(it.proved), *id)));
+            // With the earliest first, a proof that does not improve on a payment's cannot improve on its ancestors'.
+            proofs.sort_unstable_by_key(|(at, _)| *at);
+            part.payments.values_mut().for_each(|history| history.proved = NEVER);
+            for (at, payment) in proofs {
+                let mut unvisited = vec![payment];
+                while let Some(payment) = unvisited.pop() {
+                    let proved = &mut part.history_of(payment).proved;
+                    if at < *proved {
+                        *proved = at;
+                        let first = parents.partition_point(|(child, _)| *child < payment.0);
+                        let own = parents[first..].iter().take_while(|(child, _)| *child == payment.0);
+                        unvisited.extend(own.map(|(_, parent)| *parent));
+                    }
+                }
             }
         }
     }
@@ -152,6 +189,11 @@ impl Facts {
         self.parts[part].payments.get(payment).map_or(NEVER, |history_of| history_of.acked)
     }
 
+    /// When `part` first had proof that it was accepted, which a descendant's ack is too.
+    pub fn proved(&self, part: usize, payment: &ShortId) -> Micros {
+        self.parts[part].payments.get(payment).map_or(NEVER, |history_of| history_of.proved)
+    }
+
     /// Whether the payment had certainly expired at time `at` on the clock of `part`, so that its outputs can never
     /// exist. That needs some answer to have said `expired` and none `accepted`, and nothing to show that the payment
     /// was still open at that time.
@@ -172,7 +214,7 @@ impl Facts {
 
     /// When `part` first knew that the coin was spent.
     pub fn known_spent(&self, part: usize, coin: &ShortCoinId) -> Micros {
-        let acked = self.spender(coin).map_or(NEVER, |spender| self.acked(part, &spender));
+        let acked = self.spender(coin).map_or(NEVER, |spender| self.proved(part, &spender));
         acked.min(self.parts[part].called_spent.get(coin).copied().unwrap_or(NEVER))
     }
 
@@ -191,10 +233,18 @@ impl Facts {
 }
 
 impl RecordFacts {
+    /// The first prefix of the shard that had this prefix as the run began. Without a list of shards, all are as one.
+    pub fn first_of_shard(&self, prefix: u32) -> u32 {
+        self.shards.range(..=prefix).next_back().copied().unwrap_or(0)
+    }
+
     fn learn(&mut self, exchange: &RecordedExchange) {
         let RecordedExchange { asked, answered, reply, .. } = *exchange;
         if reply == RecordedReply::NotNow(RetryReason::NoMajority) {
-            self.no_majority.insert(answered.next_multiple_of(100_000));
+            let at = answered.next_multiple_of(100_000);
+            for prefix in exchange.request.needs().iter().map(ShortId::prefix) {
+                self.no_majority.insert((at, self.first_of_shard(prefix)));
+            }
         }
         match &exchange.request {
             RecordedRequest::Submit { payment, inputs, forged: false } => {
@@ -224,14 +274,23 @@ impl RecordFacts {
                 let history_of = self.history_of(*payment);
                 history_of.last_not_found = history_of.last_not_found.max(asked);
             }
+            RecordedRequest::Coin(coin) if reply == RecordedReply::Unspent => {
+                lower(&mut self.history_of(coin.parent).proved, answered);
+            }
             RecordedRequest::Coin(coin) if reply == RecordedReply::Spent => self.call_spent(*coin, answered),
             _ => {}
         }
     }
 
     fn history_of(&mut self, payment: ShortId) -> &mut PaymentHistory {
-        let blank =
-            PaymentHistory { sent: NEVER, acked: NEVER, rejected: NEVER, expired: NEVER, last_not_found: 0 };
+        let blank = PaymentHistory {
+            sent: NEVER,
+            acked: NEVER,
+            proved: NEVER,
+            rejected: NEVER,
+            expired: NEVER,
+            last_not_found: 0,
+        };
         self.payments.entry(payment).or_insert(blank)
     }
 

@@ -125,10 +125,11 @@ pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
     for (part, path) in records.iter().enumerate() {
         record::read(path, |entry| facts.learn_spends(part, entry, &mut judgement))?;
     }
+    facts.infer_ancestors();
     let mut archive = PaymentList::new(Promise::EveryPaymentKept, "archived");
     let mut feed = PaymentList::new(Promise::EveryPaymentFed, "fed");
     for (part, path) in records.iter().enumerate() {
-        let mut claims = Claims::new(&facts.parts[part]);
+        let mut claims = Claims::new(&facts, part);
         record::read(path, |entry| match entry {
             RecordEntry::Exchange(exchange) => {
                 responses::judge(&facts, part, exchange, &mut judgement);

@@ -5,6 +5,9 @@ use tollgate_payment::{RejectReason, Rejection, RetryReason};
 use super::{Facts, Judgement, Promise};
 use crate::record::{Micros, RecordedExchange, RecordedReply, RecordedRequest, ShortCoinId, ShortId};
 
+/// How long after a fault has ended the status of an acked payment may still be refused.
+const AFTER_A_FAULT: Micros = 10_000_000;
+
 type CheckResult = Result<(), (Promise, &'static str)>;
 
 pub fn judge(facts: &Facts, part: usize, exchange: &RecordedExchange, judgement: &mut Judgement) {
@@ -49,7 +52,8 @@ impl ExchangeCheck<'_> {
             }
             RecordedReply::Expired => self.expiry(payment),
             RecordedReply::NotNow(RetryReason::ParentUnseen) => {
-                let all_made = inputs.iter().all(|coin| self.knew(self.facts.acked(self.part, &coin.parent)));
+                let all_made =
+                    inputs.iter().all(|coin| self.knew(self.facts.proved(self.part, &coin.parent)));
                 forbid(all_made, self.forgetting(), "every parent had been acked")
             }
             RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
@@ -101,11 +105,19 @@ impl ExchangeCheck<'_> {
             RecordedReply::NotFound => {
                 let expired = self.knew(self.facts.expired(self.part, payment));
                 forbid(expired, Promise::FinalAnswersStay, "it had expired")?;
-                let acked = self.knew(self.facts.acked(self.part, payment));
+                let acked = self.knew(self.facts.proved(self.part, payment));
                 forbid(acked, self.forgetting(), "it had been acked")?;
                 self.had_majority(payment, self.exchange.asked)
             }
-            RecordedReply::NotNow(_) | RecordedReply::Lost => Ok(()),
+            RecordedReply::NotNow(RetryReason::RateLimited) | RecordedReply::Lost => Ok(()),
+            RecordedReply::NotNow(_) => {
+                let acked = self.knew(self.facts.proved(self.part, payment));
+                forbid(
+                    acked && !self.met_a_fault(),
+                    Promise::AckIsVisible,
+                    "it had been acked, and nothing had failed",
+                )
+            }
             RecordedReply::Rejected(_) | RecordedReply::Unspent | RecordedReply::Spent => Err(WRONG_KIND),
         }
     }
@@ -125,7 +137,7 @@ impl ExchangeCheck<'_> {
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
             RecordedReply::NotFound => {
-                let made = self.knew(self.facts.acked(self.part, &coin.parent));
+                let made = self.knew(self.facts.proved(self.part, &coin.parent));
                 forbid(made, self.forgetting(), "its parent had been acked")?;
                 self.had_majority(&coin.parent, self.exchange.asked)
             }
@@ -143,6 +155,16 @@ impl ExchangeCheck<'_> {
                 && outage.covers(id.prefix())
         });
         forbid(guessed, Promise::NeverGuesses, "a shard that this needs had no majority")
+    }
+
+    /// Whether a fault may have been in force during the exchange, or shortly before it. Load is not a fault.
+    fn met_a_fault(&self) -> bool {
+        let (part, RecordedExchange { asked, answered, .. }) = (&self.facts.parts[self.part], self.exchange);
+        let mut faults =
+            part.disturbed.iter().cloned().chain(part.outages.iter().map(|it| it.from..it.until));
+        !part.faults_known
+            || faults
+                .any(|fault| fault.start <= *answered && *asked <= fault.end.saturating_add(AFTER_A_FAULT))
     }
 
     fn had_lapsed(&self, payment: &ShortId) -> bool {

@@ -34,6 +34,7 @@ use crate::scenarios::{Scenario, measure_rest};
 use crate::traffic::{LoadArgs, RecordedLoad};
 
 const WARM_UP_S: f64 = 2.0;
+const ANNOUNCED_WITHIN: Micros = 2_000_000;
 /// Node settings that make even a short run write checkpoints, truncate logs, catch replicas up by snapshot and
 /// upload often.
 const FREQUENT_UPKEEP: [(&str, &str); 3] =
@@ -57,6 +58,8 @@ pub struct Harness {
     /// Nodes that were killed or paused and should come back.
     absent: BTreeSet<usize>,
     last_round_starts: Instant,
+    /// When the first fault came since the cluster was last healthy.
+    disturbed_since: Option<Micros>,
 }
 
 /// Plays one scenario on a cluster of its own, and judges the record.
@@ -130,6 +133,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         may_stop: BTreeSet::new(),
         absent: BTreeSet::new(),
         last_round_starts: Instant::now(),
+        disturbed_since: None,
         cluster,
         operator,
         traffic,
@@ -145,6 +149,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         harness.fail(Promise::Recovers, format_args!("{error:#}"));
     }
 
+    harness.record_disturbance();
     let Harness { mut cluster, recording_client, mut report, .. } = harness;
     cluster.kill_all();
     recording_client.record.finish()?;
@@ -177,8 +182,15 @@ impl Harness {
         self.report.timeline.push(line);
     }
 
-    /// Counts a fault, and adds it to the timeline.
+    /// Counts a fault of a node, a link or a store, and adds it to the timeline. It lasts until [`Harness::recover`].
     pub fn fault(&mut self, what: impl Display) {
+        // Some faults are announced just after they were injected.
+        self.disturbed_since.get_or_insert(self.now().saturating_sub(ANNOUNCED_WITHIN));
+        self.attack(what);
+    }
+
+    /// Counts something that clients do, and adds it to the timeline. Unlike a fault, it excuses no refused status.
+    pub fn attack(&mut self, what: impl Display) {
         self.report.faults += 1;
         self.note(what);
     }
@@ -187,6 +199,12 @@ impl Harness {
     pub fn fail(&mut self, promise: Promise, what: impl Display) {
         self.note(format_args!("VIOLATION: {what}"));
         self.recording_client.fail(promise, what.to_string());
+    }
+
+    fn record_disturbance(&mut self) {
+        if let Some(from) = self.disturbed_since.take() {
+            self.recording_client.record.write(&RecordEntry::Disturbed(from, self.now()));
+        }
     }
 
     /// Records that these ranges have certainly had no majority since `from`.

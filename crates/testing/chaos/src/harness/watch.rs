@@ -53,6 +53,7 @@ impl Harness {
         self.end_faults()?;
         let seconds = self.wait_until(Self::health_problem).await?;
         self.note("healthy");
+        self.record_disturbance();
         Ok(seconds)
     }
 

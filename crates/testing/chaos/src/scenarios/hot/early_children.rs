@@ -45,7 +45,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let send = |(first_coin, extra_inputs)| send_backwards(clients.clone(), first_coin, extra_inputs);
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
-    harness.fault(format_args!("{} families a second, youngest first", pace.per_s));
+    harness.attack(format_args!("{} families a second, youngest first", pace.per_s));
     let mut results =
         background.during(USUAL, pace.spread(chain_inputs.by_ref().take(pace.total()), send)).await;
 
@@ -59,7 +59,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let (flooder, batch) = (flooder.clone(), Vec::from_iter(batch.cloned()));
         async move { _ = flooder.submit(turn, &batch).await }
     });
-    harness.fault(format_args!("the same, and {} orphans a second", flood.per_s));
+    harness.attack(format_args!("the same, and {} orphans a second", flood.per_s));
     let sampler = StatsSampler::watch(harness).await;
     let both = async { tokio::join!(pace.spread(chain_inputs, send), orphan_flood).0 };
     results.extend(background.during(AMID_ORPHANS, both).await);

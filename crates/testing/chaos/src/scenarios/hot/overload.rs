@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::future::join;
 use parking_lot::Mutex;
@@ -66,36 +66,36 @@ async fn play(harness: &mut Harness) -> Result<()> {
         BackgroundClients::watch_at(harness, &mut slot, &harness.all_but(&[slow_node])).await?;
     let sampler = StatsSampler::watch(harness).await;
 
-    harness.fault("three times the capacity");
+    harness.attack("three times the capacity");
     let pace = HotPace { per_s: 3 * capacity - half, seconds };
     let (excess, surge) =
         background.during(SURGE, push(harness, excess, harness.running().len(), pace)).await?;
     let surge_began = background.second_of(surge.began);
     harness.wait(NORMAL_WITHIN_S as f64 + 2.0).await;
 
-    harness.fault("a greedy client at one endpoint");
+    harness.attack("a greedy client at one endpoint");
     background.during(GREEDY, push(harness, excess, 1, briefly(capacity))).await?;
 
     let mut clients = HotClients::connect(harness).await?;
     let unknown =
         Vec::from_iter((0..FLOOD_REQUESTS).map(|_| ClientRequest::Status(PaymentId(rand::random()))));
-    harness.fault("a flood of status queries");
+    harness.attack("a flood of status queries");
     background.during(STATUSES, flood(&clients, &unknown, briefly(3 * capacity))).await;
 
     let payer = HotClients::connect(harness).await?;
     let (coins, pace) = (scattered(&payer, capacity.div_ceil(30) as usize).await?, briefly(0));
-    harness.fault("a client that keeps its window full, beside one that pays in bursts");
+    harness.attack("a client that keeps its window full, beside one that pays in bursts");
     let both =
         join(keep_asking(&clients, &unknown, pace.seconds), pay_in_bursts(&payer, coins, pace.seconds));
     let ((), slowest) = background.during(FULL_WINDOW, both).await;
     harness.report.at_most("slowest_burst_ms", slowest.as_secs_f64() * 1e3, 1000.0);
 
-    harness.fault("a client that does not read");
+    harness.attack("a client that does not read");
     background.during(SLOW_READER, flood_unread(&clients, &unknown, briefly(capacity))).await;
 
     let forgeries = forge(&clients, &mut slot).await?;
     clients.forges = true;
-    harness.fault("a flood of forgeries");
+    harness.attack("a flood of forgeries");
     background.during(FORGERIES, flood(&clients, &forgeries, briefly(2 * capacity))).await;
     sampler.report_memory(harness);
     sampler.report_leaders(harness);
@@ -152,6 +152,11 @@ async fn push(
         Plan { retries_take_turns: true, observer: Some(observer), ..Plan::new(pace.per_s, pace.seconds) };
     let (load, tally) = load.run(&harness.traffic.endpoints[..endpoints], plan).await?;
     harness.recording_client.record_violations(&tally);
+    // Such a load no longer knows which coins it has, so it cannot be run again.
+    ensure!(
+        tally.left_open == 0,
+        "the cluster could not finish the surge; is --capacity too high for this machine?"
+    );
     let (submissions, refusals) = seen.lock().clone();
     Ok((load, OverloadResult { began, tally, submissions, refusals }))
 }

@@ -53,7 +53,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     harness.traffic.start_as(capacity * 4 / 5, None, sdk, Some(watch.clone())).await?;
     stall(harness, "clients of the SDK", WITH_SDK).await?;
 
-    harness.fault("twice the capacity");
+    harness.attack("twice the capacity");
     harness.traffic.start_as(2 * capacity, None, sdk, Some(watch.clone())).await?;
     harness.wait(harness.seconds.max(1) as f64).await;
     let tally = harness.traffic.stop().await?;

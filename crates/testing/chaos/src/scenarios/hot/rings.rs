@@ -30,7 +30,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let others = scattered(&clients, pace.total() * LARGEST_RING).await?;
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
-    harness.fault(format_args!("{} rings a second", pace.per_s));
+    harness.attack(format_args!("{} rings a second", pace.per_s));
     let rings = pace.spread(hot_coins.iter().zip(others.chunks(LARGEST_RING)), |(&hot_coin, others)| {
         contend(
             clients.clone(),

@@ -67,7 +67,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
 
     let per_s = pace.per_s / ONE_RIVAL_IN;
-    harness.fault(format_args!("{per_s} doomed rivals a second"));
+    harness.attack(format_args!("{per_s} doomed rivals a second"));
     let batch = (per_s as f64 * SEND_EVERY.as_secs_f64() / CONTESTS.len() as f64).ceil() as usize;
     let head_start = HEAD_START.min(Duration::from_secs(pace.seconds));
     let attack = async {

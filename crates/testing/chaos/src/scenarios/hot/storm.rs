@@ -46,13 +46,13 @@ async fn play(harness: &mut Harness) -> Result<()> {
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
     loop {
         let storm = Storm::prepare(harness, &clients, &mut slot, 0).await?;
-        harness.fault(format_args!("{} rivals", storm.rivals.len()));
+        harness.attack(format_args!("{} rivals", storm.rivals.len()));
         let timings = background.during(USUAL, storm.send_all(&clients)).await?;
         harness.report.at_most("release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("all_answered_ms", timings.answered_ms, 500.0);
 
         let storm = Storm::prepare(harness, &clients, &mut slot, OWN_INPUTS).await?;
-        harness.fault(format_args!("{} rivals with coins of their own", storm.rivals.len()));
+        harness.attack(format_args!("{} rivals with coins of their own", storm.rivals.len()));
         let timings = background.during(WITH_CLAIMS, storm.send_all(&clients)).await?;
         harness.report.at_most("claims_release_spread_ms", timings.released_ms, 5.0);
         harness.report.at_most("claims_all_answered_ms", timings.answered_ms, 500.0);

@@ -31,7 +31,7 @@ async fn rivals(harness: &mut Harness) -> Result<()> {
         (HotClients::connect(harness).await?, HotSlot::choose(&harness.recording_client).await?);
     let (pace, contested_coin) = (HotPace::of(harness), slot.coins(&clients, 1, 1).await?[0]);
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
-    harness.fault(format_args!("{} rivals a second", pace.per_s));
+    harness.attack(format_args!("{} rivals a second", pace.per_s));
     let attempts = pace.spread(pace.batches(), |_| {
         let clients = clients.clone();
         async move {
@@ -51,7 +51,7 @@ async fn fan_in(harness: &mut Harness) -> Result<()> {
     let (merchant, pace) = (HotClients::connect(harness).await?, HotPace::of(harness));
     let (coins, head) = (scattered(&clients, pace.total()).await?, slot.coins(&clients, 1, 1).await?[0]);
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
-    harness.fault(format_args!("{} payments a second to one merchant", pace.per_s));
+    harness.attack(format_args!("{} payments a second to one merchant", pace.per_s));
 
     let (receipt_sender, receipts) = mpsc::unbounded();
     let customers = pace.spread(coins.chunks(pace.batch_size()), move |coins| {
@@ -98,7 +98,7 @@ async fn siblings(harness: &mut Harness) -> Result<()> {
     let pace = HotPace::of(harness);
     let coins = slot.coins(&clients, pace.total().div_ceil(WIDE), WIDE as u64).await?;
     let mut background = BackgroundClients::watch(harness, &mut slot).await?;
-    harness.fault(format_args!("{} siblings a second", pace.per_s));
+    harness.attack(format_args!("{} siblings a second", pace.per_s));
     let sibling_groups = pace.spread(coins.into_iter(), |coin| {
         let clients = clients.clone();
         async move {
