@@ -378,3 +378,41 @@ impl Validator {
         self.shard_client.dispatch(leader, send);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::PaymentStatus;
+    use tollgate_topology::Membership;
+
+    use super::*;
+
+    /// Asks for a status that the home has forgotten, and returns the tag of the query that goes to the archive.
+    fn ask_about_an_old_payment(validator: &mut Validator, now: Now, tag: u8) -> u64 {
+        validator.ask(now, tag.into(), ClientId(1), ClientRequest::Status(PaymentId([tag; 32])));
+        let mut sent = Vec::new();
+        validator.dispatch(now, None, |_, dispatch| sent.push(dispatch));
+        for dispatch in sent {
+            if let Dispatch::Requests { group, requests, .. } = dispatch {
+                validator.take_replies(now, group, requests.iter().map(|it| (it.call, ShardReply::TooOld)).collect());
+            }
+        }
+        validator.take_archive_queries().pop().expect("the archive is asked").0
+    }
+
+    #[test]
+    fn a_late_answer_from_the_archive_does_not_go_to_another_payment() {
+        let (group, leader, membership) = (GroupId::shard(0, 0), Some(NodeId(1)), Membership::founding([NodeId(1)]));
+        let map = RangeMap::new([Route { group, range: IdRange::ALL, membership, term: 1, leader }]);
+        let mut validator = Validator::new(Now::ZERO, Timestamp::default(), 1, map, ValidatorTuning::default());
+        let first = ask_about_an_old_payment(&mut validator, Now::ZERO, 1);
+        let later = Duration::from_secs(3600);
+        validator.tick(later);
+        assert_eq!((validator.tasks(), validator.output.responses.drain(..).len()), (0, 1));
+
+        let second = ask_about_an_old_payment(&mut validator, later, 2);
+        validator.take_archive_answer(later, first, ArchiveAnswer::NeverAccepted);
+        assert_eq!(validator.output.responses, []);
+        validator.take_archive_answer(later, second, ArchiveAnswer::Accepted);
+        assert_eq!(validator.output.responses, [(2, ClientResponse::Status(PaymentStatus::Accepted))]);
+    }
+}

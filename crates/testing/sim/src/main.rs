@@ -5,7 +5,7 @@ use std::{ops::Range, process::ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
-use tollgate_sim::{Attack, SimReport, run, run_all, run_attack, run_twins};
+use tollgate_sim::{Attack, SimReport, run, run_all, run_attack, run_hostile, run_twins};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -23,6 +23,9 @@ struct Args {
     /// Draw random faults that are mostly twins: hung processes that wake after a stand-in has run.
     #[arg(long, conflicts_with = "attack")]
     twins: bool,
+    /// Draw hostile clients, amid many moves, splits and horizons, and only faults that lose no data.
+    #[arg(long, conflicts_with_all = ["attack", "twins"])]
+    hostile: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -68,10 +71,12 @@ fn main() -> anyhow::Result<ExitCode> {
 
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
     let report = run_all(args.seeds, args.stop_after, |seed| {
-        let report = args.attack.map_or_else(
-            || if args.twins { run_twins(seed) } else { run(seed) },
-            |attack| run_attack(attack, seed),
-        );
+        let report = match args.attack {
+            Some(attack) => run_attack(attack, seed),
+            None if args.twins => run_twins(seed),
+            None if args.hostile => run_hostile(seed),
+            None => run(seed),
+        };
         report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
         progress.inc(1);
         report

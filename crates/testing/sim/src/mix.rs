@@ -103,6 +103,24 @@ impl Mix {
             ..drawn
         }
     }
+
+    /// Only faults that lose no data, but many moves, splits, checkpoints and horizons, and little room for reads.
+    pub fn draw_hostile(rng: &mut SimRng) -> Self {
+        use {Fault::*, OperatorAction::*};
+        let mut mix = Self::draw(rng);
+        (mix.founders, mix.zones) = (usize::from(mix.replication) + rng.number(1..=2), 1);
+        let cuts = [Isolation, Partition, BrokenLink, SilencedGroup];
+        mix.faults = rng.menu(&[&[Crash, Crash, Blackout, Restart, Pause, StalledDisk], &cuts[..]].concat());
+        (mix.changes, mix.change_gap) = (vec![Move, Move, Move, Split, Lead], rng.millis(100.0..=1_000.0));
+        mix.settings.horizon_grace_s = 0;
+        let LaneTuning { replica, ledger, .. } = &mut mix.tuning;
+        replica.min_checkpoint_log_bytes = rng.pick(&[1_000, 4_000]);
+        (replica.max_horizon_lag_s, replica.keep_log_for) = (3, Duration::from_secs(1));
+        ledger.upload.interval = rng.millis(300.0..=600.0);
+        ledger.max_waiting_reads = rng.pick(&[2, 8, ledger.max_waiting_reads]);
+        (mix.archive_delay, mix.skew) = (rng.millis(1.0..=200.0), Duration::ZERO);
+        Self { storm: rng.millis(15_000.0..=30_000.0), ..mix }
+    }
 }
 
 fn draw_tuning(rng: &mut SimRng) -> LaneTuning {

@@ -1,7 +1,7 @@
 //! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
 use clap::ValueEnum;
-use tollgate_sim::{Attack, run, run_all, run_attack};
+use tollgate_sim::{Attack, run, run_all, run_attack, run_hostile};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
@@ -101,6 +101,11 @@ fn the_promises_hold_and_the_rare_branches_are_reached() {
     assert!(100 * excused <= report.seeds, "{excused} runs were excused from making progress");
     // About one storm in seven leaves a group waiting. Far more would mean that doubts are not being cleared.
     assert!((1..=report.seeds / 4).contains(&(report.waits as u64)), "{} runs waited", report.waits);
+}
+
+#[test]
+fn hostile_clients_get_right_answers() {
+    assert_eq!(run_all(0..60, 1, run_hostile).failures, []);
 }
 
 #[test]

@@ -47,9 +47,31 @@ pub(crate) struct Fetch<M> {
 }
 
 impl<M> Fetch<M> {
+    fn new(sender: ReplicaId, header: CheckpointHeader, machine: M, token: u64, now: Now) -> Self {
+        Self {
+            sender,
+            header,
+            machine,
+            token,
+            bytes: 0,
+            last_piece: now,
+            is_urgent: false,
+            next: Some(Cursor::State(0)),
+            asked: Vec::new(),
+            unwritten: 0,
+            is_installing: false,
+        }
+    }
+
     pub fn deadline(&self) -> Option<Now> {
         let next = (self.next.is_some() && self.has_room()).then_some(self.last_piece);
         self.asked.iter().map(|&(_, again)| again).chain(next).min()
+    }
+
+    /// A late piece of another checkpoint, or of another sender's at the same index, would not fit the rest.
+    fn awaits(&self, from: ReplicaId, index: u64, cursor: Cursor) -> bool {
+        let is_asked = self.asked.iter().any(|&(asked, _)| asked == cursor);
+        is_asked && from == self.sender && index == self.header.position.index
     }
 
     fn has_room(&self) -> bool {
@@ -106,20 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
-        let fetch = Fetch {
-            sender,
-            header,
-            machine,
-            token: io.token(),
-            bytes: 0,
-            last_piece: io.now,
-            is_urgent: false,
-            next: Some(Cursor::State(0)),
-            asked: Vec::new(),
-            unwritten: 0,
-            is_installing: false,
-        };
-        self.job.begin(CheckpointJob::Fetching(fetch));
+        self.job.begin(CheckpointJob::Fetching(Fetch::new(sender, header, machine, io.token(), io.now)));
     }
 
     /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.
@@ -187,8 +196,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         read: Option<(Piece, Option<Cursor>)>,
     ) {
         let Some(fetch) = self.job.fetch_mut() else { return };
-        let awaited = fetch.asked.iter().any(|&(asked, _)| asked == cursor);
-        if !awaited || from != fetch.sender || index != fetch.header.position.index {
+        if !fetch.awaits(from, index, cursor) {
             return;
         }
         let Some((piece, next)) = read else { return self.abandon_fetch(io) };
@@ -281,5 +289,33 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reached("snapshot: abandoned");
             io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::Expiry;
+    use tollgate_topology::Membership;
+
+    use super::*;
+    use crate::disk::Position;
+
+    #[test]
+    fn a_fetch_takes_only_the_pieces_that_it_asked_of_one_checkpoint() {
+        let [sender, other] = [1, 2].map(|node| ReplicaId { serial: 0, node: NodeId(node) });
+        let header = CheckpointHeader {
+            position: Position { term: 1, index: 9 },
+            range: IdRange::ALL,
+            membership: Membership::default(),
+            open_split: None,
+            horizon: Expiry(0),
+            pages: 0..0,
+        };
+        let (mut fetch, first) = (Fetch::new(sender, header, (), 0, Now::ZERO), Cursor::State(0));
+        fetch.asked.push((first, Now::ZERO));
+        assert!(fetch.awaits(sender, 9, first));
+        assert!(!fetch.awaits(other, 9, first));
+        assert!(!fetch.awaits(sender, 8, first));
+        assert!(!fetch.awaits(sender, 9, Cursor::State(1)));
     }
 }

@@ -76,6 +76,27 @@ pub fn slow_down_snapshots(mix: &mut Mix) {
 /// The shard commits nothing until the follower has its snapshot. Either the rate limit, or waiting for both disks
 /// after every page, would make that take too long.
 pub fn urgent_snapshot(script: &mut AttackScript) {
+    let (leader, laggard) = fall_far_behind(script);
+    script.world.mix.bulk_delay = Duration::from_millis(30);
+    script.world.archive.down_until = Duration::ZERO;
+    script.link_only(&[(leader, laggard)]);
+    expect_payment_after_snapshot(script, leader);
+}
+
+/// A disk that was rolled back can make a second checkpoint at the same index, so a fetch must not outlive its sender.
+pub fn restarted_sender(script: &mut AttackScript) {
+    let (leader, laggard) = fall_far_behind(script);
+    script.world.archive.down_until = Duration::ZERO;
+    script.world.cuts.retain(|cut| cut.only.is_some());
+    script.wait_for("a fetch", |script| is_writing(script, laggard));
+    let server = script.server(leader);
+    script.world.crash(server);
+    script.world.start(server);
+    script.wait_for("the fetch to be given up", |script| script.has_reached("snapshot: the sender restarted"));
+}
+
+/// Cuts a follower off until it needs a snapshot of many pages. Returns the leader and that follower.
+fn fall_far_behind(script: &mut AttackScript) -> (NodeId, NodeId) {
     let [leader, _, laggard] = script.members();
     script.silence_directory();
     script.world.cuts.extend(script.world.around(vec![laggard], None));
@@ -83,11 +104,7 @@ pub fn urgent_snapshot(script: &mut AttackScript) {
     script.world.archive.down_until = Duration::MAX;
     (0..250).for_each(|_| _ = script.pay(leader));
     finish_checkpoints(script, leader);
-
-    script.world.mix.bulk_delay = Duration::from_millis(30);
-    script.world.archive.down_until = Duration::ZERO;
-    script.link_only(&[(leader, laggard)]);
-    expect_payment_after_snapshot(script, leader);
+    (leader, laggard)
 }
 
 /// Tunes the run so that a few payments truncate the log, and only the script splits the shard.

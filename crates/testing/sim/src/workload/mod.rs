@@ -2,6 +2,8 @@
 //!
 //! The workload is a series of *episodes*. Each is a few related requests, such as several rivals for one coin.
 
+mod hostile;
+
 use std::{collections::BTreeSet, time::Duration};
 
 use tollgate_payment::{
