@@ -393,7 +393,11 @@ mod tests {
         validator.dispatch(now, None, |_, dispatch| sent.push(dispatch));
         for dispatch in sent {
             if let Dispatch::Requests { group, requests, .. } = dispatch {
-                validator.take_replies(now, group, requests.iter().map(|it| (it.call, ShardReply::TooOld)).collect());
+                validator.take_replies(
+                    now,
+                    group,
+                    requests.iter().map(|it| (it.call, ShardReply::TooOld)).collect(),
+                );
             }
         }
         validator.take_archive_queries().pop().expect("the archive is asked").0
@@ -401,9 +405,11 @@ mod tests {
 
     #[test]
     fn a_late_answer_from_the_archive_does_not_go_to_another_payment() {
-        let (group, leader, membership) = (GroupId::shard(0, 0), Some(NodeId(1)), Membership::founding([NodeId(1)]));
+        let (group, leader, membership) =
+            (GroupId::shard(0, 0), Some(NodeId(1)), Membership::founding([NodeId(1)]));
         let map = RangeMap::new([Route { group, range: IdRange::ALL, membership, term: 1, leader }]);
-        let mut validator = Validator::new(Now::ZERO, Timestamp::default(), 1, map, ValidatorTuning::default());
+        let mut validator =
+            Validator::new(Now::ZERO, Timestamp::default(), 1, map, ValidatorTuning::default());
         let first = ask_about_an_old_payment(&mut validator, Now::ZERO, 1);
         let later = Duration::from_secs(3600);
         validator.tick(later);

@@ -36,3 +36,17 @@ fn every_scenario_keeps_the_promises() {
         assert!(report[figure].as_f64() > Some(0.0), "{report}");
     }
 }
+
+/// The requests that were still open are accepted later, and must not pass for payments that nobody sent.
+#[test]
+fn a_load_that_runs_out_of_coins_reports_only_that() {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate-chaos"));
+    let too_few = ["--capacity", "6000", "--seconds", "2", "--coins", "40"];
+    let output = command.args(["--json", "--scenario", "overload"]).args(too_few).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    let report: serde_json::Value = serde_json::from_str(report.lines().last().unwrap()).unwrap();
+    std::fs::remove_dir_all(report["kept"].as_str().unwrap()).unwrap();
+    let examples = report["examples"].as_array().unwrap();
+    let is_about_coins = |example: &serde_json::Value| example.as_str().unwrap().contains("run out of coins");
+    assert!(!examples.is_empty() && examples.iter().all(is_about_coins), "{report}");
+}

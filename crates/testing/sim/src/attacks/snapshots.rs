@@ -92,7 +92,8 @@ pub fn restarted_sender(script: &mut AttackScript) {
     let server = script.server(leader);
     script.world.crash(server);
     script.world.start(server);
-    script.wait_for("the fetch to be given up", |script| script.has_reached("snapshot: the sender restarted"));
+    script
+        .wait_for("the fetch to be given up", |script| script.has_reached("snapshot: the sender restarted"));
 }
 
 /// Cuts a follower off until it needs a snapshot of many pages. Returns the leader and that follower.

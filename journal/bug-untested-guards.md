@@ -1,0 +1,30 @@
+# Thirteen guards could be deleted without failing a test
+
+- **Outcome:** Partly fixed.
+- **Test:** see the table.
+- **Cost:** None.
+
+## How it showed
+
+A reader deleted guards one at a time, and ran the unit tests, 300 seeds and every attack. Thirteen deletions went unnoticed. Some of those guards
+are all that prevents a repeated mint or a false `expired`. None of them was wrong.
+
+## The fix
+
+| guard | what fails without it |
+| --- | --- |
+| `host/history.rs`: `replayed`, `overlapping`, and `pending_destroys` twice | The simulated disk, which refuses to free rows that a checkpoint on it needs. |
+| `sealer.rs`: nothing is sealed beyond the leader's time | `nothing_is_sealed_beyond_the_leaders_own_time` |
+| `sealer.rs`: two checks that a seal leaves no gap | `a_seal_that_leaves_a_gap_raises_no_horizon` |
+| `snapshot.rs`: a piece's sender, and its index | `a_fetch_takes_only_the_pieces_that_it_asked_of_one_checkpoint` |
+| `snapshot.rs`: `abandon_fetch_from` | the attack `restarted-sender` |
+| `validator.rs`: the number of the task that asked the archive | `a_late_answer_from_the_archive_does_not_go_to_another_payment` |
+| `history/mod.rs`: IDs with the same first eight bytes are sealed together | `a_part_to_seal_keeps_ids_with_the_same_first_eight_bytes_together` |
+
+`tollgate-sim --hostile` adds wide payments, lies about pending parents, children of losers and payments below the horizon, amid many moves
+and splits. CI runs 60 of its seeds.
+
+## Attempts that failed
+
+The thirteenth is `.chain(incoming)` in `forget_expired`, which keeps the rows of a snapshot that is being fetched. The simulated disk's check covers
+it, but no seed reaches it. It matters only if a fetched checkpoint overlaps a replica with a higher horizon, and we found no way to bring that about.
