@@ -39,6 +39,9 @@ pub enum Denied {
         "this node cannot tell whether the credential has been revoked, until most of the directory's members answer it"
     )]
     Unconfirmed,
+    /// This too is worth a retry.
+    #[error("this node has not heard of the credential, which may be too new for it")]
+    NotYetKnown,
 }
 
 impl From<Denied> for ApiError {
@@ -48,6 +51,10 @@ impl From<Denied> for ApiError {
             Denied::Unknown => "credential_unknown",
             Denied::Expired => "credential_expired",
             Denied::Revoked => "credential_revoked",
+            Denied::NotYetKnown => {
+                let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "credential_too_new", denied);
+                return error.retry_after(Duration::from_millis(250));
+            }
             Denied::Unconfirmed => {
                 let error = Self::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", denied);
                 return error.retry_after(Duration::from_secs(1));
@@ -63,7 +70,7 @@ impl From<Denied> for tonic::Status {
     fn from(denied: Denied) -> Self {
         match denied {
             Denied::ScopeMissing(_) | Denied::OtherOwner => Self::permission_denied(denied.to_string()),
-            Denied::Unconfirmed => Self::unavailable(denied.to_string()),
+            Denied::Unconfirmed | Denied::NotYetKnown => Self::unavailable(denied.to_string()),
             _ => Self::unauthenticated(denied.to_string()),
         }
     }

@@ -13,9 +13,33 @@ use crate::rate_limit::RateLimit;
 /// The client ID of every caller at a node that requires no credentials.
 pub const ANYONE: ClientId = ClientId(0);
 
+/// For how long a token counts as new. That covers its issuing, the age of a confirmed keyring, and clocks that differ.
+const NEW_TOKEN_S: u64 = 30;
+
 /// A new secret for a [`Credential`].
 pub fn new_token() -> String {
     format!("tg_{}", hex::encode(rand::random::<[u8; 24]>()))
+}
+
+/// A secret for a credential that is issued to a running cluster. It ends with the time, so that a node which has yet to hear
+/// of it need not call it unknown. Anybody can forge that, and gains only the advice to try again.
+pub fn new_dated_token() -> String {
+    format!("{}_{}", new_token(), unix_s())
+}
+
+/// Why a node refuses a token that is not on its keyring. `is_confirmed` says whether that keyring is known to be recent.
+pub fn refusal_of_unknown(token: &str, is_confirmed: impl FnOnce() -> bool) -> Denied {
+    let issued_s = token.strip_prefix("tg_").and_then(|rest| rest.split_once('_')?.1.parse::<u64>().ok());
+    match issued_s {
+        Some(issued_s) if issued_s.abs_diff(unix_s()) <= NEW_TOKEN_S || !is_confirmed() => {
+            Denied::NotYetKnown
+        }
+        _ => Denied::Unknown,
+    }
+}
+
+fn unix_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
 /// The cluster's credentials, arranged for looking up.
@@ -61,7 +85,7 @@ impl Keyring {
         let Some(credential) = self.by_token.get(&hash) else {
             return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
         };
-        if credential.has_expired(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()) {
+        if credential.has_expired(unix_s()) {
             return Err(Denied::Expired);
         }
         Ok(credential)

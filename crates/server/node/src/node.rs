@@ -20,7 +20,7 @@ use tollgate_pki::Identity;
 use tollgate_storage::Storage;
 use tollgate_topology::{ClientId, Incarnation, NodeId};
 
-use crate::access::{ANYONE, Keyring};
+use crate::access::{ANYONE, Keyring, refusal_of_unknown};
 use crate::admission::{Admission, TaggedRequest};
 use crate::archive::NodeArchive;
 use crate::confirmation::{self, Confirmation};
@@ -157,9 +157,17 @@ impl Service for Node {
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
-        match self.config.secure {
-            true => self.keyring.read().authenticate(bearer_token),
-            false => Ok(Caller { client: ANYONE, scopes: Scope::Admin.into() }),
+        if !self.config.secure {
+            return Ok(Caller { client: ANYONE, scopes: Scope::Admin.into() });
+        }
+        let authenticate = || self.keyring.read().authenticate(bearer_token);
+        match (authenticate(), bearer_token) {
+            (Err(Denied::Unknown), Some(token)) => {
+                let refusal = refusal_of_unknown(token, || confirmation::is_confirmed(self));
+                // The token may have arrived with the confirmation.
+                authenticate().or(Err(refusal))
+            }
+            (caller, _) => caller,
         }
     }
 

@@ -264,7 +264,7 @@ async fn issue(
     if owners.len() > MAX_OWNERS {
         return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));
     }
-    let token = access::new_token();
+    let token = access::new_dated_token();
     let credential =
         Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
     order(&node, &headers, DirectoryCommand::Issue(credential)).await?;

@@ -17,7 +17,7 @@ use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentId, RetryRea
 use tollgate_pki::{Authority, Credentials, Identity};
 use tollgate_topology::NodeId;
 
-use crate::support::{TestCluster, eventually, to};
+use crate::support::{PATIENCE, TestCluster, eventually, to};
 
 const SOME_PAYMENT: PaymentId = PaymentId([7; 32]);
 
@@ -58,6 +58,31 @@ pub fn code<T>(result: Result<T, tollgate_admin::Error>) -> String {
         Err(tollgate_admin::Error::Refused { code, .. }) => code,
         Err(error) => error.to_string(),
     }
+}
+
+#[tokio::test]
+async fn a_token_that_has_just_been_issued_is_not_refused_for_good() {
+    let cluster = secure_cluster().await;
+    for number in 0..6 {
+        let (name, scopes) = (format!("new-{number}"), [Scope::Pay, Scope::Metrics].into());
+        let wanted =
+            CredentialInfo { name, scopes, expires_unix_s: None, rate_limit: None, owners: [].into() };
+        let token = cluster.admin(number % 3).issue(&wanted).await.unwrap().token;
+        let use_it = async |endpoint: &Endpoint| {
+            let endpoint = endpoint.clone().with_token(&token).unwrap();
+            let (admin, client) = (Admin::new(endpoint.clone()).unwrap(), Client::new([endpoint]).unwrap());
+            let client = client.with_deadline(PATIENCE);
+            let (stats, status) = tokio::join!(admin.stats(), client.status(SOME_PAYMENT));
+            let code = code(stats);
+            assert!(["ok", "credential_too_new"].contains(&&*code) && status.is_ok(), "{code}, {status:?}");
+        };
+        futures::future::join_all(cluster.endpoints.iter().map(use_it)).await;
+    }
+    let stranger = Admin::new(door(&cluster, Some("tg_guess_1700000000"))).unwrap();
+    eventually("an old token to be unknown", async || {
+        (code(stranger.stats().await) == "credential_unknown").then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -131,7 +156,7 @@ async fn a_token_does_only_what_its_scopes_allow() {
         let issued = cluster.local.command().args(["credential", "issue", &name, "--scope", scopes]).output();
         let endpoint = door(&cluster, Some(String::from_utf8(issued.unwrap().stdout).unwrap().trim()));
         let admin = Admin::new(endpoint.clone()).unwrap();
-        let is_known = async || (code(admin.stats().await) != "credential_unknown").then_some(());
+        let is_known = async || (code(admin.stats().await) != "credential_too_new").then_some(());
         eventually("the credential to spread", is_known).await;
 
         let expected = |is_allowed| if is_allowed { "ok" } else { "scope_missing" };
