@@ -173,9 +173,11 @@ async fn catch_up(service: &mut impl MintService, rows: &mut ImportRows, at_leas
 /// One shard's ledger time to the second, or `at_least_s` if that is later. It says only when the feed has reached the
 /// present, and safety does not depend on it.
 async fn ledger_time(service: &mut impl MintService, at_least_s: u32) -> Result<u64> {
-    let (mut low, mut high) = (at_least_s, u32::MAX);
+    let (mut low, mut high, mut reach) = (at_least_s, u32::MAX, 1u32);
     while low < high {
-        let middle = low.midpoint(high);
+        // The answer is usually within a second or two, so the search widens from there.
+        let middle = low.midpoint(high).min(low.saturating_add(reach - 1));
+        reach = reach.saturating_mul(2);
         if service.has_passed(Expiry(middle)).await? { low = middle + 1 } else { high = middle }
     }
     Ok(u64::from(low) * MICROSECONDS)
