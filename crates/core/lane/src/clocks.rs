@@ -1,14 +1,14 @@
 //! What a lane knows of wall clocks: its own node's, and those of the nodes that it shares groups with.
 //!
 //! Every message between replicas carries its sender's clock, so a leader knows the clocks of a majority from the
-//! moment it is elected, and no message is sent for the purpose. A reading is never extrapolated. A delayed reading is
-//! therefore too early, which can hold ledger time back but never push it ahead.
+//! moment it is elected, and no message is sent for the purpose. For the median, a reading is never extrapolated.
+//! A delayed reading is therefore too early, which can hold ledger time back but never push it ahead.
 
 use std::collections::BTreeMap;
 
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::timeouts::{CLOCK_READING_LIFE, CLOCK_TOLERANCE, MEDIAN_CLOCK_LIFE};
+use tollgate_topology::timeouts::{CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, MEDIAN_CLOCK_LIFE};
 use tollgate_topology::{Membership, NodeId, Now, Timestamp};
 
 pub(crate) struct WallClocks {
@@ -28,29 +28,43 @@ impl WallClocks {
     }
 
     pub fn forget_silent_nodes(&mut self, now: Now) {
-        self.others.retain(|_, (_, heard)| now < *heard + CLOCK_READING_LIFE);
+        self.others.retain(|_, (_, heard)| now < *heard + CLOCK_MEMORY);
     }
 
     /// The median of the voters' clocks, or the two bounds on it if some voters are silent.
-    pub fn of_voters(&self, membership: &Membership) -> VoterClocks {
+    pub fn of_voters(&self, now: Now, membership: &Membership) -> VoterClocks {
         if planted(Bug::LeadersClock) {
             return VoterClocks { slowest: self.own, earliest: self.own, latest: self.own };
         }
-        let readings = || membership.voters().filter_map(|voter| self.reading(voter.node));
+        let readings = || membership.voters().filter_map(|voter| self.reading(now, voter.node));
         let majority_reads = |test: &dyn Fn(Timestamp) -> bool| {
-            membership.has_quorum(|node| self.reading(node).is_some_and(test))
+            membership.has_quorum(|node| self.reading(now, node).is_some_and(test))
         };
         let earliest = readings().filter(|&time| majority_reads(&|other| other >= time)).max();
         let latest = readings().filter(|&time| majority_reads(&|other| other <= time)).min();
         VoterClocks {
-            slowest: readings().min().unwrap_or_default(),
+            slowest: membership
+                .voters()
+                .filter_map(|voter| self.run_on(now, voter.node))
+                .min()
+                .unwrap_or_default(),
             earliest: earliest.unwrap_or_default(),
             latest: latest.unwrap_or(self.own),
         }
     }
 
-    fn reading(&self, node: NodeId) -> Option<Timestamp> {
-        if node == self.me { Some(self.own) } else { self.others.get(&node).map(|(reading, _)| *reading) }
+    fn reading(&self, now: Now, node: NodeId) -> Option<Timestamp> {
+        self.last_heard(now, node)
+            .filter(|&(_, at)| now < at + CLOCK_READING_LIFE)
+            .map(|(reading, _)| reading)
+    }
+
+    fn run_on(&self, now: Now, node: NodeId) -> Option<Timestamp> {
+        self.last_heard(now, node).map(|(reading, at)| reading + now.saturating_sub(at))
+    }
+
+    fn last_heard(&self, now: Now, node: NodeId) -> Option<(Timestamp, Now)> {
+        if node == self.me { Some((self.own, now)) } else { self.others.get(&node).copied() }
     }
 }
 
@@ -76,7 +90,7 @@ mod tests {
             clocks.hear(Now::ZERO, NodeId(node), Timestamp(reading));
         }
         let VoterClocks { earliest, latest, .. } =
-            clocks.of_voters(&Membership::founding((0..voters).map(NodeId)));
+            clocks.of_voters(Now::ZERO, &Membership::founding((0..voters).map(NodeId)));
         (earliest.0, latest.0)
     }
 
@@ -95,6 +109,17 @@ mod tests {
         let earliest = |now| limit_to_median(clocks, Some((right, Now::ZERO)), now).earliest;
         assert_eq!(earliest(Now::from_secs(2)), right + Now::from_secs(2) + CLOCK_TOLERANCE);
         assert_eq!(earliest(MEDIAN_CLOCK_LIFE), wrong, "a shard does not depend on the directory");
+    }
+
+    #[test]
+    fn a_right_clock_that_falls_silent_still_shows_that_the_others_have_jumped() {
+        let (right, wrong, now) = (Timestamp(1 << 50), Timestamp(1 << 51), Now::from_secs(60));
+        let mut clocks = WallClocks::new(NodeId(0), wrong);
+        clocks.hear(Now::ZERO, NodeId(1), right);
+        clocks.hear(now, NodeId(2), wrong);
+        clocks.forget_silent_nodes(now);
+        let read = clocks.of_voters(now, &Membership::founding((0..3).map(NodeId)));
+        assert_eq!(read, VoterClocks { slowest: right + now, earliest: wrong, latest: wrong });
     }
 
     #[test]

@@ -68,7 +68,11 @@ pub const MEDIAN_CLOCK_LIFE: Duration = Duration::from_secs(10);
 /// Clocks that are right differ by less than this.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// Clocks that are further ahead of ledger time than this have jumped, unless the shard has been stopped.
-pub const CLOCK_JUMP: Duration = Duration::from_secs(30);
+pub const CLOCK_JUMP: Duration = Duration::from_secs(60);
+/// A clock agrees with ledger time if it is this near. That allows for an idle shard, an election and a late message.
+pub const CLOCK_AGREEMENT: Duration = Duration::from_secs(30);
+/// For this long, a silent voter's clock still shows that the others have jumped.
+pub const CLOCK_MEMORY: Duration = Duration::from_secs(3600);
 
 // A validator's requests.
 
