@@ -1,28 +1,36 @@
-# Claims outlast 10 s when a node dies among slow disks or starved nodes
+# Claims outlast 10 s when a node dies among slow disks or very starved nodes
 
-- **Outcome:** Not reached.
-- **Test:** `claims_end_when_a_node_dies_among_slow_disks` and `claims_end_when_a_node_dies_among_starved_ones` in the simulator, both expected to fail.
-- **Cost:** None.
-- **Still open:** If every disk takes about 700 ms to sync, or every node stands still for up to 800 ms at a time, claims can last 12 to 15 s after a node dies. No answer is wrong.
+- **Outcome:** Partly fixed.
+- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, all expected to fail.
+- **Cost:** None beyond [that of the partial fix](bug-one-very-slow-follower.md).
+- **Still open:** After a node dies, claims can last 11 to 18 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. No answer is wrong.
 
 ## How it showed
 
-On real processes with syncs of 800 ms, an independent reviewer saw claims last 12 to 17 s. These are the longest claims after the death in the simulator, over 24 seeds.
+On real processes with syncs of 800 ms, an independent reviewer saw claims last 12 to 17 s. These are the longest claims after the death in the simulator, over 48 seeds, with the partial fix.
 
 | every node | median | most | seeds over 10 s |
 | --- | --- | --- | --- |
-| syncs in 250 ms | 4.1 s | 4.5 s | 0 |
-| syncs in 400 ms | 6.1 s | 8.8 s | 0 |
-| syncs in 700 ms | 11.1 s | 14.8 s | 19 |
-| stands still for up to 800 ms | 10.8 s | 12.5 s | 19 |
+| syncs in 400 ms | 5.9 s | 8.8 s | 0 |
+| syncs in 700 ms | 11.0 s | 14.7 s | 36 |
+| stands still for up to 0.8 s | 7.3 s | 9.3 s | 0 |
+| stands still for up to 1.5 s | 10.6 s | 17.9 s | 36 |
 
 ## The cause
 
 Five syncs lie in a row between the death and the claim's end: the candidate's vote, the voter's, the new leader's first entry, the Abort, and the Release. On a busy
-disk each first waits for the sync that is under way. So from about 1 s a sync, this protocol cannot meet the limit whatever its timers are. Below that, time is also lost to
-elections that time out and begin again, to a log that is full of uncommitted entries, and to the 3 s before a claim is resolved.
+disk each may first wait for the sync that is under way. So from about 1 s a sync, this protocol cannot keep the limit whatever its timers are. At 700 ms the election alone takes 6.6 s at the median.
+
+## The fix
+
+[Elections now allow for starved nodes.](bug-one-very-slow-follower.md) That does nothing for slow disks.
 
 ## Attempts that failed
 
-An independent reviewer tried four changes together: overlapping the two syncs of an election, pacing entries on a slow log, resolving a claim as soon as its attempt ends, and reserving coins in
-memory. They helped in the simulator. Combined with other fixes on real processes they gave 15 s, which was worse than without them, and the third made three scenarios fail. None has been taken.
+Each was tried in the simulator with syncs of 700 ms, where 18 seeds of 24 passed 10 s without it. None was kept.
+
+- Starting a voter's election timer only when its vote is synced left 16.
+- Spreading a slow log's uncommitted entries over the time of a commit left 12, and 11 with the first. It made the longest claim at 400 ms worse, 9.6 s against 8.8 s.
+
+An independent reviewer also tried overlapping the two syncs of an election, and resolving a claim as soon as its attempt ends. The first changes Raft's rules, and the second made three scenarios fail.
+Combined with other changes on real processes they gave 15 s, which was worse than without them. The overlap is the most promising step that is left, and needs a reviewer of its own.

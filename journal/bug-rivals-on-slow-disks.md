@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
-- **Outcome:** Not reached.
+- **Outcome:** Tried and failed.
 - **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` in the simulator, expected to fail.
 - **Cost:** None.
-- **Still open:** If every disk takes 400 ms or more to sync, valid payments that want the same coins can keep each other from finishing for over 10 s. No answer is wrong.
+- **Still open:** If every disk takes 400 ms or more to sync, or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. No answer is wrong.
 
 ## How it showed
 
@@ -16,6 +16,8 @@ Rivals learn of each other through the log. A junior one that has been granted s
 commit. An attempt that runs out of time loses its seniority, and the next begins again. [withdrawn-claims.md](withdrawn-claims.md) has the earlier work on this.
 
 ## Attempts that failed
+
+Spreading a slow log's uncommitted entries over the time of a commit did not help in the simulator: one or two seeds of 24 still passed 10 s at 400 ms, and all did at 700 ms.
 
 An independent reviewer had rivals reserve their coins in the leaders' memory before they log Claims. That gave 7.8 s at 400 ms in the simulator. Combined with other fixes on real processes it
 gave 15 s against 11 s, so it has not been taken.

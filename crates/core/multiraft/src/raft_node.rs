@@ -147,7 +147,11 @@ impl<D: Disk> RaftNode<D> {
 
     /// Whether a leader has a change of membership or a transfer of leadership under way.
     pub fn is_changing(&self) -> bool {
-        self.has_pending_conf() || self.0.raft.lead_transferee.is_some()
+        self.has_pending_conf() || self.is_handing_over()
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.0.raft.lead_transferee.is_some()
     }
 
     /// Whether a candidate has had an answer from this voter.

@@ -10,7 +10,7 @@ use tollgate_topology::{GroupId, NodeId};
 
 use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run};
 use crate::attacks::resolver::{merge, output};
-use crate::attacks::script::{AttackScript, SHARD};
+use crate::attacks::script::{AttackScript, MOMENT, SHARD};
 
 /// Processes that are starved of processor time: each runs for one turn, and then stands still for up to `stall`.
 struct Starvation {
@@ -135,38 +135,73 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
     outcome
 }
 
-/// Stops at the first seed that breaks the limit. There are many, since any change to the code changes what a seed does.
-fn expect_within_limit(case: Case, what: &str, figure: fn(Outcome) -> Duration) {
-    for seed in 0..200 {
+/// A test of a known bug stops at the first seed that shows it. It may try many, since any change to the code changes what
+/// a seed does.
+const MANY: u64 = 200;
+
+fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -> Duration) {
+    for seed in 0..seeds {
         let took = figure(run(seed, |script| slow_failover(script, case)));
         assert!(took <= CLAIM_LIMIT, "{what} outlasted its limit: {took:?}, with {case:?} and seed {seed}");
     }
 }
 
 #[test]
-fn claims_end_when_a_node_dies_among_slow_disks() {
-    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowDisks(700), "a claim", |it| it.longest_claim)
-    });
+fn claims_end_when_a_majority_includes_one_very_slow_follower() {
+    expect_within_limit(Case::SlowSurvivor(1500), 8, "a claim", |it| it.longest_claim);
 }
 
 #[test]
 fn claims_end_when_a_node_dies_among_starved_ones() {
+    expect_within_limit(Case::Starved(800), 4, "a claim", |it| it.longest_claim);
+}
+
+/// A follower has just stood still, so the leader is as patient as it can be. Then it loses its majority, though the
+/// follower still hears it. In the second case it also hears the other follower, which asks for votes.
+#[test]
+fn patience_with_a_slow_follower_does_not_keep_a_deaf_leader_in_office() {
+    for hears_the_other in [false, true] {
+        run(0, |script| {
+            let [leader, slow, other] = script.members();
+            let server = script.server(slow);
+            script.world.servers[server].process.as_mut().expect("it runs").backlog.get_or_insert_default();
+            script.wait(Duration::from_millis(1500));
+            script.world.resume(server);
+            script.wait(MOMENT);
+            script.cut_one_way(slow, leader);
+            match hears_the_other {
+                true => script.cut_one_way(leader, other),
+                false => script.cut_one_way(other, leader),
+            }
+            script.expect_within(CLAIM_LIMIT * 6 / 10, "an election", |it| it.leads(slow) || it.leads(other));
+        });
+    }
+}
+
+#[test]
+fn claims_end_when_a_node_dies_among_slow_disks() {
     known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::Starved(800), "a claim", |it| it.longest_claim)
+        expect_within_limit(Case::SlowDisks(700), MANY, "a claim", |it| it.longest_claim)
+    });
+}
+
+#[test]
+fn claims_end_when_a_node_dies_among_very_starved_ones() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
+        expect_within_limit(Case::Starved(1500), MANY, "a claim", |it| it.longest_claim)
     });
 }
 
 #[test]
 fn rivals_find_a_winner_when_a_node_dies_among_slow_disks() {
     known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
-        expect_within_limit(Case::SlowDisks(400), "a contest", |it| it.longest_contest)
+        expect_within_limit(Case::SlowDisks(400), MANY, "a contest", |it| it.longest_contest)
     });
 }
 
 #[test]
-fn claims_end_when_a_majority_includes_one_very_slow_follower() {
-    known_bug("one-very-slow-follower", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowSurvivor(1500), "a claim", |it| it.longest_claim)
+fn claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowSurvivor(2500), MANY, "a claim", |it| it.longest_claim)
     });
 }
