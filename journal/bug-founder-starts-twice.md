@@ -14,4 +14,5 @@ The first start copied the founder's identity to the data directory, and only wa
 
 ## The fix
 
-Every start now deletes an original that is left, and fails if it cannot.
+Every start now deletes an original that is left, and fails if it cannot. If unused copies of the folders are installed again, no file can
+show that they have run. The marks in the archive do, and those nodes wait as any old disks would.

@@ -24,3 +24,6 @@ A join is refused until the old node is down, and replaces nobody itself. The di
 
 At first the newcomer was an ordinary node while it waited. Two machines that had started without their disks were then given replicas of healthy shards,
 and those lost their majority when the true disks were mounted again. So a newcomer now gets nothing until its predecessor is replaced.
+
+The rule first demanded that replicas report exactly the membership in the view. The simulator then found a disk that was never replaced, because the view of a
+new shard can be a guess that differs in a detail. The rule now goes by the leader's membership.

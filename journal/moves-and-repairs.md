@@ -1,7 +1,7 @@
 # Moves and repairs that do not weaken a shard
 
 - **Decision:** A move swaps two replicas by joint consensus. A repair adds the successor before a silent voter goes. An operator can vouch for single shards.
-- **Status:** In use since b67f23b, 3ae6cc6 and 3298b37.
+- **Status:** In use since b67f23b, 3ae6cc6 and 3298b37. A node that joins anew [no longer causes a drop](bug-dropped-before-successor.md), and the simulator excuses fewer runs.
 - **Key figure:** Random runs that lose a majority fell from 400 of 226,000 to 2 of 8,000.
 - **What lost:** Promoting and then removing; dropping a silent voter first; vouching only for whole disks.
 
