@@ -29,7 +29,8 @@ These are the longest claims after a death in the simulator, as median and most,
 | every node, 0.8 s | 10.9 and 12.7 s; 39 of 48 | 7.3 and 9.3 s; 0 of 48 |
 | every node, 1.5 s | 19.5 and 25.0 s; 48 of 48 | 10.6 and 17.9 s; 36 of 48 |
 
-So [nodes that are slower still](bug-claims-on-slow-machines.md) break the limit. On real processes the fix was run only on a busy machine, and not under the reviewer's full load.
+So [nodes that are slower still](bug-claims-on-slow-machines.md) break the limit. On real processes, `slow-survivor` without its excuse had a longest claim of 7.2 s in a run of 30 s.
+That was on a busy machine, at a fifth of the reviewer's load, and with no run before the fix to compare it with.
 
 ## Attempts that failed
 

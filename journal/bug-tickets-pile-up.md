@@ -20,3 +20,6 @@ had to handle, so no rule of safety changes.
 
 A plain limit would have let a flood starve a valid payment: each input's shard could fill up with different tickets, so that none got every input. So a
 crowded claim still takes a ticket that is older than all of its own. A validator's tickets only increase, so this adds about one for each validator.
+
+The same flood was run three times with the fix, on a machine with five to eight times more work than cores. The longest claim was 4.5 s, and the slowest other payment took 0.3 to 2.9 s. Leaders
+still changed 52 to 102 times. In the one run where we counted them, 50 changes were handovers from slow nodes, so the flood should be run again on a quiet machine.
