@@ -1,9 +1,9 @@
 # One flipped bit made a node discard all its replicas, so two bits lost the whole ledger
 
-- **Outcome:** Fixed. [Damage to what the replicas share](bug-shared-files-cost-every-replica.md) is a bug of its own.
+- **Outcome:** Fixed. [Damage to the structure of the log](bug-shared-files-cost-every-replica.md) is a bug of its own.
 - **Test:** `tests/salvage.rs` in `tollgate-storage`, the cluster tests in `damaged_replicas.rs`, and the simulator's attacks `dropped-replica` and `two-dropped-replicas`, with the planted bug `forget-dropped-log`.
   The simulator's random faults now drop replicas too.
-- **Cost:** Storage format 13. A start reads each checkpoint twice. The start after damage was found reads all logs, pages and history. Small files take at least 8 KiB.
+- **Cost:** Storage format 13. A start reads each checkpoint, and the index of each run, twice. The start after damage was found reads all logs, pages and history. Small files take at least 8 KiB.
 
 ## How it showed
 
@@ -18,6 +18,8 @@ Storage had one answer to all damage: mark the directory, and join as a new node
 
 A start now drops only the replicas whose checkpoint, pages, entries or rows of history are damaged or missing. Their files and readable entries go to `set-aside-replica-GROUP`. A running node that
 meets damage exits and leaves the file `SUSPECT`, and its next start reads everything to find whose damage it is.
+
+A run of history whose index is unreadable may have held rows of any shard, so it costs all the node's shards their state, but not their votes.
 
 A dropped replica keeps its term, its vote and the position of its last entry. It waits for a snapshot, is fenced at that position, and takes only a vouch that accepts a loss until it
 has caught up. The node's other replicas are not in doubt.

@@ -4,8 +4,8 @@
 //! in. At a start, a replica with a damaged part is *dropped*: its files and entries are set aside, and the log keeps only
 //! its state and the position that it had reached. Its group then sends it a snapshot.
 //!
-//! Every start checks the checkpoints, and that their pages exist. Reading the rest could take long, so that is done only
-//! after a process has met damage and has left the file `SUSPECT`, or once a checkpoint has proved damaged.
+//! Every start checks the checkpoints, their pages' names and the runs' indexes. Reading the rest could take long, so that is done only
+//! after a process has met damage and has left the file `SUSPECT`, or once those checks have found some.
 //!
 //! Damage to what all groups share, such as the log's own records, cannot be pinned on a replica. It fails the start.
 
@@ -50,7 +50,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
             Err(damage) => drop(damaged.insert(group, damage)),
         }
     }
-    if damaged.is_empty() && !dir::exists(&marker)? {
+    if damaged.is_empty() && !dir::exists(&marker)? && history::can_open_runs(&data_dir.join(HISTORY))? {
         return Ok(());
     }
 
@@ -62,7 +62,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
             // A replica without a checkpoint gets all its rows again when the logs are replayed.
             let Some(header) = headers.get(&group) else { return Ok(()) };
             if group != GroupId::DIRECTORY && history.ranges.iter().any(|it| it.overlaps(&header.range)) {
-                return Err(Failure::corrupt("a block of its history fails its checksum"));
+                return Err(Failure::corrupt("a part of its history is missing or fails its checksum"));
             }
             header.pages.clone().try_for_each(|number| pages.read_needed(group, number).map(drop))
         };
@@ -79,6 +79,9 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
         // Once the log says that the replica is dropped, the files that are still in place count as left over.
         aside::link(&checkpoints::path_in(data_dir, group), &folder.join("checkpoint"))?;
         aside::link(&pages.folder(group), &folder.join("spool"))?;
+        for run in history.files() {
+            aside::link(&run, &folder.join(run.file_name().expect("a run has a name")))?;
+        }
         writer.drop_replica(log, group)?;
     }
     history.remove()?;

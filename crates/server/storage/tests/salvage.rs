@@ -143,6 +143,23 @@ fn damage_that_is_found_while_the_node_runs_costs_one_replica() {
     }
 }
 
+/// The replicas keep their votes, so their shards can recover from one sound partner even if two nodes have this.
+#[test]
+fn a_run_of_history_that_cannot_be_opened_costs_the_shards_but_not_the_node() {
+    for is_missing in [false, true] {
+        let dir = two_shards();
+        let run = first_in(&dir, "history");
+        if is_missing {
+            fs::remove_file(run).unwrap()
+        } else {
+            flip(&run, 0)
+        }
+        for _start in 0..2 {
+            assert_eq!(open(dir.path()).unwrap().dropped(), [HIT, SPARED]);
+        }
+    }
+}
+
 #[test]
 fn damage_that_a_second_reading_does_not_confirm_costs_nothing() {
     let dir = two_shards();

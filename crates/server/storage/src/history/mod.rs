@@ -36,7 +36,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::{FineRange, GroupId, IdRange};
 
 pub use self::{
-    damage::find_damage,
+    damage::{can_open_runs, find_damage},
     recent::{Frozen, Recent},
     row::{HistoryRow, key},
 };
