@@ -104,6 +104,7 @@ impl<H: History> Shard<H> {
         requests: Vec<ShardRequest>,
     ) -> Result<(), Vec<ShardRequest>> {
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
+        proposer.has_diverged = self.uploader.has_diverged(self.state.spool());
         for request in requests {
             // An Offer and the messages that complete it are one request's worth of load.
             let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
@@ -200,10 +201,15 @@ impl<H: History> Shard<H> {
         }
     }
 
+    /// Whether the archive has shown accepted payments that this state lacks. A leader then answers and seals nothing.
+    pub fn has_diverged(&self) -> bool {
+        self.uploader.has_diverged(self.state.spool())
+    }
+
     /// What a leader wants sealed next, so that its horizon may rise to `target`. The caller must read that part of the
     /// history before the shard's next checkpoint can free it, and then call [`Self::finish_seal`].
     pub fn poll_seal(&mut self, now: Now, target: Expiry) -> Option<SealPart> {
-        self.proposer.as_ref()?;
+        self.proposer.as_ref().filter(|_| !self.has_diverged())?;
         self.sealer.poll(now, &self.state, target)
     }
 

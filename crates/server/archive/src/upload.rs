@@ -57,6 +57,11 @@ impl Archive {
             self.record_origin(from).await?;
         }
         if records.is_empty() {
+            // Either the caller has been deposed, or its shard has forgotten payments that it once accepted.
+            let next = names::segment(&from);
+            if self.read_index::<Accepted>(&next).await?.is_some() {
+                return Err(Error::Mismatch { name: next });
+            }
             let mark = frame::encode(ledger, &IdleMark { at: from, watermark });
             self.store.replace(&names::idle_mark(from.epoch, from.shard()), mark.into()).await?;
             return Ok(Appended::Idle);

@@ -48,6 +48,8 @@ const MUST_BE_REACHED: &[&str] = &[
     "incarnations: an envelope of another start dropped",
     "ledger: floor raised",
     "ledger: history ahead of the coins ignored",
+    "marks: a disk that proved current did without them",
+    "marks: a rejoin waited for the archive",
     "move: a replica destroyed",
     "move: history forgotten",
     "move: leadership handed over",

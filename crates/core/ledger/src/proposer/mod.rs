@@ -157,6 +157,8 @@ pub(crate) struct Proposer {
     pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
     pub capacity: Capacity,
+    /// The archive shows that this state lacks accepted payments, so no answer may rest on it.
+    pub has_diverged: bool,
 }
 
 impl Proposer {
@@ -185,6 +187,7 @@ impl Proposer {
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
             capacity: Capacity::new(ceiling),
+            has_diverged: false,
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
         }
@@ -198,6 +201,9 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
+        if self.has_diverged {
+            return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
+        }
         let ShardRequest { client, waiting, op, .. } = request;
         let (is_dry_run, is_offered) = (matches!(op, Op::DryRun(_)), matches!(op, Op::Offer(_)));
         match op {

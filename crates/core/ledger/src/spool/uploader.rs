@@ -56,6 +56,9 @@ pub enum UploadOutcome {
     Idle,
     /// Nothing may be trimmed. Whoever made the attempt raises the alarm.
     Failed,
+    /// From this position on the archive has records that the replica lacks. It has been deposed, or its shard has
+    /// forgotten payments.
+    Diverged { position: u64 },
 }
 
 pub(crate) enum UploadStep {
@@ -75,6 +78,8 @@ pub(crate) struct Uploader {
     overdue_before: u64,
     /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
+    /// Set if the last upload that reached the archive found other records at this position.
+    diverged_at: Option<u64>,
 }
 
 impl Uploader {
@@ -85,6 +90,11 @@ impl Uploader {
             self.unarchived = (spool.end().position, now);
         }
         now - self.unarchived.1
+    }
+
+    /// A replica that had only been deposed finds the missing records in its log, and then a trim beyond them.
+    pub fn has_diverged(&self, spool: &Spool) -> bool {
+        self.diverged_at == Some(spool.front().place().position)
     }
 
     /// Returns the next step if one is due. Only a leader calls this.
@@ -129,10 +139,15 @@ impl Uploader {
         tuning: &UploadTuning,
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
+        self.diverged_at = match outcome {
+            UploadOutcome::Diverged { position } => Some(position),
+            UploadOutcome::Failed => self.diverged_at,
+            UploadOutcome::Stored { .. } | UploadOutcome::Idle => None,
+        };
         match outcome {
             UploadOutcome::Stored { end, .. } => return Some(end),
             UploadOutcome::Idle => self.pause_until = now,
-            UploadOutcome::Failed => self.began = None,
+            UploadOutcome::Failed | UploadOutcome::Diverged { .. } => self.began = None,
         }
         None
     }

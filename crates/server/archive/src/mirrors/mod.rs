@@ -8,6 +8,7 @@
 //! used only while it is *confirmed*: the caller has left a probe in it, and other nodes have seen that probe. A
 //! directory must still hold that probe after each read, since another directory may have been mounted meanwhile.
 
+mod marks;
 mod repair;
 mod writes;
 

@@ -1,0 +1,122 @@
+//! So many disks go back in time that only the archive can show it.
+
+use std::{fs, time::Duration};
+
+use tollgate_admin::AlarmKind;
+use tollgate_client::Error;
+use tollgate_local::Spec;
+use tollgate_payment::{Input, SignedPayment};
+
+use crate::archive::copy;
+use crate::support::{TestCluster, eventually, with_home};
+
+/// A shard that had wrongly rejoined would have answered by then.
+const A_WHILE: Duration = Duration::from_secs(4);
+
+/// Returns a coin that is unspent in every node's backup, and two rival payments of it. The first has since been accepted
+/// and archived, without the `absent` nodes. All nodes are stopped.
+async fn spend_after_a_backup(absent: &[usize]) -> (TestCluster, Input, [SignedPayment; 2]) {
+    let settings = vec![("archive_interval_s".into(), "0.2".into())];
+    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let shard = cluster.shards().await.remove(0);
+    let coin = cluster.coin_on(&shard, &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.local.stop().await;
+    cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("other")));
+    cluster.local.start().await.unwrap();
+
+    absent.iter().for_each(|&node| cluster.local.node_mut(node).kill());
+    let rivals = [(); 2].map(|()| cluster.sign(&with_home(&shard, cluster.draft(&[coin]))));
+    cluster.via(0).submit(&rivals[0]).await.unwrap();
+    let is_archived = async || {
+        let stats = [cluster.admin(0).stats().await.ok()?, cluster.admin(1).stats().await.ok()?];
+        stats.iter().all(|it| it.spool_records == 0).then_some(())
+    };
+    eventually("the payment to be archived", is_archived).await;
+    cluster.local.kill_all();
+    (cluster, coin, rivals)
+}
+
+/// Puts each node's backup in place of its disk, or the disk back again, and starts every node.
+fn swap_disks(cluster: &mut TestCluster, nodes: &[usize]) {
+    cluster.local.kill_all();
+    for node in nodes.iter().map(|&node| cluster.local.node(node)) {
+        let [disk, other, aside] = [node.data_dir(), node.dir().join("other"), node.dir().join("aside")];
+        for (from, to) in [(&disk, &aside), (&other, &disk), (&aside, &other)] {
+            fs::rename(from, to).unwrap();
+        }
+    }
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+}
+
+/// Waits until some node raises an alarm of this kind that says this.
+async fn wait_for_alarm(cluster: &TestCluster, kind: AlarmKind, words: &str) {
+    let is_raised = async || {
+        let mut alarms = Vec::new();
+        for node in 0..3 {
+            alarms.extend(cluster.admin(node).own_alarms().await.ok()?);
+        }
+        alarms.iter().any(|it| it.kind == kind && it.message.contains(words)).then_some(())
+    };
+    eventually(words, is_raised).await;
+}
+
+async fn assert_refuses(cluster: &TestCluster, [first, second]: &[SignedPayment; 2]) {
+    let client = cluster.via(0).with_deadline(A_WHILE);
+    let (status, answer) = tokio::join!(client.status(first.id()), client.submit(second));
+    assert!(status.is_err(), "the status of the first spend is {status:?}");
+    assert!(!matches!(answer, Ok(()) | Err(Error::Rejected(_))), "the second spend was answered {answer:?}");
+}
+
+#[tokio::test]
+async fn a_majority_on_old_disks_refuses_until_the_newest_are_back() {
+    let (mut cluster, coin, rivals) = spend_after_a_backup(&[2]).await;
+    // The other store's marks are enough.
+    fs::remove_dir_all(cluster.local.archive_dir().join("epochs/000000/marks")).unwrap();
+    swap_disks(&mut cluster, &[0, 1]);
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "with its newest disk").await;
+    assert_refuses(&cluster, &rivals).await;
+
+    swap_disks(&mut cluster, &[0, 1]);
+    cluster.assert_spent(&[coin]).await;
+    cluster.audit().await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit() {
+    let (mut cluster, _, rivals) = spend_after_a_backup(&[]).await;
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "the archive shows that node-").await;
+    assert_refuses(&cluster, &rivals).await;
+    let problems = cluster.admin(0).audit().await.unwrap().problems;
+    assert!(problems.iter().any(|it| it.contains("on old disks")), "{problems:?}");
+}
+
+#[tokio::test]
+async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
+    let (mut cluster, _, rivals) = spend_after_a_backup(&[]).await;
+    for store in cluster.local.archive_dirs() {
+        fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
+    }
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    wait_for_alarm(&cluster, AlarmKind::ArchiveMismatch, "has stopped serving").await;
+    assert_refuses(&cluster, &rivals).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(12).await;
+    let has_confirmed_all = |log: String| log.matches("this replica is current").count() >= 7;
+    let is_current =
+        async || cluster.local.nodes().iter().all(|it| has_confirmed_all(it.log_tail(1_000))).then_some(());
+    eventually("every replica to be current", is_current).await;
+    // These payments' syncs come after those that record it.
+    cluster.coins(12).await;
+    cluster.local.stop().await;
+    for store in cluster.local.archive_dirs() {
+        fs::rename(&store, store.with_extension("unmounted")).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    cluster.assert_spendable(&coins).await;
+}

@@ -1,0 +1,36 @@
+# A majority on old disks spent coins twice
+
+- **Outcome:** Fixed.
+- **Test:** `a_majority_on_old_disks_refuses_until_the_newest_are_back`, `without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`,
+  `a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit`, `a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term`, and the
+  attacks `old-majority`, `old-majority-of-five` and `marked-revival`, with the planted bugs `rejoin-unread`, `trust-old-majority` and `ignore-highest-mark`.
+- **Cost:** Each node reads and replaces one small file in each store every second, and before each segment. No payment waits for that. Each sync of the log is followed by a write
+  of 24 bytes to shared memory. A cluster waits for its archive at its first start, and after a majority of a shard's machines have rebooted. After a
+  restart without a reboot it waits one second. A shard with `archive_mismatch` no longer serves. The storage format is 13.
+
+What marks cannot see is in [the last second](bug-last-second.md), [forks](bug-vouched-twin.md) and [a restore that includes the archive](bug-everything-goes-back.md).
+
+## How it showed
+
+The independent checker put two, and then three, of a shard's disks back in time, and counted 14,136 and 23,912 double spends. One old disk with an ordinary vouch did the same.
+So did the former members of a shard that had moved, with 26,370. The archive held the first payments, and `archive_mismatch` was raised, but the shards went on accepting.
+A cluster that was restored from a cold backup answered `expired` for archived payments, and passed its audit.
+
+## The cause
+
+Rejoining finds an acked payment only if some disk that acked it is current. Nothing checked that, and nobody but the replicas knew how far their logs had got.
+
+## The fix
+
+- Nodes record [marks](../docs/replication.md#marks-when-a-majority-may-have-forgotten) in the archive, and a replica that cannot rely on the others' memory checks their answers against those.
+  The refusal raises `rejoin_stalled`, which names the node and the remedy.
+- A leader that finds records in the archive that it lacks answers nothing, in later terms too. That also holds if the marks are lost, but only from its first upload on.
+- An audit does not count a replica that has not rejoined, or that has found the archive ahead of it.
+
+We chose marks over a register in the archive that takes part in each commit. In a fuzzer, a register on a stale archive gave wrong answers in 213 seeds of 1,000. Marks can only make a shard wait.
+
+## Changed tests
+
+- `a_mismatch_raises_an_alarm_and_stops_the_trimming` needs a shard that accepts a payment after all its disks have gone back, which the fix prevents. It now deletes the marks, and hides the
+  streams until the payment is accepted. Its assertions are unchanged.
+- The attack `revival` deletes the marks in half of its runs. Otherwise they would hide the planted bug `no-outside-query`.
