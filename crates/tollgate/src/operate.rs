@@ -13,6 +13,8 @@ use toml::Table;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// `node drain` stops watching once none of its endpoints has answered for this long.
 const WATCH_PATIENCE: Duration = Duration::from_secs(120);
+/// A vouch covers no process that started more than this long after the command.
+const LIST_STARTS_WITHIN: Duration = Duration::from_secs(15);
 
 const VOUCH_RISK: &str = "\
 A replica that restarts waits to hear from the others of its shard, because its disk may have gone back in
@@ -182,6 +184,12 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
     let mut vouched = Vec::new();
     if args.here {
+        // The variable usually lists the whole cluster, and says nothing of which disks the operator has checked.
+        let is_named = std::env::args_os().any(|arg| arg.as_encoded_bytes().starts_with(b"--endpoint"));
+        ensure!(
+            is_named || args.connect.endpoints.is_empty(),
+            "nothing was done; --here takes no nodes from TOLLGATE_ENDPOINTS, so name them with --endpoints"
+        );
         for endpoint in args.connect.endpoints()? {
             vouched.push(endpoint.url().to_owned());
             let admin = Admin::new(endpoint)?;
@@ -191,7 +199,15 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
             }
         }
     } else {
-        vouched = connect(&args.connect).await?.vouch(&Vouch { node: args.node, seconds }).await?;
+        let began = Instant::now();
+        let admin = connect(&args.connect).await?;
+        let starts = admin.starts(args.node.as_deref()).await.context("nothing was vouched for")?;
+        ensure!(
+            began.elapsed() < LIST_STARTS_WITHIN,
+            "nothing was vouched for: it took so long to find the running processes that some may be newer than this \
+             command. Try again, with --endpoints of a node that answers"
+        );
+        vouched = admin.vouch(&Vouch { starts, seconds }).await?;
     }
     let duration = humantime::format_duration(args.duration);
     println!("Vouched for {}: for {duration}, or until the process ends.", vouched.join(", "));

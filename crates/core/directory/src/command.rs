@@ -1,5 +1,7 @@
 //! What operators and joining nodes ask of the directory.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, NodeId, Scope};
@@ -26,11 +28,12 @@ pub enum DirectoryCommand {
         /// The groups that the operator allows to be left without a majority.
         accept_loss: Vec<GroupId>,
     },
-    /// Lets the replicas of one node, or of all, trust their disks for this long. A disk that was in fact rolled
-    /// back can then lose payments. It covers only the processes that are running now, and needs no directory.
-    /// Answered by [`CommandReply::Vouched`].
+    /// Asks which start is running on one node, or on all. It needs no directory. Answered by [`CommandReply::Starts`].
+    ListStarts(Option<NodeId>),
+    /// Lets the replicas of these starts trust their disks for this long. A disk that was in fact rolled back can then
+    /// lose payments. It needs no directory. Answered by [`CommandReply::Vouched`].
     Vouch {
-        node: Option<NodeId>,
+        starts: BTreeMap<NodeId, Incarnation>,
         seconds: u32,
     },
     Issue(Credential),
@@ -82,6 +85,8 @@ pub enum CommandReply {
     Removed {
         namesakes: Vec<NodeId>,
     },
+    /// The starts that have answered. There is at least one.
+    Starts(BTreeMap<NodeId, Incarnation>),
     /// The nodes that have taken the vouch. There is at least one.
     Vouched(Vec<NodeId>),
 }

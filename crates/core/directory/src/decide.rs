@@ -60,7 +60,9 @@ pub(crate) fn command(
             check_spare(&nodes, accept_loss, asked_at, cluster)?;
             records.into_iter().map(|node| with_lifecycle(node, NodeLifecycle::Removed)).collect()
         }
-        DirectoryCommand::Vouch { .. } | DirectoryCommand::Status => Vec::new(),
+        DirectoryCommand::ListStarts(_) | DirectoryCommand::Vouch { .. } | DirectoryCommand::Status => {
+            Vec::new()
+        }
         DirectoryCommand::ByAdmin { .. } => {
             return self::command(command.authorize(view)?, asked_at, state, cluster);
         }

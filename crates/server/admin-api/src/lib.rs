@@ -79,12 +79,21 @@ pub struct Audit {
     pub problems: Vec<String>,
 }
 
+/// One start of a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeStart {
+    pub id: u32,
+    /// A random number in hex, which the node draws at each start.
+    pub incarnation: String,
+}
+
 /// See [`tollgate_directory::DirectoryCommand::Vouch`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Vouch {
-    /// A name or an ID. Without one, every node.
-    pub node: Option<String>,
+    /// As `GET /v1/admin/starts` lists them.
+    pub starts: Vec<NodeStart>,
     pub seconds: u32,
 }
 

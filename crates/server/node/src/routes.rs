@@ -10,7 +10,7 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
-use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStats, Removed, Vouch, VouchHere};
+use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Vouch, VouchHere};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
     Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
@@ -18,7 +18,7 @@ use tollgate_directory::{
 use tollgate_feed::MAX_OWNERS;
 use tollgate_lane::Phase;
 use tollgate_payment::PaymentId;
-use tollgate_topology::NodeId;
+use tollgate_topology::{Incarnation, NodeId};
 use tollgate_trace::Span;
 
 use crate::alarms::{names, own_alarms};
@@ -47,6 +47,8 @@ pub fn router(node: Arc<Node>) -> Router {
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
+        .route("/v1/admin/starts", get(all_starts))
+        .route("/v1/admin/starts/{node}", get(start_of))
         .route("/v1/admin/vouch", post(vouch).layer(confirmed_afresh.clone()))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
@@ -199,11 +201,31 @@ async fn remove(
     }
 }
 
+async fn all_starts(node: ThisNode) -> Result<Json<Vec<NodeStart>>> {
+    list_starts(&node, None).await
+}
+
+async fn start_of(node: ThisNode, name: Param<String>) -> Result<Json<Vec<NodeStart>>> {
+    list_starts(&node, Some(find(&node, &param(name)?).await?)).await
+}
+
+async fn list_starts(node: &Node, of: Option<NodeId>) -> Result<Json<Vec<NodeStart>>> {
+    let listed = node.lanes.command(DirectoryCommand::ListStarts(of)).await.map_err(refused)?;
+    let CommandReply::Starts(starts) = listed else { unreachable!("that answers another command") };
+    let describe =
+        |(NodeId(id), Incarnation(number))| NodeStart { id, incarnation: format!("{number:016x}") };
+    Ok(Json(starts.into_iter().map(describe).collect()))
+}
+
 async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
-    let Vouch { node: name, seconds } = read(vouch)?;
-    tracing::warn!(node = ?name, seconds, "an admin vouches for disks");
-    let id = if let Some(name) = name { Some(find(&node, &name).await?) } else { None };
-    let command = DirectoryCommand::Vouch { node: id, seconds };
+    let Vouch { starts, seconds } = read(vouch)?;
+    tracing::warn!(?starts, seconds, "an admin vouches for disks");
+    let parse = |NodeStart { id, incarnation }| match u64::from_str_radix(&incarnation, 16) {
+        Ok(number) => Ok((NodeId(id), Incarnation(number))),
+        Err(error) => Err(ApiError::bad_request(error).at_field("starts")),
+    };
+    let command =
+        DirectoryCommand::Vouch { starts: starts.into_iter().map(parse).collect::<Result<_>>()?, seconds };
     let CommandReply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
         unreachable!("that answers another command")
     };

@@ -101,9 +101,14 @@ async fn expect_refusals_until_caught_up(mut cluster: TestCluster, coins: &[Inpu
                 Err(_) => None,
             });
         assert_eq!(refusal.await, "disk_in_doubt");
-        let by_name = Vouch { node: Some(cluster.local.node(HARMED).name.clone()), seconds: 600 };
+        let name = &cluster.local.node(HARMED).name;
         let is_told = async || {
-            let refusal = cluster.admin(BEHIND).vouch(&by_name).await.expect_err("the vouch was taken");
+            let starts = cluster.admin(BEHIND).starts(Some(name)).await.ok()?;
+            let refusal = cluster
+                .admin(BEHIND)
+                .vouch(&Vouch { starts, seconds: 600 })
+                .await
+                .expect_err("the vouch was taken");
             refusal.to_string().contains("takes no vouch").then_some(())
         };
         eventually("the refusal to reach another node", is_told).await;

@@ -197,7 +197,8 @@ async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
     cluster.local.node_mut(0).restart().unwrap();
     wait_for_a_stalled_rejoin(&cluster, 0).await;
 
-    let everyone = Vouch { node: None, seconds: 300 };
+    let are_listed = async || cluster.admin(1).starts(None).await.ok().filter(|it| it.len() == 2);
+    let everyone = Vouch { starts: eventually("the starts", are_listed).await, seconds: 300 };
     let is_taken = async || cluster.admin(1).vouch(&everyone).await.ok().filter(|it| it.len() == 2);
     assert_eq!(eventually("the vouch", is_taken).await, ["node-1", "node-2"]);
     cluster.via(1).submit(&cluster.spend(&coins)).await.unwrap();
@@ -205,6 +206,20 @@ async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
     cluster.local.node_mut(0).restart().unwrap();
     tokio::time::sleep(A_WHILE).await;
     wait_for_a_stalled_rejoin(&cluster, 0).await;
+
+    // The same request, as if it had waited at a paused node until now.
+    let late = eventually("the late vouch", async || cluster.admin(1).vouch(&everyone).await.ok()).await;
+    assert_eq!(late, ["node-2"]);
+    wait_for_a_stalled_rejoin(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_vouch_here_takes_no_nodes_from_the_environment() {
+    let mut vouch = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    vouch.env("TOLLGATE_ENDPOINTS", "http://127.0.0.1:1,http://127.0.0.1:2");
+    let output = vouch.args(["vouch", "--here", "--accept-risk"]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("name them with --endpoints"), "{said}");
 }
 
 #[tokio::test]

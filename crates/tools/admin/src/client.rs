@@ -10,7 +10,8 @@ use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
 use crate::{
-    Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Removed, Settings, Vouch, VouchHere,
+    Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Settings, Vouch,
+    VouchHere,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -140,8 +141,13 @@ impl Admin {
         fetch(self.request(Method::DELETE, &path)).await
     }
 
-    /// Vouches for the processes that are running now and that this node can reach. Returns the names of those that
-    /// accepted.
+    /// The start that is running on one node, given by name or ID, or on every node that this one can reach.
+    pub async fn starts(&self, node: Option<&str>) -> Result<Vec<NodeStart>, Error> {
+        let path = node.map_or("/v1/admin/starts".into(), |node| format!("/v1/admin/starts/{node}"));
+        fetch(self.request(Method::GET, &path)).await
+    }
+
+    /// Returns the names of the nodes that accepted.
     pub async fn vouch(&self, vouch: &Vouch) -> Result<Vec<String>, Error> {
         fetch(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
     }

@@ -7,7 +7,7 @@ mod client;
 
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
-    Audit, CredentialInfo, Issued, NodeStats, OldClaimReport, Removed, Vouch, VouchHere,
+    Audit, CredentialInfo, Issued, NodeStart, NodeStats, OldClaimReport, Removed, Vouch, VouchHere,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
