@@ -31,6 +31,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.apply(now, entry, ours))
     }
 
+    fn has_forked(&self) -> bool {
+        either!(self, machine => machine.has_forked())
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         either!(self, machine => machine.note_sync(time))
     }

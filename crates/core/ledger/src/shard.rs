@@ -313,9 +313,16 @@ impl<H: History> StateMachine for Shard<H> {
             self.tracer.note(writes.iter(), self.tuning.sampling, false);
             for (write, tags) in writes.iter().zip(self.state.prepare(writes.iter())) {
                 self.state.apply_prepared(write, &tags);
+                if self.has_forked() {
+                    return;
+                }
             }
             writes.clear();
         }
+    }
+
+    fn has_forked(&self) -> bool {
+        self.state.spool().has_forked
     }
 
     fn note_sync(&mut self, time: Option<Range<Now>>) {

@@ -12,6 +12,11 @@ pub trait StateMachine: Sized {
     /// [`StateMachine::take_proposal`] gave since [`StateMachine::lead`] was last called.
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool);
 
+    /// Whether an entry has shown that the log was written against another state than this one. Nothing more is applied.
+    fn has_forked(&self) -> bool {
+        false
+    }
+
     /// For traces: when the entry that is applied next was appended here, and when it was synced, if that is known.
     fn note_sync(&mut self, _time: Option<Range<Now>>) {}
 

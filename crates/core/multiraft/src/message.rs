@@ -52,8 +52,8 @@ pub(crate) enum MessageBody {
         nonce: u64,
     },
     Envelope(Envelope),
-    /// A starting replica asks a node outside its group which members it knows of.
-    MembershipQuery,
+    /// A starting replica, or a leader, tells a node outside its group which members it knows of, and asks the same.
+    MembershipQuery(Membership),
     /// The reply to a query by the start `asker`. The membership is empty if the node knows none.
     MembershipHint {
         asker: Incarnation,

@@ -120,6 +120,8 @@ pub struct Spool {
     captured_pages: u64,
     /// The size of the pages on disk that have been trimmed since the last checkpoint began.
     obsolete_bytes: u64,
+    /// The log has named a record beyond the end, so the leader that wrote it had another spool.
+    pub(crate) has_forked: bool,
 }
 
 /// A part of a spool in a checkpoint. The head comes first.
@@ -145,6 +147,7 @@ impl Spool {
             unwritten_bytes: 0,
             captured_pages: 0,
             obsolete_bytes: 0,
+            has_forked: false,
         }
     }
 
@@ -258,8 +261,9 @@ impl Spool {
 
     /// Two leaders may each log a cut, and only the first counts.
     pub(crate) fn cut(&mut self, cut: SpoolCut) {
-        assert!(cut.end.position <= self.end().position, "a cut lies beyond the end of the spool");
-        if self.cut.is_none() && cut.end.position > self.front.place().position {
+        if cut.end.position > self.end().position {
+            self.has_forked = true;
+        } else if self.cut.is_none() && cut.end.position > self.front.place().position {
             self.cut = Some(cut);
         }
     }
@@ -269,7 +273,10 @@ impl Spool {
         if to.position <= self.front.place().position {
             return reached("spool: an old trim ignored");
         }
-        assert!(to.position <= self.end().position, "a trim lies beyond the end of the spool");
+        if to.position > self.end().position {
+            self.has_forked = true;
+            return;
+        }
         self.front = SpoolFront::Trimmed(to);
         self.cut.take_if(|cut| cut.end.position <= to.position);
         while let Some(&page) = self.pages.front().filter(|page| page.end.position <= to.position) {

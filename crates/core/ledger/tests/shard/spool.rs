@@ -149,3 +149,14 @@ fn a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term()
     leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Diverged { position: 0 });
     assert_eq!(leader.call(commit(&pay(coin, 1), 4)), Some(ShardReply::Accepted));
 }
+
+#[test]
+fn a_cut_from_another_history_stops_a_replica_and_not_its_node() {
+    let mut leader = TestLeader::new();
+    leader.mint(0);
+    cut_and_upload(&mut leader, Duration::ZERO);
+
+    let mut stranger = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), LedgerTuning::default());
+    stranger.apply(Duration::ZERO, leader.log.last().unwrap(), false);
+    assert!(stranger.has_forked() && !leader.shard.has_forked());
+}

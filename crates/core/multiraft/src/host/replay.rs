@@ -42,6 +42,9 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
                 }
                 state.advance_to(&entry);
                 state.apply_writes((group, disk), now, &entry, false);
+                if state.machine.has_forked() {
+                    return Ok(());
+                }
             }
         }
         Ok(())

@@ -80,7 +80,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn apply(&mut self, io: &mut HostContext<D>, entries: &[Entry]) {
         for entry in entries {
-            if self.is_removed() {
+            if self.is_removed() || self.has_forked() {
                 return;
             }
             let change = GroupEntry::of(entry);
@@ -105,7 +105,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Applies all that the disk knows to be committed, so that new shards are initialized before anything else
     /// happens.
     pub fn replay(&mut self, io: &mut HostContext<D>) {
-        while !self.is_removed() && self.raft.has_ready() {
+        while !self.is_removed() && !self.has_forked() && self.raft.has_ready() {
             let mut ready = self.raft.ready();
             let (committed, number) = (ready.take_committed_entries(), ready.number());
             self.raft.advance_append_async(ready);

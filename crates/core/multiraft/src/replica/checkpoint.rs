@@ -57,7 +57,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// How badly a checkpoint is needed: 1 or more means that it is due.
     pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
         let idle = !self.is_removed() && self.job.fetch().is_none() && self.created <= io.logged;
-        let Some(state) = self.state().filter(|_| idle && io.now >= self.retain_checkpoint_until) else {
+        let Some(state) =
+            self.state().filter(|_| idle && !self.has_forked() && io.now >= self.retain_checkpoint_until)
+        else {
             return 0.0;
         };
         let log = self.raft.store();

@@ -78,3 +78,26 @@ pub fn unsynced_start(script: &mut AttackScript) {
     script.wait(Duration::from_secs(2));
     assert!(!script.world.servers[server].drive.borrow().doubts_a_sound_log(), "{sound} doubts a sound disk");
 }
+
+/// Three of five accept a payment, and one of them comes back on an old disk. It must wait while it reaches only the two that
+/// missed the payment. With one more it must rejoin, and with no vouch, although the fifth stays down.
+pub fn old_disk_of_five(script: &mut AttackScript) {
+    let [leader, holder, old, laggard, other_laggard] = script.members();
+    let backup = script.back_up(old);
+    // No mark may help.
+    script.world.archive.down_until = Duration::MAX;
+    script.link_only(&[(leader, holder), (leader, old)]);
+    let payment = script.pay(leader);
+
+    script.world.crash(script.server(leader));
+    script.link_only(&[(old, laggard), (old, other_laggard), (laggard, other_laggard)]);
+    script.wait(Duration::from_secs(1));
+    script.world.archive.down_until = Duration::ZERO;
+    script.roll_back(old, backup);
+    script.keep_asking_status(&[old, laggard], payment);
+
+    script.world.cuts.clear();
+    script.wait_for("the rejoin", |script| script.has_joined(old));
+    script.pay(old);
+    script.world.start(script.server(leader));
+}

@@ -1,0 +1,42 @@
+//! Stopping a replica whose history is not its group's.
+//!
+//! Raft rules that out while no disk forgets. But a group may have gone on without a committed entry, because an operator
+//! accepted a loss or vouched falsely, and then a replica that holds the entry comes back. It must not acknowledge or apply
+//! the other history on top of its own. Nor may it be overwritten, since it may have the only copy of some payments.
+//!
+//! So it takes no more part in Raft, and writes no checkpoint. Nothing records that: a later start meets the same evidence.
+//! The node's other replicas go on.
+
+use raft::eraftpb::{Message, MessageType};
+
+use super::Replica;
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    pub(super) fn has_forked(&self) -> bool {
+        self.is_stopped_by_fork || self.state().is_some_and(|state| state.machine.has_forked())
+    }
+
+    /// Whether a leader's log has another entry where this replica has a committed one. `raft` would acknowledge such a
+    /// message unseen. Two histories may also have the same terms, and then only the machine can tell.
+    pub(super) fn is_contradicted_by(&self, message: &Message) -> bool {
+        let differs = |(index, term)| {
+            index <= self.raft.commit_index()
+                && self.raft.store().position(index).is_some_and(|own| own.term != term)
+        };
+        let entries = message.entries.iter().map(|entry| (entry.index, entry.term));
+        message.msg_type == MessageType::MsgAppend
+            && message.term >= self.raft.term()
+            && entries.chain([(message.index, message.log_term)]).any(differs)
+    }
+
+    pub(super) fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
+        if !std::mem::replace(&mut self.is_stopped_by_fork, true) {
+            tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
+            self.raft.step_down(self.raft.term());
+            self.retire(io);
+        }
+    }
+}
