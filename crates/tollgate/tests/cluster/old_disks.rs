@@ -2,10 +2,11 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_admin::AlarmKind;
+use tollgate_admin::{AlarmKind, VouchHere};
 use tollgate_client::Error;
+use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
-use tollgate_payment::{Input, SignedPayment};
+use tollgate_payment::{Input, PaymentStatus, SignedPayment};
 
 use crate::archive::copy;
 use crate::support::{TestCluster, eventually, with_home};
@@ -119,4 +120,25 @@ async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive(
     }
     cluster.local.start().await.unwrap();
     cluster.assert_spendable(&coins).await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_restored_from_a_backup_can_be_brought_back() {
+    let (mut cluster, _, [first, _]) = spend_after_a_backup(&[]).await;
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "the archive shows that node-").await;
+    let last_resort = VouchHere { shard: None, seconds: 600, accept_loss: true };
+    for node in 0..3 {
+        eventually("a vouch", async || cluster.admin(node).vouch_here(&last_resort).await.ok()).await;
+    }
+    known_bug_async("restore-has-no-way-out", "its shard has stopped", async {
+        let has_ended = async || {
+            let alarms = cluster.admin(0).status().await.ok()?.alarms;
+            assert!(alarms.iter().all(|it| it.kind != AlarmKind::ArchiveMismatch), "its shard has stopped");
+            let status = cluster.via(0).with_deadline(Duration::from_secs(1)).status(first.id()).await;
+            matches!(status, Ok(PaymentStatus::Accepted)).then_some(())
+        };
+        eventually("the archived payment to be known", has_ended).await;
+    })
+    .await;
 }

@@ -1,0 +1,245 @@
+//! Bare `MultiRaft`s whose links are opened and cut one by one, and an archive that holds only their marks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::{mem, time::Duration};
+
+use tollgate_multiraft::{
+    FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaStatus, ReplicaTuning, Vouch,
+};
+use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
+use tollgate_topology::{
+    ChangeKind, GroupChange, GroupId, IdRange, Incarnation, Marks, Membership, NodeId, Now, Route, Slowness,
+};
+
+use crate::words::Words;
+
+pub const SHARD: GroupId = GroupId::shard(0, 0);
+/// The new shard of a split at `n`.
+pub const UPPER: GroupId = GroupId::shard((b'n' as u32) << 24, 0);
+const VOUCH: Vouch = Vouch { group: None, duration: Duration::from_secs(300), accepts_loss: false };
+const STEP: Duration = Duration::from_millis(5);
+
+/// A process, named by the first letter of its name: `b` and `b2` both run as node 2.
+pub type Name = &'static str;
+
+pub fn node(name: Name) -> NodeId {
+    NodeId(u32::from(name.as_bytes()[0] - b'a') + 1)
+}
+
+#[derive(Clone)]
+pub enum Input {
+    Message(NodeId, ReplicaMessage),
+    Turn,
+    Write(GroupId, String),
+    Order(GroupChange),
+    Vouch,
+    AcceptLoss,
+    NonMembers(Vec<NodeId>),
+    Marks(NodeId, Marks),
+}
+
+/// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
+#[derive(Clone)]
+pub struct Snapshot {
+    node: NodeId,
+    incarnation: u64,
+    founders: u32,
+    image: DiskImage,
+    inputs: Vec<Input>,
+}
+
+pub struct Process {
+    pub past: Snapshot,
+    now: Now,
+    disk: SimDisk,
+    pub host: MultiRaft<Words, SimDisk>,
+    pub is_paused: bool,
+    mark_reads: Vec<NodeId>,
+}
+
+impl Process {
+    pub fn resume(snapshot: Snapshot) -> Self {
+        let disk = SimDisk { drive: Default::default(), lane: 0, lanes: 1 };
+        disk.drive.borrow_mut().restore(snapshot.image.clone());
+        disk.drive.borrow_mut().run = snapshot.incarnation;
+        let (membership, leader) =
+            (Membership::founding((1..=snapshot.founders).map(NodeId)), Some(NodeId(1)));
+        let route = Route { group: SHARD, range: IdRange::ALL, membership, term: 1, leader };
+        let founding = (snapshot.node.0 <= snapshot.founders)
+            .then(|| FoundingGroup { route, machine: Words::default() });
+        let host = MultiRaft::start(
+            Now::ZERO,
+            (snapshot.node, Incarnation(snapshot.incarnation)),
+            ReplicaTuning::default(),
+            snapshot.incarnation,
+            disk.clone(),
+            (founding.into_iter().collect(), |_, _| Words::default()),
+            Replay::run_in_turn,
+        );
+        let past = Snapshot { inputs: Vec::new(), ..snapshot };
+        let mut process = Self {
+            past,
+            now: Now::ZERO,
+            disk,
+            host: host.unwrap(),
+            is_paused: false,
+            mark_reads: Vec::new(),
+        };
+        snapshot.inputs.into_iter().for_each(|input| drop(process.take(input)));
+        process
+    }
+
+    pub fn take(&mut self, input: Input) -> Vec<(NodeId, ReplicaMessage)> {
+        self.past.inputs.push(input.clone());
+        match input {
+            Input::Message(from, message) => self.host.receive(self.now, from, message),
+            Input::Write(group, word) => self.host.machine_mut(group).unwrap().proposal = Some(word),
+            Input::Order(order) => self.host.order(self.now, order),
+            Input::Vouch => self.host.vouch(self.now, VOUCH),
+            Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
+            Input::NonMembers(nodes) => self.host.set_non_members(nodes),
+            Input::Marks(of, marks) => self.host.take_marks(self.now, of, Some(marks)),
+            Input::Turn => {
+                self.now += STEP;
+                self.host.set_slowness(Some(Slowness(1_000)));
+                let jobs = mem::take(&mut self.disk.drive.borrow_mut().observations).len();
+                for queue in [DiskQueue::Log, DiskQueue::Bulk].repeat(jobs) {
+                    let done = self.disk.drive.borrow_mut().work(0, queue);
+                    done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
+                }
+                let sent = self.host.poll(self.now).collect();
+                self.mark_reads = self.host.take_mark_reads();
+                return sent;
+            }
+        }
+        Vec::new()
+    }
+}
+
+#[derive(Default)]
+pub struct Cluster {
+    pub processes: BTreeMap<Name, Process>,
+    /// The pairs of processes that can reach each other. `None` stands for all.
+    pub links: Option<BTreeSet<(Name, Name)>>,
+    pub in_flight: Vec<(Name, NodeId, ReplicaMessage)>,
+    founders: u32,
+    last_start: u64,
+    pub superseded: Vec<Name>,
+    pub archive: BTreeMap<NodeId, Marks>,
+}
+
+impl Cluster {
+    /// The first three hold the shard, and `a` leads it.
+    pub fn form(names: &[Name]) -> Self {
+        Self::form_with(3, names)
+    }
+
+    pub fn form_with(founders: u32, names: &[Name]) -> Self {
+        let mut cluster = Self { founders, ..Self::default() };
+        names.iter().for_each(|name| cluster.start(name, DiskImage::default()));
+        cluster.run(3.0);
+        cluster
+    }
+
+    pub fn start(&mut self, name: Name, image: DiskImage) {
+        self.last_start += 1;
+        let snapshot = Snapshot {
+            node: node(name),
+            incarnation: self.last_start,
+            founders: self.founders,
+            image,
+            inputs: Vec::new(),
+        };
+        self.processes.insert(name, Process::resume(snapshot));
+    }
+
+    pub fn at(&mut self, name: Name) -> &mut Process {
+        self.processes.get_mut(name).unwrap_or_else(|| panic!("the script needs {name}, which has exited"))
+    }
+
+    pub fn image(&mut self, name: Name) -> DiskImage {
+        self.at(name).disk.drive.borrow().backup()
+    }
+
+    pub fn link_only(&mut self, links: &[(Name, Name)]) {
+        self.links = Some(links.iter().flat_map(|&(one, other)| [(one, other), (other, one)]).collect());
+    }
+
+    pub fn run(&mut self, seconds: f32) {
+        for _ in 0..Duration::from_secs_f32(seconds).div_duration_f32(STEP) as u32 {
+            let arriving = mem::take(&mut self.in_flight);
+            for (&name, process) in self.processes.iter_mut().filter(|(_, it)| !it.is_paused) {
+                for (from, _, message) in arriving.iter().filter(|(_, to, _)| *to == node(name)) {
+                    if self.links.as_ref().is_none_or(|links| links.contains(&(from, name))) {
+                        process.take(Input::Message(node(from), message.clone()));
+                    }
+                }
+                let sent = process.take(Input::Turn);
+                for of in mem::take(&mut process.mark_reads) {
+                    process.take(Input::Marks(of, self.archive.get(&of).cloned().unwrap_or_default()));
+                }
+                if process.now.subsec_millis() == 0 {
+                    let marks = process.host.statuses().filter_map(|it| Some((it.group, it.mark?)));
+                    self.archive.entry(node(name)).or_default().raise(marks);
+                }
+                if process.host.superseded().is_none() {
+                    self.in_flight.extend(sent.into_iter().map(|(to, message)| (name, to, message)));
+                }
+            }
+            let exits = self.processes.extract_if(.., |_, it| it.host.superseded().is_some());
+            self.superseded.extend(exits.map(|(name, _)| name));
+        }
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<Name> {
+        let mut running = self.processes.iter().filter(|(_, it)| !it.is_paused);
+        running.find(|(_, it)| it.host.leads(group)).map(|(name, _)| *name)
+    }
+
+    pub fn holds(&self, name: Name, group: GroupId, word: &str) -> bool {
+        self.processes[name].host.machine(group).is_some_and(|it| it.words.contains(word))
+    }
+
+    pub fn commit(&mut self, group: GroupId, word: &str) {
+        self.run(3.0);
+        let leader = self.leader(group).expect("the script needs a leader");
+        self.at(leader).take(Input::Write(group, word.into()));
+        self.run(0.5);
+        assert!(self.holds(leader, group, word), "the script needs {word} to be committed");
+    }
+
+    pub fn order(&mut self, group: GroupId, step: ChangeKind) {
+        let leader = self.leader(group).expect("the script needs a leader");
+        let Route { range, membership, .. } = self.at(leader).host.route(group).unwrap();
+        self.at(leader).take(Input::Order(GroupChange { group, range, version: membership.version, step }));
+        self.run(4.0);
+    }
+
+    pub fn status(&self, name: Name) -> ReplicaStatus {
+        self.processes[name].host.statuses().find(|it| it.group == SHARD).expect("the script needs a replica")
+    }
+
+    pub fn restart(&mut self, name: Name) {
+        let disk = self.image(name);
+        self.start(name, disk);
+    }
+
+    pub fn assert_serves(&mut self, word: &str) {
+        self.run(30.0);
+        let leader = self.leader(SHARD).expect("the shard has no leader after 30 s");
+        self.at(leader).take(Input::Write(SHARD, word.into()));
+        self.run(3.0);
+        assert!(self.holds(leader, SHARD, word), "{leader} leads, and applies nothing");
+    }
+
+    /// A process that leads has committed an entry of its own term, so a majority has agreed to its log.
+    pub fn assert_no_leader_lacks(&mut self, group: GroupId, word: &str) {
+        self.run(10.0);
+        for (name, _) in self.processes.iter().filter(|(_, it)| !it.is_paused && it.host.leads(group)) {
+            assert!(
+                self.holds(name, group, word),
+                "{name} leads {group} without the committed word `{word}`"
+            );
+        }
+    }
+}

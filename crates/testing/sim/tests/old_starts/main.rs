@@ -1,0 +1,14 @@
+//! Old disks, twins and reverted machines, on bare Raft groups. Many of these tests show bugs that are still open.
+//!
+//! A control leaves out the decisive step of the test before it.
+
+mod cluster;
+mod old_disks;
+mod stalls;
+mod twins;
+#[allow(dead_code)]
+#[path = "../replication/words.rs"]
+mod words;
+
+/// How [`cluster::Cluster::assert_no_leader_lacks`] fails.
+const LOST: &str = "without the committed word";

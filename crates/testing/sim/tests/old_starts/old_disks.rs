@@ -1,0 +1,167 @@
+//! More disks go back in time than rejoining alone can bear.
+
+use tollgate_known_bug::known_bug;
+use tollgate_multiraft::Phase;
+use tollgate_topology::ChangeKind;
+
+use crate::LOST;
+use crate::cluster::*;
+
+/// `b` has been told by `a` that an entry is committed, and waits behind its fence. Then `a` forgets the entry too.
+fn second_old_disk(is_rolled_back: bool) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let (old_a, old_b) = (cluster.image("a"), cluster.image("b"));
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "apple");
+    cluster.link_only(&[]);
+    cluster.run(3.0);
+
+    cluster.start("b", old_b);
+    cluster.link_only(&[("b", "a"), ("b", "c")]);
+    while cluster.at("b").host.statuses().any(|it| matches!(it.phase, Phase::Rejoining { .. })) {
+        cluster.run(0.006);
+    }
+    assert!(!cluster.holds("b", SHARD, "apple"), "the script needs b to be behind its fence");
+    let disk = if is_rolled_back { old_a } else { cluster.image("a") };
+    cluster.start("a", disk);
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn a_replica_that_was_told_of_a_commit_does_not_let_its_group_go_on_without_it() {
+    second_old_disk(true);
+}
+
+#[test]
+fn control_the_second_replica_only_restarts() {
+    second_old_disk(false);
+}
+
+/// `a` and `b` store a word without `c`, or all three do. Then they come back on disks from before it.
+fn restore_a_majority(restored: &[Name], is_missed: bool) -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backups = Vec::from_iter(restored.iter().map(|name| cluster.image(name)));
+    if is_missed {
+        cluster.link_only(&[("a", "b")]);
+    }
+    cluster.commit(SHARD, "apple");
+    cluster.run(1.0);
+    restored.iter().zip(backups).for_each(|(name, backup)| cluster.start(name, backup));
+    cluster.links = None;
+    cluster
+}
+
+#[test]
+fn two_old_disks_are_noticed() {
+    restore_a_majority(&["a", "b"], true).assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn three_old_disks_are_noticed() {
+    restore_a_majority(&["a", "b", "c"], false).assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn former_members_do_not_revive_a_shard() {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d", "e"]);
+    let backups = ["a", "b", "c"].map(|name| (name, cluster.image(name)));
+    cluster.order(SHARD, ChangeKind::Move { from: Some(node("b")), to: node("d") });
+    cluster.order(SHARD, ChangeKind::Move { from: Some(node("c")), to: node("e") });
+    cluster.commit(SHARD, "apple");
+    cluster.processes.clear();
+    backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn a_word_that_all_its_holders_have_lost_comes_back() {
+    known_bug("all-holders-lose-an-entry", "has no leader", || {
+        let mut cluster = restore_a_majority(&["a", "b"], true);
+        cluster.assert_serves("berry");
+        cluster.assert_no_leader_lacks(SHARD, "apple");
+    });
+}
+
+#[test]
+fn a_restore_of_every_disk_and_the_archive_is_noticed() {
+    known_bug("everything-goes-back", LOST, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        let (archive, backups) =
+            (cluster.archive.clone(), ["a", "b", "c"].map(|name| (name, cluster.image(name))));
+        cluster.commit(SHARD, "apple");
+        cluster.archive = archive;
+        backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+        cluster.assert_no_leader_lacks(SHARD, "apple");
+    });
+}
+
+/// `a` and `b` store a word without `c`, and this much later both go back to just before it.
+fn restore_after(seconds: f32) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.link_only(&[("a", "b")]);
+    // Marks are written at each whole second.
+    cluster.run(0.1);
+    let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    cluster.run(seconds);
+    assert!(cluster.holds("a", SHARD, "apple"), "the script needs apple to be committed");
+    backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn disks_that_go_back_by_less_than_a_second_are_noticed() {
+    known_bug("last-second", LOST, || restore_after(0.3));
+}
+
+#[test]
+fn control_the_marks_are_written_first() {
+    restore_after(1.3);
+}
+
+/// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
+#[test]
+fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_ones() {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f"]);
+    let backups = ["a", "b", "c"].map(|name| (name, cluster.image(name)));
+    for (from, to) in [("b", "d"), ("c", "e"), ("a", "f")] {
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
+    }
+    cluster.commit(SHARD, "apple");
+    cluster.archive.clear();
+    cluster.link_only(&[("a", "b"), ("a", "c"), ("b", "c"), ("d", "e"), ("d", "f"), ("e", "f")]);
+    for (name, backup) in backups {
+        cluster.start(name, backup);
+        cluster.at(name).take(Input::NonMembers(["d", "e", "f"].map(node).into()));
+    }
+    cluster.run(5.0);
+    assert!(
+        ["a", "b", "c"].iter().any(|name| cluster.at(name).host.leads(SHARD)),
+        "the script needs a revival"
+    );
+
+    cluster.links = None;
+    cluster.run(20.0);
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+/// An operator gives up on `a`, the only one left with some words. Then it comes back after all.
+#[test]
+fn a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    ["apple", "berry", "cherry"].into_iter().for_each(|word| cluster.commit(SHARD, word));
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", backup);
+    cluster.run(1.0);
+    cluster.at("b").take(Input::AcceptLoss);
+    cluster.run(5.0);
+    cluster.commit(SHARD, "date");
+
+    cluster.links = None;
+    cluster.assert_serves("elder");
+    assert!(cluster.status("a").has_forked && cluster.holds("a", SHARD, "cherry"));
+}

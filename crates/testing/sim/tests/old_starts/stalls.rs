@@ -1,0 +1,55 @@
+//! A majority of a shard is running on sound disks, and no operator acts.
+
+use tollgate_known_bug::known_bug;
+use tollgate_sim::DiskImage;
+
+use crate::cluster::*;
+
+const STALLED: &str = "has no leader after 30 s";
+
+/// `a` dies, and then these restart in turn.
+fn restart_while_one_is_down(names: &[Name], restarted: &[Name]) {
+    let mut cluster = Cluster::form_with(names.len() as u32, names);
+    cluster.processes.remove("a");
+    cluster.commit(SHARD, "apple");
+    for name in restarted {
+        cluster.restart(name);
+        cluster.run(5.0);
+    }
+    cluster.assert_serves("berry");
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn four_of_five_serve_after_each_has_restarted() {
+    restart_while_one_is_down(&["a", "b", "c", "d", "e"], &["b", "c", "d", "e"]);
+}
+
+#[test]
+fn two_of_three_serve_after_one_has_restarted() {
+    known_bug("restart-stall", STALLED, || restart_while_one_is_down(&["a", "b", "c"], &["b"]));
+}
+
+#[test]
+fn two_of_three_serve_after_a_power_cut() {
+    known_bug("restart-stall", STALLED, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        cluster.processes.remove("a");
+        ["b", "c"].into_iter().for_each(|name| cluster.restart(name));
+        cluster.assert_serves("berry");
+    });
+}
+
+/// The machine of `a` comes back empty, and so as the new node `d`. Before it has been given the shard, `b` restarts.
+#[test]
+fn a_shard_serves_after_one_empty_disk_and_one_restart() {
+    known_bug("empty-disk-and-restart", STALLED, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        cluster.processes.remove("a");
+        cluster.start("d", DiskImage::default());
+        cluster.restart("b");
+        cluster.assert_serves("berry");
+    });
+}
