@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
-use tollgate_topology::{GroupId, NodeId, Scope};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Scope};
 
 use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View};
 
