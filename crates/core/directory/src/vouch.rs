@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{Incarnation, NodeId, Now};
 
 use crate::timeouts::{VOUCH_RESEND_EVERY, VOUCH_WITHIN};
@@ -60,7 +61,7 @@ impl Vouching {
         let Some(running) = self.nodes.get_mut(&from.node) else { return };
         match (&self.named, running) {
             (None, running) => _ = running.get_or_insert(Running { origin: from, lanes: BTreeSet::new() }),
-            (Some(named), _) if named[&from.node] != from.incarnation => {}
+            (Some(named), _) if named[&from.node] != from.incarnation && !planted(Bug::VouchForAnyStart) => {}
             // The vouch does not cover replicas in doubt, so the node is not reported as vouched for.
             _ if is_in_doubt => {
                 self.nodes.remove(&from.node);
