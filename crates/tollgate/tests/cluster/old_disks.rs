@@ -3,10 +3,10 @@
 use std::{fs, time::Duration};
 
 use tollgate_admin::{AlarmKind, VouchHere};
-use tollgate_client::Error;
+use tollgate_client::{Error, PaymentState};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
-use tollgate_payment::{Input, PaymentStatus, SignedPayment};
+use tollgate_payment::{Input, SignedPayment};
 
 use crate::archive::copy;
 use crate::support::{TestCluster, eventually, with_home};
@@ -136,7 +136,7 @@ async fn a_cluster_that_is_restored_from_a_backup_can_be_brought_back() {
             let alarms = cluster.admin(0).status().await.ok()?.alarms;
             assert!(alarms.iter().all(|it| it.kind != AlarmKind::ArchiveMismatch), "its shard has stopped");
             let status = cluster.via(0).with_deadline(Duration::from_secs(1)).status(first.id()).await;
-            matches!(status, Ok(PaymentStatus::Accepted)).then_some(())
+            matches!(status, Ok(PaymentState::Accepted)).then_some(())
         };
         eventually("the archived payment to be known", has_ended).await;
     })

@@ -28,7 +28,7 @@ pub fn node(name: Name) -> NodeId {
 
 #[derive(Clone)]
 pub enum Input {
-    Message(NodeId, ReplicaMessage),
+    Message(NodeId, Box<ReplicaMessage>),
     Turn,
     Write(GroupId, String),
     Order(GroupChange),
@@ -92,7 +92,7 @@ impl Process {
     pub fn take(&mut self, input: Input) -> Vec<(NodeId, ReplicaMessage)> {
         self.past.inputs.push(input.clone());
         match input {
-            Input::Message(from, message) => self.host.receive(self.now, from, message),
+            Input::Message(from, message) => self.host.receive(self.now, from, *message),
             Input::Write(group, word) => self.host.machine_mut(group).unwrap().proposal = Some(word),
             Input::Order(order) => self.host.order(self.now, order),
             Input::Vouch => self.host.vouch(self.now, VOUCH),
@@ -171,7 +171,7 @@ impl Cluster {
             for (&name, process) in self.processes.iter_mut().filter(|(_, it)| !it.is_paused) {
                 for (from, _, message) in arriving.iter().filter(|(_, to, _)| *to == node(name)) {
                     if self.links.as_ref().is_none_or(|links| links.contains(&(from, name))) {
-                        process.take(Input::Message(node(from), message.clone()));
+                        process.take(Input::Message(node(from), message.clone().into()));
                     }
                 }
                 let sent = process.take(Input::Turn);

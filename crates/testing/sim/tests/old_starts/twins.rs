@@ -121,7 +121,7 @@ fn answer_late(is_late: bool) {
     cluster.processes.retain(|&name, _| name != "a" && name != "b3");
 
     for (from, _, message) in late.into_iter().filter(|_| is_late) {
-        cluster.at("b2").take(Input::Message(node(from), message));
+        cluster.at("b2").take(Input::Message(node(from), message.into()));
     }
     cluster.at("b2").is_paused = false;
     cluster.run(1.0);
