@@ -172,6 +172,11 @@ impl<D: Disk> RaftNode<D> {
         Position { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
     }
 
+    /// The term of an entry, which may have yet to be written. `None` if the log does not hold it.
+    pub fn term_at(&self, index: u64) -> Option<u64> {
+        self.0.raft.raft_log.term(index).ok().filter(|&term| term > 0)
+    }
+
     pub fn commit_index(&self) -> u64 {
         self.0.raft.raft_log.committed
     }

@@ -56,9 +56,8 @@ pub enum UploadOutcome {
     Idle,
     /// Nothing may be trimmed. Whoever made the attempt raises the alarm.
     Failed,
-    /// From this position on the archive has records that the replica lacks. It has been deposed, or its shard has
-    /// forgotten payments.
-    Diverged { position: u64 },
+    /// The archive has records that the upload lacked. The replica has been deposed, or its shard has forgotten payments.
+    Diverged,
 }
 
 pub(crate) enum UploadStep {
@@ -78,8 +77,8 @@ pub(crate) struct Uploader {
     overdue_before: u64,
     /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
-    /// Set if the last upload that reached the archive found other records at this position.
-    diverged_at: Option<u64>,
+    /// The spool's front and cut at the last upload that reached the archive, if that found other records.
+    diverged_at: Option<(u64, Option<SpoolCut>)>,
 }
 
 impl Uploader {
@@ -92,9 +91,9 @@ impl Uploader {
         now - self.unarchived.1
     }
 
-    /// A replica that had only been deposed finds the missing records in its log, and then a trim beyond them.
+    /// A replica that had only been deposed finds its successor's cut in the log, and that ends the suspicion.
     pub fn has_diverged(&self, spool: &Spool) -> bool {
-        self.diverged_at == Some(spool.front().place().position)
+        self.diverged_at == Some((spool.front().place().position, spool.cut))
     }
 
     /// Returns the next step if one is due. Only a leader calls this.
@@ -110,7 +109,9 @@ impl Uploader {
             || self.began.is_none_or(|last| now >= last + tuning.interval)
             || position < self.overdue_before
             || (spool.stats().records > 0 && spool.stats().size_bytes >= tuning.due_at_bytes);
-        if self.is_under_way || is_paused || !is_due {
+        // A cut of its own would pass for a successor's.
+        let may_not_cut = self.has_diverged(spool) && spool.cut.is_none() && spool.stats().records > 0;
+        if self.is_under_way || is_paused || !is_due || may_not_cut {
             return None;
         }
         self.stepped_at = (position, spool.cut);
@@ -140,14 +141,14 @@ impl Uploader {
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
         self.diverged_at = match outcome {
-            UploadOutcome::Diverged { position } => Some(position),
+            UploadOutcome::Diverged => Some(self.stepped_at),
             UploadOutcome::Failed => self.diverged_at,
             UploadOutcome::Stored { .. } | UploadOutcome::Idle => None,
         };
         match outcome {
             UploadOutcome::Stored { end, .. } => return Some(end),
             UploadOutcome::Idle => self.pause_until = now,
-            UploadOutcome::Failed | UploadOutcome::Diverged { .. } => self.began = None,
+            UploadOutcome::Failed | UploadOutcome::Diverged => self.began = None,
         }
         None
     }

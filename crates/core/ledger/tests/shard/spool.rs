@@ -130,24 +130,31 @@ fn a_new_leader_uploads_the_same_records_as_the_one_before() {
 
 #[test]
 fn a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term() {
-    let mut leader = TestLeader::new();
+    let (mut leader, later) = (TestLeader::new(), Duration::from_secs(60));
+    leader.shard.tick_spool(Duration::ZERO, false).unwrap();
     let coin = leader.mint(0);
-    let upload = cut_and_upload(&mut leader, Duration::ZERO);
-    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Diverged { position: 0 });
+    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Diverged);
     let refused = Some(ShardReply::Busy(RetryReason::ArchiveUnavailable));
     assert_eq!(leader.call(commit(&pay(coin, 1), 2)), refused);
 
-    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Failed);
-    [false, true].into_iter().for_each(|leads| leader.shard.lead(Duration::ZERO, leads));
-    assert_eq!(leader.call(commit(&mint(0), 3)), refused);
-
-    // A replica that had only been deposed learns from its log that the archive's records are its own.
-    let start = upload.from.cursor(LedgerId([0; 16]), 0);
-    let end = Segment::cut(start, &upload.slice.records().unwrap(), 0).unwrap().header.end;
-    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Stored { start, end });
+    [false, true].into_iter().for_each(|leads| leader.shard.lead(later, leads));
+    leader.shard.tick_spool(later, false);
     leader.round();
-    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Diverged { position: 0 });
-    assert_eq!(leader.call(commit(&pay(coin, 1), 4)), Some(ShardReply::Accepted));
+    assert_eq!(leader.call(commit(&mint(0), 3)), refused);
+}
+
+#[test]
+fn a_leader_that_had_only_been_deposed_serves_again_after_finding_the_archive_ahead() {
+    let (mut leader, mut successor) = (TestLeader::new(), TestLeader::new());
+    leader.shard.tick_spool(Duration::ZERO, false).unwrap();
+    let coin = successor.mint(0);
+    cut_and_upload(&mut successor, Duration::ZERO);
+
+    leader.shard.finish_upload(Duration::ZERO, UploadOutcome::Diverged);
+    leader.shard.lead(Duration::ZERO, false);
+    successor.log.iter().for_each(|entry| leader.shard.apply(Duration::ZERO, entry, false));
+    leader.shard.lead(Duration::ZERO, true);
+    assert_eq!(leader.call(commit(&pay(coin, 1), 2)), Some(ShardReply::Accepted));
 }
 
 #[test]

@@ -23,8 +23,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// message unseen. Two histories may also have the same terms, and then only the machine can tell.
     pub(super) fn is_contradicted_by(&self, message: &Message) -> bool {
         let differs = |(index, term)| {
-            index <= self.raft.commit_index()
-                && self.raft.store().position(index).is_some_and(|own| own.term != term)
+            index <= self.raft.commit_index() && self.raft.term_at(index).is_some_and(|own| own != term)
         };
         let entries = message.entries.iter().map(|entry| (entry.index, entry.term));
         message.msg_type == MessageType::MsgAppend

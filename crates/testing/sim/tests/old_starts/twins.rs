@@ -63,7 +63,7 @@ fn wake_beside_a_laggard(is_vouched: bool) {
 
 #[test]
 fn a_true_vouch_does_not_cover_a_shard_that_is_born_on_a_stand_in() {
-    known_bug("vouch-beside-stand-in", LOST, || wake_beside_a_laggard(true));
+    wake_beside_a_laggard(true);
 }
 
 #[test]
