@@ -2,7 +2,8 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_majority_on_old_disks_refuses_until_the_newest_are_back`, `without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`,
-  `a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit`, `a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term`, and the
+  `a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit`, `a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term`,
+  `former_members_do_not_revive_a_shard`, `a_true_vouch_does_not_cover_a_shard_that_is_born_on_a_stand_in`, and the
   attacks `old-majority`, `old-majority-of-five` and `marked-revival`, with the planted bugs `rejoin-unread`, `trust-old-majority` and `ignore-highest-mark`.
 - **Cost:** Each node reads and replaces one small file in each store every second, and before each segment. No payment waits for that. Each sync of the log is followed by a write
   of 24 bytes to shared memory. A cluster waits for its archive at its first start, and after a majority of a shard's machines have rebooted. After a
@@ -24,10 +25,16 @@ Rejoining finds an acked payment only if some disk that acked it is current. Not
 
 - Nodes record [marks](../docs/replication.md#marks-when-a-majority-may-have-forgotten) in the archive, and a replica that cannot rely on the others' memory checks their answers against those.
   The refusal raises `rejoin_stalled`, which names the node and the remedy.
-- A leader that finds records in the archive that it lacks answers nothing, in later terms too. That also holds if the marks are lost, but only from its first upload on.
-- An audit does not count a replica that has not rejoined, or that has found the archive ahead of it.
+- A leader that finds records in the archive that it lacks answers nothing, and tells its followers. That also holds if the marks are lost, but only from its first upload on.
+- An audit does not count a replica that the archive is ahead of.
 
 We chose marks over a register in the archive that takes part in each commit. In a fuzzer, a register on a stale archive gave wrong answers in 213 seeds of 1,000. Marks can only make a shard wait.
+
+## Attempts that failed
+
+- At first a leader stayed fenced until the spool was trimmed. In the simulator, a deposed leader's late upload found its successor's segment, and it refused 131 payments when it led again. The fence now ends
+  when the successor's cut is applied.
+- At first only the leader knew. On real processes, a handover gave the shard a leader that denied an archived payment before its own first upload.
 
 ## Changed tests
 

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::Written;
-use tollgate_ledger::{Requester, ShardAudit, ShardReply, ShardRequest};
+use tollgate_ledger::{Divergence, Requester, ShardAudit, ShardReply, ShardRequest};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
 
@@ -40,6 +40,8 @@ pub enum LaneMessage {
     Full(GroupId),
     /// Like `Full`, but sent while the node has no disk space for more of the spool.
     DiskFull(GroupId),
+    /// A leader sends this repeatedly to every member while the archive has payments that the shard lacks.
+    Diverged(GroupId, Divergence),
     /// A leader asks a voter to look for a file in the archive.
     Witness(GroupId, Box<Written>),
     /// The voter has found it. A voter that has not says nothing.
@@ -105,6 +107,7 @@ impl LaneMessage {
             | Self::Recall { group, .. }
             | Self::Full(group)
             | Self::DiskFull(group)
+            | Self::Diverged(group, _)
             | Self::Witness(group, _)
             | Self::Witnessed(group, _)
             | Self::Locate { group, .. }

@@ -24,8 +24,8 @@ pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardReques
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{
-    Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats, Upload,
-    UploadOutcome, UploadTuning,
+    Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
+    Upload, UploadOutcome, UploadTuning,
 };
 pub use state::{ShardAudit, ShardState};
 pub use tollgate_coins::{TagKey, prefetch};

@@ -9,6 +9,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
 use tollgate_topology::{ClientId, IdRange, Now};
 
+use crate::Divergence;
 use crate::proposer::{Ceiling, Proposer, Replies};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
@@ -204,6 +205,18 @@ impl<H: History> Shard<H> {
     /// Whether the archive has shown accepted payments that this state lacks. A leader then answers and seals nothing.
     pub fn has_diverged(&self) -> bool {
         self.uploader.has_diverged(self.state.spool())
+    }
+
+    /// What a leader that has diverged must tell its followers, or each would serve until its own first upload.
+    pub fn divergence(&self) -> Option<Divergence> {
+        self.uploader.diverged_at.filter(|_| self.proposer.is_some() && self.has_diverged())
+    }
+
+    /// It has no effect on a replica whose spool is at another point, as it is if the sender had only been deposed.
+    pub fn learn_divergence(&mut self, divergence: Divergence) {
+        if !self.has_diverged() {
+            self.uploader.diverged_at = Some(divergence);
+        }
     }
 
     /// What a leader wants sealed next, so that its horizon may rise to `target`. The caller must read that part of the

@@ -29,10 +29,11 @@ async fn spend_after_a_backup(absent: &[usize]) -> (TestCluster, Input, [SignedP
     absent.iter().for_each(|&node| cluster.local.node_mut(node).kill());
     let rivals = [(); 2].map(|()| cluster.sign(&with_home(&shard, cluster.draft(&[coin]))));
     cluster.via(0).submit(&rivals[0]).await.unwrap();
-    let is_archived = async || {
-        let stats = [cluster.admin(0).stats().await.ok()?, cluster.admin(1).stats().await.ok()?];
-        stats.iter().all(|it| it.spool_records == 0).then_some(())
-    };
+    // The first segment holds the mint.
+    let segment =
+        "epochs/000000/streams/00000000/0000000000000000/00000000000000000001-00000000000000000001.parquet";
+    let is_archived =
+        async || cluster.local.archive_dirs().iter().all(|it| it.join(segment).exists()).then_some(());
     eventually("the payment to be archived", is_archived).await;
     cluster.local.kill_all();
     (cluster, coin, rivals)
@@ -90,7 +91,7 @@ async fn a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit() 
     wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "the archive shows that node-").await;
     assert_refuses(&cluster, &rivals).await;
     let problems = cluster.admin(0).audit().await.unwrap().problems;
-    assert!(problems.iter().any(|it| it.contains("on old disks")), "{problems:?}");
+    assert!(problems.iter().any(|it| it.contains("has no leader")), "{problems:?}");
 }
 
 #[tokio::test]
@@ -101,6 +102,9 @@ async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
     }
     swap_disks(&mut cluster, &[0, 1, 2]);
     wait_for_alarm(&cluster, AlarmKind::ArchiveMismatch, "has stopped serving").await;
+    // A replica is left out of the audit once it knows.
+    let all_know = async || (cluster.admin(0).audit().await.ok()?.replicas == 5 * 3).then_some(());
+    eventually("every replica of the shard to know", all_know).await;
     assert_refuses(&cluster, &rivals).await;
 }
 

@@ -27,7 +27,7 @@ pub use self::page::SpoolPlace;
 use self::page::{OpenPage, PageSummary};
 use self::slice::SlicePage;
 pub use self::slice::{SpoolSlice, SpoolStart};
-pub use self::uploader::{Upload, UploadOutcome, UploadTuning};
+pub use self::uploader::{Divergence, Upload, UploadOutcome, UploadTuning};
 pub(crate) use self::uploader::{UploadStep, Uploader};
 
 /// Summaries of pages in one piece of a checkpoint.

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::Expiry;
@@ -60,6 +61,10 @@ pub enum UploadOutcome {
     Diverged,
 }
 
+/// The position of a spool's front, and its cut, at an upload that found other records in the archive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Divergence((u64, Option<SpoolCut>));
+
 pub(crate) enum UploadStep {
     LogCut(SpoolCut),
     Upload(Upload),
@@ -77,8 +82,8 @@ pub(crate) struct Uploader {
     overdue_before: u64,
     /// A position that the spool had reached at this time, and that was still not archived when last checked.
     unarchived: (u64, Now),
-    /// The spool's front and cut at the last upload that reached the archive, if that found other records.
-    diverged_at: Option<(u64, Option<SpoolCut>)>,
+    /// Set if the last upload that reached the archive found other records, or a leader has said so of its own.
+    pub diverged_at: Option<Divergence>,
 }
 
 impl Uploader {
@@ -93,7 +98,7 @@ impl Uploader {
 
     /// A replica that had only been deposed finds its successor's cut in the log, and that ends the suspicion.
     pub fn has_diverged(&self, spool: &Spool) -> bool {
-        self.diverged_at == Some((spool.front().place().position, spool.cut))
+        self.diverged_at == Some(Divergence((spool.front().place().position, spool.cut)))
     }
 
     /// Returns the next step if one is due. Only a leader calls this.
@@ -141,7 +146,7 @@ impl Uploader {
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
         self.diverged_at = match outcome {
-            UploadOutcome::Diverged => Some(self.stepped_at),
+            UploadOutcome::Diverged => Some(Divergence(self.stepped_at)),
             UploadOutcome::Failed => self.diverged_at,
             UploadOutcome::Stored { .. } | UploadOutcome::Idle => None,
         };

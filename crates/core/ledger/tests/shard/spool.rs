@@ -137,6 +137,10 @@ fn a_leader_that_the_archive_is_ahead_of_answers_nothing_even_in_its_next_term()
     let refused = Some(ShardReply::Busy(RetryReason::ArchiveUnavailable));
     assert_eq!(leader.call(commit(&pay(coin, 1), 2)), refused);
 
+    let mut successor = TestLeader::new();
+    successor.shard.learn_divergence(leader.shard.divergence().unwrap());
+    assert_eq!(successor.call(commit(&mint(1), 3)), refused);
+
     [false, true].into_iter().for_each(|leads| leader.shard.lead(later, leads));
     leader.shard.tick_spool(later, false);
     leader.round();
