@@ -22,5 +22,5 @@ Other commands could run late too. A lane now drops a command whose caller has g
 
 ## Changed tests
 
-`a_finished_vouch_does_not_reach_a_later_start`, `a_vouch_covers_only_the_start_that_is_running`, `a_vouch_needs_no_directory_and_ends_with_the_process`, the refusals in `damaged_log.rs` and the attack `lingering-vouch` now list
+`a_finished_vouch_does_not_reach_a_later_start`, `a_vouch_covers_only_the_start_that_is_running`, `a_vouch_needs_no_directory_and_ends_with_the_process`, the vouches in `damaged_log.rs`, `giving_up.rs` and `old_views.rs`, and the attack `lingering-vouch` now list
 the starts before they vouch. They assert what they did before. The third and the last also repeat the vouch after the restart.

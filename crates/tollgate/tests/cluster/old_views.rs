@@ -60,8 +60,8 @@ async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_show
     let vouch_here =
         async |admin: &Admin| first_answer(async || admin.vouch_here(&Default::default()).await).await;
     assert_eq!(vouch_here(&thief).await, "directory_unavailable");
-    let for_all = Vouch { node: None, seconds: 300 };
-    let (vouch, list, audit) = tokio::join!(thief.vouch(&for_all), thief.credentials(), thief.audit());
+    let for_any = Vouch { starts: Vec::new(), seconds: 300 };
+    let (vouch, list, audit) = tokio::join!(thief.vouch(&for_any), thief.credentials(), thief.audit());
     assert_eq!([code(vouch), code(list), code(audit)], ["directory_unavailable"; 3]);
     assert_eq!(open_feed(&cluster, 2, &leaked).await, Code::Unavailable);
 
@@ -72,6 +72,7 @@ async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_show
 
     // The rightful admin needs no directory either, even with a token that this node had never heard of.
     eventually("both nodes to take a vouch", async || {
+        let for_all = Vouch { starts: heir.starts(None).await.ok()?, seconds: 300 };
         heir.vouch(&for_all).await.ok().filter(|it| it.len() == 2)
     })
     .await;
