@@ -26,6 +26,7 @@ Rejoining finds an acked payment only if some disk that acked it is current. Not
 - Nodes record [marks](../docs/replication.md#marks-when-a-majority-may-have-forgotten) in the archive, and a replica that cannot rely on the others' memory checks their answers against those.
   The refusal raises `rejoin_stalled`, which names the node and the remedy.
 - A leader that finds records in the archive that it lacks answers nothing, and tells its followers. That also holds if the marks are lost, but only from its first upload on.
+- A node is not ready while a replica is still in doubt. It could be, and then refused a vouch.
 - An audit does not count a replica that the archive is ahead of.
 
 We chose marks over a register in the archive that takes part in each commit. In a fuzzer, a register on a stale archive gave wrong answers in 213 seeds of 1,000. Marks can only make a shard wait.
@@ -41,3 +42,5 @@ We chose marks over a register in the archive that takes part in each commit. In
 - `a_mismatch_raises_an_alarm_and_stops_the_trimming` needs a shard that accepts a payment after all its disks have gone back, which the fix prevents. It now deletes the marks, and hides the
   streams until the payment is accepted. Its assertions are unchanged.
 - The attack `revival` deletes the marks in half of its runs. Otherwise they would hide the planted bug `no-outside-query`.
+- Attacks begin two seconds after the founders start, and take the cluster to be formed by then. Forming now reads the marks, from a simulated archive that may take seconds. So those first reads are
+  answered at once in attacks, though not in storms. Without that, seed 6 of `lost-transfer` and of `rivals-amid-handovers` failed.

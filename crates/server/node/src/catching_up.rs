@@ -26,7 +26,7 @@ pub async fn catch_up(node: &Node) {
     let (mut backlogs, mut last_busy) = (BTreeMap::<GroupId, Backlog>::new(), Instant::now());
     loop {
         let mut is_ready = !node.is_being_rebuilt() && !is_out_of_touch(node, &stats);
-        for ReplicaStatus { group, phase, route, applied, lag, .. } in
+        for ReplicaStatus { group, phase, route, applied, lag, is_in_doubt, .. } in
             stats.replicas.iter().map(|it| &it.status)
         {
             is_ready &= match phase {
@@ -36,7 +36,8 @@ pub async fn catch_up(node: &Node) {
                     if remains {
                         last_busy = Instant::now();
                     }
-                    !remains
+                    // A short backlog may still hold what an old disk had forgotten.
+                    !remains && !is_in_doubt
                 }
                 // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
                 Phase::Receiving { .. } => route.is_none(),

@@ -19,22 +19,27 @@ const A_WHILE: Duration = Duration::from_secs(4);
 async fn spend_after_a_backup(absent: &[usize]) -> (TestCluster, Input, [SignedPayment; 2]) {
     let settings = vec![("archive_interval_s".into(), "0.2".into())];
     let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
-    let shard = cluster.shards().await.remove(0);
-    let coin = cluster.coin_on(&shard, &cluster.alice).await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
     cluster.wait_until_archived().await;
     cluster.local.stop().await;
     cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("other")));
     cluster.local.start().await.unwrap();
 
     absent.iter().for_each(|&node| cluster.local.node_mut(node).kill());
-    let rivals = [(); 2].map(|()| cluster.sign(&with_home(&shard, cluster.draft(&[coin]))));
+    let rivals = [(); 2].map(|()| cluster.sign(&with_home(&shards[0], cluster.draft(&[coin]))));
     cluster.via(0).submit(&rivals[0]).await.unwrap();
-    // The first segment holds the mint.
-    let segment =
-        "epochs/000000/streams/00000000/0000000000000000/00000000000000000001-00000000000000000001.parquet";
-    let is_archived =
-        async || cluster.local.archive_dirs().iter().all(|it| it.join(segment).exists()).then_some(());
-    eventually("the payment to be archived", is_archived).await;
+    // A shard that had forgotten nothing would go on with the backups, and its disks from before them would then be old.
+    for shard in &shards[1..] {
+        cluster.coin_on(shard, &cluster.alice).await;
+    }
+    for (shard, store) in shards.iter().flat_map(|it| cluster.local.archive_dirs().map(|store| (it, store))) {
+        // The first shard's first segment holds the coin's mint.
+        let (group, at) = (shard.group, u8::from(shard.group == shards[0].group));
+        let segment =
+            store.join(format!("epochs/000000/streams/{group}/{:016}/{at:020}-{at:020}.parquet", 0));
+        eventually("the payments to be archived", async || segment.exists().then_some(())).await;
+    }
     cluster.local.kill_all();
     (cluster, coin, rivals)
 }
@@ -103,8 +108,12 @@ async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
     swap_disks(&mut cluster, &[0, 1, 2]);
     wait_for_alarm(&cluster, AlarmKind::ArchiveMismatch, "has stopped serving").await;
     // A replica is left out of the audit once it knows.
-    let all_know = async || (cluster.admin(0).audit().await.ok()?.replicas == 5 * 3).then_some(());
-    eventually("every replica of the shard to know", all_know).await;
+    let all_know = async || {
+        let audit = cluster.admin(0).audit().await.ok()?;
+        let is_led = !audit.problems.iter().any(|it| it.contains("has no leader"));
+        (is_led && audit.replicas == 0).then_some(())
+    };
+    eventually("every replica to know", all_know).await;
     assert_refuses(&cluster, &rivals).await;
 }
 

@@ -17,6 +17,7 @@ use crate::world::World;
 pub const SHARD: GroupId = GroupId::shard(0, 0);
 /// Long enough for a few round trips and syncs, and too short for any timeout.
 pub const MOMENT: Duration = Duration::from_millis(150);
+const FORMED_AFTER: Duration = Duration::from_secs(2);
 const WAIT_LIMIT: Duration = Duration::from_secs(30);
 
 pub struct AttackScript<'a> {
@@ -25,9 +26,11 @@ pub struct AttackScript<'a> {
 
 impl<'a> AttackScript<'a> {
     pub fn set(world: &'a mut World) -> Self {
+        // The founders cannot rejoin until they have read their marks, and every script begins with a formed cluster.
+        world.archive.marks_are_quick_until = FORMED_AFTER;
         world.start_founders();
         let mut script = Self { world };
-        script.wait(Duration::from_secs(2));
+        script.wait(FORMED_AFTER);
         script
     }
 
