@@ -44,3 +44,4 @@ We chose marks over a register in the archive that takes part in each commit. In
 - The attack `revival` deletes the marks in half of its runs. Otherwise they would hide the planted bug `no-outside-query`.
 - Attacks begin two seconds after the founders start, and take the cluster to be formed by then. Forming now reads the marks, from a simulated archive that may take seconds. So those first reads are
   answered at once in attacks, though not in storms. Without that, seed 6 of `lost-transfer` and of `rivals-amid-handovers` failed.
+- The first 300 storms had to reach `directory: dropping a lost replica`, and with marks they take other courses and none does. The new attack `removed-voter` now fails unless it reaches that branch.

@@ -24,7 +24,6 @@ const MUST_BE_REACHED: &[&str] = &[
     "proposer: parked requests evicted",
     "proposer: parked requests sent on to the next leader",
     "proposer: the log overruled the screening",
-    "directory: dropping a lost replica",
     "directory: node back after being given up",
     "directory: node replaced by a join",
     "directory: replacing a silent replica",

@@ -214,3 +214,16 @@ pub fn forgotten_swap(script: &mut AttackScript) {
     script.world.crash(server);
     script.world.start(server);
 }
+
+/// A voter dies, and the operator removes it. Few storms get that far, since a repair usually comes first.
+pub fn removed_voter(script: &mut AttackScript) {
+    let [leader, _, dead] = script.members();
+    script.destroy(dead);
+    let remove = DirectoryCommand::Remove { nodes: vec![dead], accept_loss: Vec::new() };
+    script.repeat(
+        "the directory to drop the voter",
+        |script| script.world.command(0, remove.clone()),
+        |script| script.has_reached("directory: dropping a lost replica"),
+    );
+    script.pay(leader);
+}
