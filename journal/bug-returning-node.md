@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_node_finds_a_directory_whose_leader_joined_while_it_was_down` and `a_node_that_has_heard_from_nobody_is_not_ready`, in the cluster tests.
-- **Cost:** A node that does not hear from the directory makes two calls a second. One that has reached no other node since its start is not ready.
+- **Cost:** A node that does not hear from the directory makes up to three calls a second. One that has reached no other node since its start is not ready.
 
 ## How it showed
 
@@ -14,10 +14,11 @@ Addresses come from the directory. The node was told which ID led the directory,
 
 ## The fix
 
-While a lane hears nothing from the directory, its node calls one member and one seed each second, in turn, and takes any view that is newer than its own. A call needs no ID, so it also reaches a node whose disk has been replaced.
+While a lane hears nothing from the directory, its node calls one member, one seed and one newcomer that has dialled it each second, in turn, and takes any view that is newer than its own. A call needs no ID, so it also reaches a node whose disk has been replaced.
 Readiness waits for the directory or for one such answer. It does not insist on the directory, since a load balancer would then remove every node that restarts while that is down.
 
-The simulator now drops a message whose sender lacks the address, and makes the same calls.
+The simulator now drops a message whose sender lacks the address, and makes the same calls. It showed at once that the first fix, which asked only members and seeds, was not enough:
+in seed 68 of `old-view`, the only live node that the survivor knew of was a newcomer which led its shard.
 
 ## Changed tests
 

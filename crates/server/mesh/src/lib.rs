@@ -96,6 +96,17 @@ impl Mesh {
         self.hub.set_addresses(addresses);
     }
 
+    /// The addresses of the nodes that have dialled this one, and are not in its address book.
+    pub fn newcomers(&self) -> Vec<String> {
+        let table = self.hub.peer_table();
+        table
+            .peers
+            .values()
+            .filter(|peer| !table.grid.contains(peer.node))
+            .map(|peer| peer.address())
+            .collect()
+    }
+
     /// Queues what `write` appends, from any thread, without blocking.
     pub fn send(&self, to: NodeId, lane_key: u8, options: SendOptions, write: impl FnOnce(&mut Vec<u8>)) {
         self.batch().send(to, lane_key, options, write);

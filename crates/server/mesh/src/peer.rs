@@ -74,6 +74,10 @@ impl Peer {
         self.slowness_us.store(slowness.0, Relaxed);
     }
 
+    pub fn address(&self) -> String {
+        self.state.lock().address.clone()
+    }
+
     pub fn set_address(&self, address: String) {
         self.state.lock().address = address;
     }

@@ -1,6 +1,6 @@
 //! The audit: collects the totals of every replica of every shard, and checks that they agree and add up.
 //!
-//! It needs each shard's leader and a majority in that leader's term, and no directory. Replicas without a leader can
+//! It needs each shard's leader and a majority in that leader's term, and no leader of the directory. Replicas without a leader can
 //! agree on a state that lacks the last accepted payments. The voters that it could not count are named in its result.
 
 use std::collections::BTreeSet;

@@ -112,7 +112,8 @@ pub async fn ask(
 }
 
 /// Finds the directory for lanes that do not hear from it. Addresses come from the directory, so a node that has missed a
-/// join has none for a newcomer that leads it. This asks the members that it knows of and the seeds, in turn.
+/// join has none for a newcomer that leads it. This asks the members that it knows of, the seeds, and any newcomers that
+/// have dialled it, in turn.
 pub async fn search_for_directory(node: Arc<Node>) {
     for turn in node.id.0 as usize.. {
         sleep(SEARCH_EVERY).await;
@@ -121,12 +122,10 @@ pub async fn search_for_directory(node: Arc<Node>) {
         }
         let view = node.view.borrow().clone();
         let others = view.nodes.iter().filter(|it| it.id != node.id && !it.lifecycle.is_retired());
-        let members = Vec::from_iter(others.map(|it| &it.profile.peer_address));
+        let members = Vec::from_iter(others.map(|it| it.profile.peer_address.clone()));
         // One of each, since most members of an old view may be gone.
-        let seeds = &node.config.seeds;
-        let member = turn.checked_rem(members.len()).map(|position| members[position]);
-        let seed = turn.checked_rem(seeds.len()).map(|position| &seeds[position]);
-        for address in member.into_iter().chain(seed) {
+        let kinds = [&members, &node.config.seeds, &node.mesh.newcomers()];
+        for address in kinds.iter().filter_map(|all| Some(&all[turn.checked_rem(all.len())?])) {
             // One that hangs must not hold up the next turn.
             tokio::spawn(ask_the_way(node.clone(), address.clone()));
         }

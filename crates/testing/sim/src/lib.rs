@@ -17,6 +17,7 @@
 //!
 //! It leaves out signatures, TLS, admission and the real storage, which have tests of their own.
 
+mod addresses;
 mod archive;
 mod archive_checker;
 mod attacks;

@@ -76,6 +76,11 @@ pub struct Cut {
 }
 
 impl Cut {
+    /// Whether it stops everything that the sender sends to the receiver.
+    pub fn parts(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.only.is_none() && self.from.contains(&sender) && self.to.contains(&receiver)
+    }
+
     fn blocks(&self, sender: NodeId, receiver: NodeId, message: &LaneMessage) -> bool {
         let group = if let LaneMessage::Replica(message, _) = message { Some(message.group()) } else { None };
         self.from.contains(&sender)
@@ -122,6 +127,9 @@ pub struct Packet {
 
 impl World {
     pub fn send(&mut self, from: NodeId, to: NodeId, mut message: LaneMessage) {
+        if !self.has_address(from, to) {
+            return tollgate_probe::reached("network: dropped for want of an address");
+        }
         if self.rng.chance(ENCODED_SHARE) {
             let bytes = borsh::to_vec(&message).expect("writing to memory cannot fail");
             let decoded: LaneMessage = borsh::from_slice(&bytes).expect("a message can be read back");

@@ -60,6 +60,8 @@ pub struct World {
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
     pub tap: Option<Tap>,
+    /// Whether the operator keeps the nodes' `seeds` up to date, as the deployment guide asks.
+    pub has_live_seeds: bool,
     pub narrow_links: Option<NarrowLinks>,
     /// While this is set, each request to a shard and each reply is lost, copied or delayed by itself.
     pub is_scrambling: bool,
@@ -126,6 +128,7 @@ impl World {
             joining: BTreeMap::new(),
             cuts: Vec::new(),
             tap: None,
+            has_live_seeds: true,
             narrow_links: None,
             is_scrambling: false,
             clients: Clients::default(),

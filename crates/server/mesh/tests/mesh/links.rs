@@ -123,6 +123,7 @@ async fn a_stranger_is_answered_at_the_address_that_it_gave() {
     stranger.reach(&a, REPLICATION).await;
 
     a.mesh.set_addresses([a.entry()]);
+    assert_eq!(a.mesh.newcomers(), [stranger.entry().1]);
     a.proxy.cut(stranger.listener.ip());
     a.reach(&stranger, REPLICATION).await;
 }

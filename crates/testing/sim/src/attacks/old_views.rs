@@ -14,12 +14,14 @@ const SEARCH_LIMIT: Duration = Duration::from_secs(10);
 
 /// The node still holds a replica of the shard, whose other members know where the directory is.
 pub fn old_view(script: &mut AttackScript) {
+    script.world.has_live_seeds = false;
     let survivor = outlive_the_founders(script, false);
     expect_newer_view(script, survivor);
 }
 
 /// Like [`old_view`], but every node that its tombstone of the directory names is dead too.
 pub fn old_tombstone(script: &mut AttackScript) {
+    script.world.has_live_seeds = false;
     let survivor = outlive_the_founders(script, false);
     let (named, unnamed) = (script.world.servers[5].node.expect("it has joined"), add_node(script, 6));
     let replace = ChangeKind::Move { from: Some(named), to: unnamed };
@@ -29,7 +31,8 @@ pub fn old_tombstone(script: &mut AttackScript) {
     expect_newer_view(script, survivor);
 }
 
-/// The node holds no replica, but its tombstone of the directory names the node that took its place.
+/// The node holds no replica, but its tombstone of the directory names the node that took its place. Only a seed has
+/// that node's address.
 pub fn departed_directory(script: &mut AttackScript) {
     let survivor = outlive_the_founders(script, true);
     // Otherwise the planner could give it a replica again, whose members would lead it to the directory.
