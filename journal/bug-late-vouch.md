@@ -18,7 +18,8 @@ The node that received the command asked which starts were running when it carri
 
 The command line first lists the running starts, which has no effect, and then names them in its vouch. It gives up if the list comes more than 15 s after the command began. `--here` refuses to take its nodes from the variable.
 
-Other commands could run late too. A lane now drops a command whose caller has gone, which covers a node that was loading. For a paused node, see [late commands](bug-late-command.md).
+Other commands waited at a loading node in the same queue. A lane now drops a command whose caller has gone. At a paused node, a change of settings whose caller had timed out was not carried out in four tries of four.
+A command whose connection stays open, as behind a proxy, can still run late. None of the others depends on which process is running.
 
 ## Changed tests
 

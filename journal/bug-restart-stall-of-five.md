@@ -16,3 +16,7 @@ A rejoining replica waited for every other voter.
 
 It now does without a silent voter if every majority has another member that has answered and has itself rejoined. [That trusts no disk.](../docs/replication.md#five-replicas) A silent learner is still waited for.
 With two of five down, or two restarting at once while one is down, [the stall remains](bug-restart-stall.md). The models of rejoining do not have this rule; only the simulator checks it.
+
+## Changed tests
+
+The attack `unclosed-split` needs a replica of five that cannot rejoin, or it does not catch the planted bug `close-only-if-applied`. That replica now fails to hear a second voter.

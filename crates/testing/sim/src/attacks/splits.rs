@@ -87,7 +87,7 @@ pub fn torn_creation(script: &mut AttackScript) {
 
 /// The source shard keeps its members while the split is open, so a leader that cannot close it prevents its repair.
 pub fn unclosed_split(script: &mut AttackScript) {
-    let [leader, _, _, laggard, dead] = script.members();
+    let [leader, _, unheard, laggard, dead] = script.members();
     let at = script.world.raft_checker.groups[&SHARD].range.last / 2;
     let new_shard = SHARD.new_shard_at(at);
     script.silence_directory();
@@ -116,6 +116,8 @@ pub fn unclosed_split(script: &mut AttackScript) {
 
     script.destroy(dead);
     script.world.cuts.retain(|cut| cut.only != Some(new_shard));
+    // If all three others answered, the follower would rejoin the new shard without the dead voter.
+    script.world.cuts.push(Cut { from: vec![unheard], to: vec![laggard], only: Some(new_shard) });
     script.wait_for("the new shard's leader", |script| script.has_leader(new_shard));
     script.order(SHARD, ChangeKind::Drop(dead), |members| members.on(dead).is_none());
 }

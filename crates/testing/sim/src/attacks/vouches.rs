@@ -84,16 +84,16 @@ pub fn unsynced_start(script: &mut AttackScript) {
 pub fn old_disk_of_five(script: &mut AttackScript) {
     let [leader, holder, old, laggard, other_laggard] = script.members();
     let backup = script.back_up(old);
-    // No mark may help.
-    script.world.archive.down_until = Duration::MAX;
     script.link_only(&[(leader, holder), (leader, old)]);
     let payment = script.pay(leader);
 
     script.world.crash(script.server(leader));
-    script.link_only(&[(old, laggard), (old, other_laggard), (laggard, other_laggard)]);
-    script.wait(Duration::from_secs(1));
-    script.world.archive.down_until = Duration::ZERO;
+    // It finds no marks there, so only the rule under test can hold it back.
+    script
+        .world
+        .mount_copy_of_archive(script.server(old), script.world.event_queue.now() + Duration::from_secs(6));
     script.roll_back(old, backup);
+    script.link_only(&[(old, laggard), (old, other_laggard), (laggard, other_laggard)]);
     script.keep_asking_status(&[old, laggard], payment);
 
     script.world.cuts.clear();
