@@ -127,6 +127,7 @@ impl World {
 
     /// Reads the archive from its roots, as a reader with no cluster would. The spools must be drained.
     pub fn audit_archive(&mut self) {
+        self.audit_stores();
         let ArchiveChecker { roots, timestamps, cut, .. } = &self.archive_checker;
         let (mut cursors, mut found) = (roots.clone(), BTreeSet::new());
         while let Some(cursor) = cursors.pop() {

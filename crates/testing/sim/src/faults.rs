@@ -58,8 +58,9 @@ pub enum Fault {
     ArchiveOutage,
     /// The same, while the node is nearly out of disk.
     FullDisk,
-    /// The node finds a copy of the archive at the archive's path.
+    /// The node, and perhaps others, find copies of the archive's stores at their paths.
     CopiedArchive,
+    LostArchivedFiles,
     ClockLeap,
     ClockPace,
     /// The wall clocks of one node, several or all jump by up to a year, and are later corrected.
@@ -95,6 +96,7 @@ impl Fault {
         Self::ArchiveOutage,
         Self::FullDisk,
         Self::CopiedArchive,
+        Self::LostArchivedFiles,
         Self::ClockLeap,
         Self::ClockPace,
         Self::WallClockJump,
@@ -236,7 +238,8 @@ impl World {
                 self.later(outage, FaultStep::FreeMemory(victim));
             }
             Fault::ArchiveOutage => self.archive.down_until = self.archive.down_until.max(time + 2 * outage),
-            Fault::CopiedArchive => self.mount_copy_of_archive(victim, time + 2 * outage),
+            Fault::CopiedArchive => self.mount_copies_of_archive(victim, time + 2 * outage),
+            Fault::LostArchivedFiles => self.lose_archived_files(),
             Fault::FullDisk => {
                 self.archive.down_until = self.archive.down_until.max(time + outage);
                 self.feed_all(victim, || SimInput::DiskFull(true));

@@ -20,6 +20,7 @@
 mod addresses;
 mod archive;
 mod archive_checker;
+mod archive_stores;
 mod attacks;
 mod claims;
 mod clients;

@@ -6,6 +6,11 @@ use tollgate_sim::{Attack, run, run_all, run_attack, run_hostile};
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
     "archive: a cut held payments",
+    "archive: a store lost files",
+    "archive: a write into a gap was refused",
+    "archive: machines had copies of their own",
+    "archive: machines shared a copy of one store",
+    "archive: machines shared old copies of both stores",
     "archive: a write found no witnesses",
     "archive: an upload went to a copy",
     "archive: uploads overlapped",

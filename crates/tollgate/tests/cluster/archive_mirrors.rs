@@ -10,6 +10,7 @@ use tempfile::TempDir;
 use tollgate_admin::AlarmKind;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Store, names};
 use tollgate_client::FoundPayment;
+use tollgate_known_bug::known_bug_async;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, Expiry, PaymentStatus, SignedPayment};
 use tollgate_topology::IdRange;
 
@@ -181,4 +182,21 @@ async fn a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired() {
     // One true store is enough to answer from, even for a node that has never had the other since it started.
     cluster.mount(&[0], &[fork[0].clone(), stores[1].clone()]).await;
     eventually("an answer from the mirror", async || status_at(&cluster, 0).await).await;
+}
+
+/// The nodes see just what they would if an operator had moved the archive, and had yet to tell the third node.
+#[tokio::test]
+async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shard = cluster.shards().await.remove(0);
+    cluster.local.stop().await;
+    let copies = cluster.copy_stores();
+    cluster.mount(&[1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    known_bug_async("complete-copies", "the record is only in the copies", async {
+        cluster.wait_until_archived().await;
+        let kept = cluster.payments_in(&cluster.local.archive_dir()).await;
+        assert_eq!(kept, Some(1), "the record is only in the copies");
+    })
+    .await;
 }
