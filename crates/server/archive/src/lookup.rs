@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, ExpirySpan, StreamCursor, expiry, names};
 use tollgate_payment::PaymentId;
 use tollgate_topology::FineRange;
@@ -91,17 +91,12 @@ impl Archive {
     }
 
     async fn fetch_in(&self, epoch: u32, id: &PaymentId, serial: u64) -> Result<Option<(u32, Accepted)>> {
-        // Each stream that has held this ID was split from the one before, so their names and serials both ascend.
-        let home = |origins: &[StreamCursor]| {
-            let held = origins.iter().filter(|origin| origin.range.contains(id) && origin.serial < serial);
-            held.map(StreamCursor::shard).max()
-        };
         let known = self.origins.get(&names::streams(epoch)).unwrap_or_default();
-        let mut shard = home(&known);
+        let mut shard = home(&known, id, serial);
         let mut found = self.fetch_from(epoch, shard, id, serial).await?;
         if found.is_none() {
-            // The shard may have split since the streams were last listed.
-            let fresh = home(&self.list_origins(epoch, &known).await?);
+            // The stream may be one whose origin has not been read yet.
+            let fresh = self.find_home(epoch, &known, id, serial).await?;
             if fresh != shard {
                 shard = fresh;
                 found = self.fetch_from(epoch, shard, id, serial).await?;
@@ -129,16 +124,29 @@ impl Archive {
         Ok(None)
     }
 
-    /// The origin of every stream of an epoch. Only those not `known` are read.
-    async fn list_origins(&self, epoch: u32, known: &[StreamCursor]) -> Result<Arc<Vec<StreamCursor>>> {
-        let folder = names::streams(epoch);
-        let mut shards = self.store.numbered_folders(&folder, 16).await?;
-        shards.retain(|shard| known.iter().all(|origin| origin.shard() != *shard));
-        let read = |shard| async move { self.read_small::<StreamCursor>(&names::origin(epoch, shard)).await };
-        let new: Vec<_> = stream::iter(shards).map(read).buffered(ORIGIN_READS_AT_ONCE).try_collect().await?;
-        let origins: Arc<Vec<_>> = Arc::new(known.iter().copied().chain(new.into_iter().flatten()).collect());
-        self.origins.insert(&folder, origins.clone(), size_of_val(&origins[..]));
-        Ok(origins)
+    /// The stream that has this payment, if any does. Origins are read from the ID's own prefix downwards, and only until
+    /// one fits, so the first look-up does not have to read those of all streams.
+    async fn find_home(
+        &self,
+        epoch: u32,
+        known: &[StreamCursor],
+        id: &PaymentId,
+        serial: u64,
+    ) -> Result<Option<u32>> {
+        let (folder, mut origins) = (names::streams(epoch), known.to_vec());
+        let mut unread = self.store.numbered_folders(&folder, 16).await?;
+        unread.retain(|&shard| shard <= id.prefix() && known.iter().all(|origin| origin.shard() != shard));
+        let read =
+            |&shard| async move { self.read_small::<StreamCursor>(&names::origin(epoch, shard)).await };
+        for shards in unread.rchunks(ORIGIN_READS_AT_ONCE) {
+            if home(&origins, id, serial) > shards.last().copied() {
+                break;
+            }
+            origins.extend(try_join_all(shards.iter().map(read)).await?.into_iter().flatten());
+            // The caller may run out of time, so what has been read is kept at once.
+            self.origins.insert(&folder, Arc::new(origins.clone()), size_of_val(&origins[..]));
+        }
+        Ok(home(&origins, id, serial))
     }
 
     async fn find_row<R: Row>(
@@ -163,4 +171,10 @@ impl Archive {
         let bytes = self.store.get_range(name, group.range()).await?.ok_or_else(|| Error::missing(name))?;
         Ok(group.decode::<R>(name, bytes)?.into_iter().find(|row| row.key() == *key))
     }
+}
+
+/// Each stream that has held this ID was split from the one before, so their names and serials both ascend.
+fn home(origins: &[StreamCursor], id: &PaymentId, serial: u64) -> Option<u32> {
+    let held = origins.iter().filter(|origin| origin.range.contains(id) && origin.serial < serial);
+    held.map(StreamCursor::shard).max()
 }

@@ -1,13 +1,16 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
-use std::{fs::File, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::task::{Context, Poll};
+use std::{fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
     memory::InMemory, path::Path, prefix::PrefixStore,
 };
+
+use tokio::sync::Semaphore;
 
 use crate::{Error, Result, archive::compute, cache::Cache};
 
@@ -16,12 +19,20 @@ const MAX_DOUBLINGS: u32 = 5;
 /// Enough to remember the time limits of about a thousand slow files.
 const DOUBLINGS_BYTES: usize = 512 << 10;
 
+/// A call to a mount that hangs keeps its thread, whatever the time limit. Without a bound such calls would take all 512
+/// threads of the runtime, and with them the other stores and the decoding of spools.
+const DIRECTORY_CALLS_AT_ONCE: usize = 48;
+/// As many names as S3 gives in one response.
+const LISTING_PAGE: usize = 1000;
+
 /// Where an archive lives. Cloning it is cheap.
 #[derive(Debug, Clone)]
 pub struct Store {
     objects: Arc<dyn ObjectStore>,
     limit: Duration,
     directory: Option<PathBuf>,
+    /// Set for a directory, each of whose calls takes a blocking thread.
+    threads: Option<Arc<Semaphore>>,
     pub(crate) discards_tables: bool,
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
@@ -31,7 +42,7 @@ impl Store {
     /// Any store that honours create-only puts, and whose listings show every finished put.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
         let (limit, doublings) = (Duration::from_secs(30), Arc::new(Cache::new(DOUBLINGS_BYTES)));
-        Self { objects, limit, directory: None, discards_tables: false, doublings }
+        Self { objects, limit, directory: None, threads: None, discards_tables: false, doublings }
     }
 
     /// For measurements only. It reports every Parquet file as stored and keeps none, so all payments are lost. The
@@ -46,7 +57,8 @@ impl Store {
             return Err(Error::missing(&path.display().to_string()));
         }
         let files = LocalFileSystem::new_with_prefix(path).map_err(|source| Error::Unreadable { source })?;
-        Ok(Self { directory: Some(path.into()), ..Self::new(Arc::new(files.with_fsync(true))) })
+        let threads = Some(Arc::new(Semaphore::new(DIRECTORY_CALLS_AT_ONCE)));
+        Ok(Self { directory: Some(path.into()), threads, ..Self::new(Arc::new(files.with_fsync(true))) })
     }
 
     /// `s3://bucket/prefix`, configured by the usual `AWS_*` variables and then by `options`, whose keys are
@@ -93,7 +105,7 @@ impl Store {
         let folders: Vec<_> =
             std::path::Path::new(name).ancestors().skip(1).map(|up| root.join(up)).collect();
         let sync = compute(move || folders.iter().try_for_each(|folder| File::open(folder)?.sync_all()));
-        self.timed(name, sync).await?.map_err(Error::unwritable)
+        self.timed(name, self.call(|_| sync)).await?.map_err(Error::unwritable)
     }
 
     pub(crate) async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
@@ -102,10 +114,10 @@ impl Store {
 
     async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
         let create = mode == PutMode::Create;
-        match self
-            .timed_transfer(name, self.objects.put_opts(&name.into(), bytes.into(), mode.into()))
-            .await?
-        {
+        let path = Path::from(name);
+        let put =
+            self.call(|objects| async move { objects.put_opts(&path, bytes.into(), mode.into()).await });
+        match self.timed_transfer(name, put).await? {
             Ok(_) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) if create => {
                 self.sync_name(name).await.map(|()| false)
@@ -115,17 +127,21 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        found(self.timed_transfer(name, async { self.objects.get(&name.into()).await?.bytes().await }).await?)
+        let path = Path::from(name);
+        let get = self.call(|objects| async move { objects.get(&path).await?.bytes().await });
+        found(self.timed_transfer(name, get).await?)
     }
 
     /// Returns fewer bytes if the object ends within the range.
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
-        let path = name.into();
-        let result = self.read(name, self.objects.get_range(&path, range.clone())).await;
+        let (path, start) = (Path::from(name), range.start);
+        let same_path = path.clone();
+        let result = self.read(name, |objects| async move { objects.get_range(&path, range).await }).await;
         // Stores refuse a range that starts past the end in the same way as they report an outage.
         if let Err(Error::Unreadable { .. }) = result
-            && let Ok(Some(object)) = self.read(name, self.objects.head(&path)).await
-            && object.size <= range.start
+            && let Ok(Some(object)) =
+                self.read(name, |objects| async move { objects.head(&same_path).await }).await
+            && object.size <= start
         {
             return Err(Error::damaged(name, "it is cut short"));
         }
@@ -140,16 +156,25 @@ impl Store {
 
     /// Gives the name and size of each object below `folder`, in no order.
     pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
-        let mut objects = self.objects.list(Some(&Path::from(folder)));
-        while let Some(object) = self.read(folder, objects.try_next()).await?.flatten() {
-            visit(object.location.into(), object.size);
+        let mut unread = Some(self.objects.list(Some(&Path::from(folder))));
+        while let Some(mut listing) = unread.take() {
+            let next_page = |_| async move {
+                let page: Vec<_> = listing.by_ref().take(LISTING_PAGE).try_collect().await?;
+                Ok((page, listing))
+            };
+            let Some((page, listing)) = self.read(folder, next_page).await? else { break };
+            unread = (page.len() == LISTING_PAGE).then_some(listing);
+            page.into_iter().for_each(|object| visit(object.location.into(), object.size));
         }
         Ok(())
     }
 
     /// The folders directly in `folder` whose names are numbers, in order.
     pub(crate) async fn numbered_folders(&self, folder: &str, radix: u32) -> Result<Vec<u32>> {
-        let listing = self.read(folder, self.objects.list_with_delimiter(Some(&folder.into()))).await?;
+        let path = Path::from(folder);
+        let listing = self
+            .read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await })
+            .await?;
         let folders = listing.iter().flat_map(|listing| &listing.common_prefixes);
         let mut numbers: Vec<_> =
             folders.filter_map(|path| u32::from_str_radix(path.filename()?, radix).ok()).collect();
@@ -157,12 +182,23 @@ impl Store {
         Ok(numbers)
     }
 
-    async fn read<T>(
-        &self,
-        name: &str,
-        call: impl Future<Output = object_store::Result<T>>,
-    ) -> Result<Option<T>> {
-        found(self.timed(name, call).await?)
+    async fn read<T, F>(&self, name: &str, call: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> Result<Option<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        found(self.timed(name, self.call(call)).await?)
+    }
+
+    /// A directory's call counts against its bound until it has really ended, even if the caller has given up.
+    async fn call<F>(&self, call: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> F::Output
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let call = call(self.objects.clone());
+        let Some(threads) = self.threads.clone() else { return call.await };
+        let thread = threads.acquire_owned().await.expect("it is never closed");
+        RunsToItsEnd(Some(Box::pin(async move { (call.await, thread).0 }))).await
     }
 
     /// A segment's size is fixed before its upload. So on a slow link its time limit has to grow, or it would fail for
@@ -187,6 +223,28 @@ impl Store {
 
     async fn timed<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
         within(self.limit, name, call).await
+    }
+}
+
+/// A call that goes on in a task of its own if its caller gives up.
+struct RunsToItsEnd<T: Send + 'static>(Option<BoxFuture<'static, T>>);
+
+impl<T: Send> Future for RunsToItsEnd<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        let mut call = self.0.take().expect("it is not polled after its end");
+        let polled = call.as_mut().poll(context);
+        self.0 = polled.is_pending().then_some(call);
+        polled
+    }
+}
+
+impl<T: Send> Drop for RunsToItsEnd<T> {
+    fn drop(&mut self) {
+        if let (Some(call), Ok(runtime)) = (self.0.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn(call);
+        }
     }
 }
 

@@ -6,6 +6,7 @@ mod follow;
 mod ids;
 mod mirrors;
 mod programs;
+mod slow_stores;
 mod streams;
 mod support;
 mod unmounts;

@@ -22,6 +22,8 @@ const TRUST_FOLLOWER_FOR: Duration = Duration::from_millis(400);
 /// node. It is longer than an election.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 const LEAST_TRIES: u32 = 4;
+/// One try that took this long to fail is enough. The reader hears only keepalives meanwhile.
+const HUNG_AFTER: Duration = Duration::from_secs(20);
 /// A stream that is less than this far before the first wanted timestamp is read without a search.
 const SKIP_BEYOND_US: u64 = 30_000_000;
 
@@ -77,6 +79,7 @@ impl<'a> StreamReader<'a> {
             let _permit = self.call.reads.acquire().await.expect("it is never closed");
             let mut read = self.call.node.feed.pace.begin(self.call.client).await;
             // Boxed, since a call may have thousands of places, of which only a few are being read.
+            let began = Instant::now();
             let outcome = Box::pin(self.read(&mut read)).await;
             read.finish();
             self.is_opening &= !self.is_at_end;
@@ -86,7 +89,9 @@ impl<'a> StreamReader<'a> {
                 Err(FeedError::Unavailable(why)) => {
                     let (since, tries) = failing.get_or_insert((Instant::now(), 0));
                     *tries += 1;
-                    if *tries >= LEAST_TRIES && since.elapsed() >= GIVE_UP_AFTER {
+                    if (*tries >= LEAST_TRIES && since.elapsed() >= GIVE_UP_AFTER)
+                        || began.elapsed() >= HUNG_AFTER
+                    {
                         return Err(FeedError::Unavailable(format!(
                             "shard {:08x}: {why}",
                             self.place.shard()
