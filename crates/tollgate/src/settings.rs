@@ -32,7 +32,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   archive_interval_s   the seconds between a shard's uploads to the archive [default: 10]
   feed_rate            bytes of payments a second that the node reads for the feed [default: 64MiB]
   spool_memory         memory for each shard's payments that wait for the archive [default: 24MiB]
-  disk_reserve         free disk that those payments may not take [default: 1GiB and thrice the checkpoints]
+  disk_reserve         the free disk below which payments are refused [default: 1GiB and thrice the checkpoints]
   mesh.routing         direct, grid (through one relay) or auto [default: auto]
   mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
 

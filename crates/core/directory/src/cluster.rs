@@ -231,6 +231,11 @@ impl ShardHost<'_> {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
     }
 
+    pub fn is_disk_nearly_full(&self) -> bool {
+        self.heard
+            .is_some_and(|heard| heard.alarms.iter().any(|it| it.kind == crate::AlarmKind::DiskNearlyFull))
+    }
+
     pub fn traffic(&self) -> Traffic {
         self.heard.map(|heard| heard.traffic).unwrap_or_default()
     }

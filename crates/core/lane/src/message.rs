@@ -38,7 +38,7 @@ pub enum LaneMessage {
     },
     /// A node sends this repeatedly while it has no memory for more coins. Every member gets it, since any may lead next.
     Full(GroupId),
-    /// Like `Full`, but sent while the node has no disk space for more of the spool.
+    /// Like `Full`, but sent while the node's disk is below its reserve.
     DiskFull(GroupId),
     /// A leader sends this repeatedly to every member while the archive has payments that the shard lacks.
     Diverged(GroupId, Divergence),

@@ -180,11 +180,11 @@ impl<H: History> Shard<H> {
     }
 
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
-    /// a disk of the shard `is_nearly_full` and the spool is spilling, the shard refuses new payments.
+    /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
         let proposer = self.proposer.as_mut()?;
-        proposer.capacity.is_disk_full = is_nearly_full && self.state.spool().is_spilling();
+        proposer.capacity.is_disk_full = is_nearly_full;
         match self.uploader.poll(now, &self.state, &self.tuning.upload)? {
             UploadStep::Upload(upload) => return Some(upload),
             UploadStep::LogCut(cut) => proposer.write(now, &self.state, Write::CutSpool(cut)),

@@ -223,6 +223,7 @@ impl<'a> DraftPlacement<'a> {
         host.wanted
             && host.is_up()
             && !host.memory().is_nearly_full()
+            && !host.is_disk_nearly_full()
             && host.memory().allows(bytes, TAKE_UP_TO_PERCENT)
     }
 

@@ -40,6 +40,18 @@ fn a_dead_node_is_rebuilt_elsewhere_and_used_again_if_it_returns() {
 }
 
 #[test]
+fn a_repair_gives_no_replica_to_a_node_whose_disk_is_nearly_full() {
+    let mut model = SimulatedCluster::new(12);
+    let full = NodeId(8);
+    let held = |model: &SimulatedCluster| model.shards().filter(|it| it.voters().contains(&full)).count();
+    let before = held(&model);
+    model.full_disks.insert(full);
+    model.stop(5);
+    assert!(model.run(120).copies >= 6);
+    assert!(held(&model) <= before, "it has gone from {before} replicas to {}", held(&model));
+}
+
+#[test]
 fn a_short_absence_moves_only_leaders() {
     let mut model = SimulatedCluster::new(12);
     model.stop(5);

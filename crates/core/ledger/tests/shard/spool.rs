@@ -97,6 +97,15 @@ fn a_full_disk_refuses_new_payments_and_still_ends_claims() {
     assert_eq!(leader.shard.state().claim_count(), 0);
 }
 
+/// Each payment adds history, which grows without end while another shard holds the horizon back.
+#[test]
+fn a_full_disk_refuses_new_payments_although_the_spool_is_short() {
+    let mut leader = TestLeader::with(LedgerTuning::default());
+    let coin = leader.mint(0);
+    leader.shard.tick_spool(Duration::ZERO, true);
+    assert_eq!(leader.call(commit(&pay(coin, 1), 6)), Some(ShardReply::Busy(RetryReason::LedgerFull)));
+}
+
 #[test]
 fn a_backlog_drains_without_waiting_for_the_interval() {
     let upload = UploadTuning { max_bytes: 2_000, ..UploadTuning::default() };

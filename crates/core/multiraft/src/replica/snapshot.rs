@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{IdRange, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
 use super::{AppliedState, CheckpointJob, Replica, SavedReplica, Unsynced, start_raft};
@@ -174,8 +174,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
     }
 
+    /// Whether a snapshot would add a shard to a disk that is nearly full. One that replaces a state may free space.
+    pub(super) fn lacks_room(&self, io: &HostContext<D>) -> bool {
+        io.is_disk_full && self.state().is_none() && self.group != GroupId::DIRECTORY
+    }
+
     pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
-        if self.job.fetch().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT)) {
+        let must_stop = |it: &Fetch<M>| self.lacks_room(io) && !it.is_urgent && !it.is_installing;
+        if self.job.fetch().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT) || must_stop(it)) {
             self.abandon_fetch(io);
         }
     }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use tollgate_lane::Phase;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::mix::Mix;
+use crate::server::SimInput;
 
 /// Tunes the run so that a shard of a few hundred coins takes seconds to write out, as a real one does, and less to
 /// fetch.
@@ -106,6 +108,32 @@ fn fall_far_behind(script: &mut AttackScript) -> (NodeId, NodeId) {
     (0..250).for_each(|_| _ = script.pay(leader));
     finish_checkpoints(script, leader);
     (leader, laggard)
+}
+
+/// A copy of the shard would take what is left of the disk, and the node would then exit.
+pub fn learner_without_room(script: &mut AttackScript) {
+    let ([leader, _, leaving], [learner, ..]) = (script.members(), script.outsiders::<3>());
+    script.silence_directory();
+    script.world.archive.down_until = Duration::MAX;
+    (0..100).for_each(|_| _ = script.pay(leader));
+    let is_fetching = |script: &AttackScript| {
+        let mut replicas =
+            script.world.replicas().filter(|(node, it)| *node == learner && it.status.group == SHARD);
+        replicas.any(|(_, it)| matches!(it.status.phase, Phase::Receiving { bytes } if bytes > 0))
+    };
+    script.order(SHARD, ChangeKind::Move { from: Some(leaving), to: learner }, |it| it.is_moving());
+    script.wait_for("the fetch", is_fetching);
+
+    let server = script.server(learner);
+    script.world.feed_all(server, || SimInput::DiskFull(true));
+    for _ in 0..10 {
+        script.wait(MOMENT);
+        assert!(!is_fetching(script), "a learner goes on fetching, though its disk is nearly full");
+        script.pay(leader);
+    }
+    script.world.feed_all(server, || SimInput::DiskFull(false));
+    script.world.archive.down_until = Duration::ZERO;
+    script.wait_for("the fetch to begin again", is_fetching);
 }
 
 /// Tunes the run so that a few payments truncate the log, and only the script splits the shard.

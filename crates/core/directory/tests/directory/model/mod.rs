@@ -32,6 +32,7 @@ pub struct SimulatedCluster {
     pub noise: f64,
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
+    pub full_disks: BTreeSet<NodeId>,
     /// Nodes that leaders report as slow.
     pub slow: BTreeSet<NodeId>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
@@ -90,6 +91,7 @@ impl SimulatedCluster {
             noise: 0.1,
             hot_slots: BTreeMap::new(),
             memory_limits: BTreeMap::new(),
+            full_disks: BTreeSet::new(),
             slow: BTreeSet::new(),
             rejoining: BTreeMap::new(),
             catching_up: BTreeSet::new(),
@@ -297,7 +299,10 @@ impl SimulatedCluster {
             }
         };
         let replicas = held.iter().filter(|group| group.lane_key() % LANES == lane).map(report).collect();
-        LaneReport { memory, replicas, ..LaneReport::default() }
+        let full =
+            Alarm { kind: AlarmKind::DiskNearlyFull, node: Some(node), group: None, message: String::new() };
+        let alarms = Vec::from_iter(self.full_disks.contains(&node).then_some(full));
+        LaneReport { memory, replicas, alarms, ..LaneReport::default() }
     }
 
     fn handle(&mut self, node: NodeId, event: AgentEvent) {
