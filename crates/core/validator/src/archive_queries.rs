@@ -1,4 +1,7 @@
 //! Queries about payments below the horizon, which the node looks up in the archive for the validator.
+//!
+//! Such a query has no task and no deadline. It waits for its turn for as long as the archive answers, and the node
+//! gives it up when the archive does not.
 
 use std::collections::BTreeMap;
 
@@ -8,9 +11,9 @@ use tollgate_topology::ClientId;
 
 use crate::attempt::retry_later;
 
-/// The most queries that may be with the archive. Any more are refused at once, so that a slow archive cannot fill
-/// the validator with waiting tasks. A client may have only as many as are still free, which leaves room for others.
-const MAX_QUERIES: usize = 4096;
+/// The most queries that may be with the archive. A client may have only as many as are still free, which leaves room
+/// for others. That is more than a stream may have unanswered, so a stream that asks too fast is slowed and not refused.
+const MAX_QUERIES: usize = 1 << 16;
 /// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
 /// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
 const SHORT_OF_ROOM: u64 = 2048;
@@ -25,7 +28,7 @@ pub enum ArchiveAnswer {
 }
 
 impl ArchiveAnswer {
-    pub(crate) fn response(self, is_submission: bool) -> ClientResponse {
+    fn response(self, is_submission: bool) -> ClientResponse {
         let retry = retry_later(RetryReason::ArchiveUnavailable);
         let (verdict, status) = match self {
             Self::Accepted => (Verdict::Accepted, PaymentStatus::Accepted),
@@ -38,42 +41,59 @@ impl ArchiveAnswer {
     }
 }
 
-/// The queries that are with the archive. A query's tag is the number of its task.
+/// A client's request that waits for the archive.
+#[derive(Clone, Copy)]
+pub(crate) struct OldRequest {
+    pub tag: u64,
+    pub client: ClientId,
+    pub is_submission: bool,
+}
+
+impl OldRequest {
+    pub fn answer(self, answer: ArchiveAnswer) -> (u64, ClientResponse) {
+        (self.tag, answer.response(self.is_submission))
+    }
+}
+
+/// The queries that are with the archive. A query's tag is the number of the task that it was.
 #[derive(Default)]
 pub(crate) struct ArchiveQueries {
-    /// The slab index and the client of each task. An entry stays until the archive answers, even if its task has
-    /// given up.
-    places: BTreeMap<u64, (usize, ClientId)>,
+    open: BTreeMap<u64, OldRequest>,
     by_client: BTreeMap<ClientId, usize>,
     pub unsent: Vec<(u64, ClientId, PaymentId)>,
 }
 
 impl ArchiveQueries {
     /// Returns whether there was room.
-    pub fn ask(&mut self, (place, number): (usize, u64), client: ClientId, payment: PaymentId) -> bool {
+    pub fn ask(&mut self, number: u64, request: OldRequest, payment: PaymentId) -> bool {
+        let client = request.client;
         // Fibonacci hashing of the task's number stands in for a random draw.
         let margin = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % SHORT_OF_ROOM;
-        let taken = self.by_client.get(&client).unwrap_or(&0) + self.places.len();
+        let taken = self.by_client.get(&client).unwrap_or(&0) + self.open.len();
         let has_room = taken + (margin as usize) < MAX_QUERIES;
         if has_room {
-            self.places.insert(number, (place, client));
+            self.open.insert(number, request);
             *self.by_client.entry(client).or_default() += 1;
             self.unsent.push((number, client, payment));
         }
         has_room
     }
 
-    pub fn finish(&mut self, number: u64) -> Option<usize> {
-        let (place, client) = self.places.remove(&number)?;
+    pub fn finish(&mut self, number: u64) -> Option<OldRequest> {
+        let request @ OldRequest { client, .. } = self.open.remove(&number)?;
         let others = self.by_client.remove(&client).expect("every query is counted") - 1;
         self.by_client.extend((others > 0).then_some((client, others)));
-        Some(place)
+        Some(request)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn of(client: u32) -> OldRequest {
+        OldRequest { tag: 0, client: ClientId(client), is_submission: false }
+    }
 
     #[test]
     fn a_client_that_asks_without_end_leaves_room_for_another() {
@@ -82,10 +102,10 @@ mod tests {
             numbers
                 .by_ref()
                 .take(100_000)
-                .filter(|&it| queries.ask((0, it), ClientId(client), PaymentId([0; 32])))
+                .filter(|&it| queries.ask(it, of(client), PaymentId([0; 32])))
                 .count()
         };
-        assert_eq!([fill(1), fill(2), fill(1)], [2048, 1024, 0]);
+        assert_eq!([fill(1), fill(2), fill(1)], [32_768, 16_384, 0]);
         (0..300_000).for_each(|number| _ = queries.finish(number));
         assert!(queries.by_client.is_empty());
     }
@@ -94,14 +114,13 @@ mod tests {
     #[test]
     fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
         let (mut queries, mut numbers, mut admitted) = (ArchiveQueries::default(), 0.., [0; 2]);
-        for _ in 0..5000 {
+        for _ in 0..16 * 5000 {
             for (number, ..) in queries.unsent.drain(..queries.unsent.len().min(8)).collect::<Vec<_>>() {
                 queries.finish(number);
             }
             for (kind, count) in [8, 24].into_iter().enumerate() {
                 let asked = numbers.by_ref().take(count);
-                admitted[kind] +=
-                    asked.filter(|&it| queries.ask((0, it), ClientId(0), PaymentId([0; 32]))).count();
+                admitted[kind] += asked.filter(|&it| queries.ask(it, of(0), PaymentId([0; 32]))).count();
             }
         }
         let [new, retried] = admitted;

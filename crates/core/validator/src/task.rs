@@ -12,7 +12,6 @@ use tollgate_probe::reached;
 use tollgate_topology::timeouts::{TIME_FOR_REPLY, TIME_TO_FINISH};
 use tollgate_topology::{ClientId, Now};
 
-use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::shard_client::{Call, ShardClient};
@@ -38,10 +37,6 @@ pub(crate) struct Task {
 pub(crate) enum TaskKind {
     Submit(Attempt),
     Status(PaymentId),
-    /// The payment is below its home's horizon, and the archive has been asked.
-    Archive {
-        is_submission: bool,
-    },
     Coin,
     /// The coin is claimed, so it is spent if and only if its holder is accepted.
     Holder(payment::Output),
@@ -79,7 +74,6 @@ pub(crate) fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
     tasks.get(purpose.place).filter(|task| task.number == purpose.number).is_some_and(|task| {
         match &task.work {
             TaskKind::Submit(attempt) => attempt.wants(purpose.call),
-            TaskKind::Archive { .. } => false,
             _ => true,
         }
     })
@@ -143,7 +137,8 @@ impl TaskKind {
         true
     }
 
-    pub fn turn_to_archive(&mut self, queries: &mut ArchiveQueries, world: &mut TaskContext) {
+    /// The payment that is below its home's horizon, and whether it was submitted.
+    pub fn old_payment(&self) -> (PaymentId, bool) {
         let (payment, is_submission) = match self {
             Self::Submit(attempt) => (attempt.payment(), true),
             Self::Status(payment) => (*payment, false),
@@ -154,21 +149,12 @@ impl TaskKind {
         } else {
             "horizon: an old status asked"
         });
-        if is_submission {
-            world.commit_order.step_aside(payment, |it| world.shard_client.ask(world.now, it));
-        }
-        *self = Self::Archive { is_submission };
-        if !queries.ask(world.task, world.client, payment) {
-            self.give_up(RetryReason::ArchiveUnavailable, world);
-        }
+        (payment, is_submission)
     }
 
     pub fn give_up(&mut self, reason: RetryReason, world: &mut TaskContext) -> bool {
         match self {
             Self::Submit(attempt) => attempt.give_up(reason, world),
-            Self::Archive { is_submission } => {
-                world.answer = Some(ArchiveAnswer::Unknown.response(*is_submission))
-            }
             Self::Status(_) => {
                 world.answer = Some(ClientResponse::Status(PaymentStatus::Unavailable(retry_later(reason))))
             }

@@ -13,7 +13,7 @@ use tollgate_probe::reached;
 use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
-use crate::archive_queries::{ArchiveAnswer, ArchiveQueries};
+use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, OldRequest};
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
@@ -246,10 +246,16 @@ impl Validator {
             is_too_old: false,
         };
         let is_over = act(work, &mut world);
-        if world.is_too_old {
-            work.turn_to_archive(&mut self.archive_queries, &mut world);
+        if world.is_too_old
+            && let Some(tag) = tag.take()
+        {
+            let (payment, is_submission) = work.old_payment();
+            let request = OldRequest { tag, client: *client, is_submission };
+            if !self.archive_queries.ask(*number, request, payment) {
+                responses.push(request.answer(ArchiveAnswer::Unknown));
+            }
         }
-        let over = is_over || world.answer.is_some();
+        let over = is_over || world.is_too_old || world.answer.is_some();
         responses.extend(world.answer.and_then(|answer| Some((tag.take()?, answer))));
         if over {
             assert_eq!(*tag, None, "a request must be answered before its task ends");
@@ -274,16 +280,8 @@ impl Validator {
         std::mem::take(&mut self.archive_queries.unsent)
     }
 
-    pub fn take_archive_answer(&mut self, now: Now, tag: u64, answer: ArchiveAnswer) {
-        let Some(place) = self.archive_queries.finish(tag) else { return };
-        if let Some(&Task { work: TaskKind::Archive { is_submission }, .. }) =
-            self.tasks.get(place).filter(|task| task.number == tag)
-        {
-            self.advance(now, place, |_, world| {
-                world.answer = Some(answer.response(is_submission));
-                true
-            });
-        }
+    pub fn take_archive_answer(&mut self, tag: u64, answer: ArchiveAnswer) {
+        self.output.responses.extend(self.archive_queries.finish(tag).map(|request| request.answer(answer)));
     }
 
     pub fn learn(&mut self, route: &Route) {

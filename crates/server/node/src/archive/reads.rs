@@ -2,10 +2,12 @@
 //!
 //! Anybody with a credential can invent old IDs, and each costs a read and a checksum of some 100 kB. So reads are
 //! rationed, and take a bounded share of one core however many are asked for. Clients take turns, so one that asks for
-//! too many delays only its own.
+//! too many delays only its own. They are delayed and not refused, unless the archive has stopped answering.
 
 use std::hash::Hash;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::sync::Semaphore;
@@ -14,52 +16,66 @@ use tollgate_archive::{Accepted, Error, Lookup, Mirrors};
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
-use tollgate_topology::timeouts::{REQUEST_DEADLINE, TIME_FOR_REPLY};
 
+use super::NodeArchive;
 use super::health::FailedRead;
 use crate::{node::Node, party_queues::PartyQueues};
 
-/// The longest that a read may take, with its wait for a turn.
+/// The longest that a read may take once it has its turn.
 const READ_WITHIN: Duration = Duration::from_millis(2500);
-const _: () = assert!(READ_WITHIN.as_millis() + TIME_FOR_REPLY.as_millis() <= REQUEST_DEADLINE.as_millis());
-/// The longest wait for a turn. Were it all of [`READ_WITHIN`], then under overload every read would get its turn just
-/// before its time ran out, and none would finish.
-const TURN_WITHIN: Duration = Duration::from_millis(1500);
+/// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
+const STALLED_AFTER: Duration = READ_WITHIN;
 /// A read keeps its turn for at least this long.
 const SHORTEST_TURN: Duration = Duration::from_millis(8);
-/// For each party. It is more than can have a turn within [`TURN_WITHIN`].
-const MAX_WAITING_READS: usize = 8192;
+/// For each party. It only bounds memory, since admission control and the lanes allow fewer.
+const MAX_WAITING_READS: usize = 1 << 17;
 const REPEAT_FAILED_EVERY: Duration = Duration::from_secs(1);
 
 /// Runs a few reads at a time. The parties that want some take turns.
 pub struct ReadRation<P> {
     turns: Arc<Semaphore>,
     queues: PartyQueues<P>,
+    successes: AtomicU64,
 }
 
 impl<P: Eq + Hash> ReadRation<P> {
     /// Allows 125 reads a second for each one `at_once`.
     pub fn new(at_once: usize) -> Self {
-        Self { turns: Arc::new(Semaphore::new(at_once)), queues: PartyQueues::new() }
+        Self {
+            turns: Arc::new(Semaphore::new(at_once)),
+            queues: PartyQueues::new(),
+            successes: AtomicU64::new(0),
+        }
     }
 
     /// `None` if there is no room, or the read fails or takes too long.
-    pub async fn run<T>(&self, party: P, read: impl Future<Output = Option<T>>) -> Option<T> {
+    pub async fn run<T, F: Future<Output = Option<T>>>(
+        &self,
+        party: P,
+        read: impl FnOnce() -> F,
+    ) -> Option<T> {
         let queue = Some(self.queues.of(party)).filter(|it| Arc::strong_count(it) <= MAX_WAITING_READS)?;
-        let wait_for_turn = async {
+        let mut wait_for_turn = pin!(async {
             let _first = queue.lock().await;
             self.turns.clone().acquire_owned().await.expect("it is never closed")
+        });
+        let turn = loop {
+            let successes = self.successes.load(Relaxed);
+            match timeout(STALLED_AFTER, &mut wait_for_turn).await {
+                Ok(turn) => break Arc::new(turn),
+                Err(_) if self.successes.load(Relaxed) == successes => return None,
+                Err(_) => {}
+            }
         };
-        let in_turn = async {
-            let turn = Arc::new(timeout(TURN_WITHIN, wait_for_turn).await.ok()?);
-            let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
-            tokio::spawn(async move {
-                shortest.await;
-                drop(kept);
-            });
-            read.await
-        };
-        timeout(READ_WITHIN, in_turn).await.ok()?
+        let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
+        tokio::spawn(async move {
+            shortest.await;
+            drop(kept);
+        });
+        // It is made only now, and boxed, so that a read which waits takes little memory.
+        let answer = timeout(READ_WITHIN, Box::pin(read())).await.ok()??;
+        self.successes.fetch_add(1, Relaxed);
+        Some(answer)
     }
 }
 
@@ -68,7 +84,7 @@ pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, 
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let answer = match node.archive.reads.run(client, look_up(&node, payment)).await {
+        let answer = match node.archive.reads.run(client, || look_up(&node.archive, payment)).await {
             Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
             Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
             Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
@@ -79,38 +95,44 @@ pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, 
 }
 
 /// A node that has just started has yet to confirm its stores, and a read should wait for that and not fail.
-async fn confirmed(node: &Node) -> &Mirrors {
-    let (stores, began) = (&node.archive.stores, Instant::now());
-    while stores.any().is_none() && began.elapsed() < TURN_WITHIN {
+async fn confirmed(archive: &NodeArchive) -> &Mirrors {
+    let began = Instant::now();
+    while archive.stores.any().is_none() && began.elapsed() < READ_WITHIN {
         sleep(SHORTEST_TURN).await;
     }
-    stores
+    &archive.stores
 }
 
-/// `None` if the archive does not say.
-pub(super) async fn look_up(node: &Node, payment: PaymentId) -> Option<Lookup> {
-    let lookup = confirmed(node).await.lookup(&payment).await;
-    match &lookup {
-        // A cluster that discards its payments has no sealed files, and that is no fault.
-        Ok(Lookup::Unknown) if !node.archive.discards() => {
-            let why = format!("no sealed file covers {payment}");
-            node.archive.health.note_failed_read(FailedRead { payment, serial: None, why })
-        }
-        Err(error) => note_error(node, payment, None, error),
-        Ok(_) => {}
+/// For an ID that is known to be below the horizon, so that a sealed file must cover it. `None` if the archive does not say.
+async fn look_up(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
+    let lookup = look_up_any(archive, payment).await?;
+    // A cluster that discards its payments has no sealed files, and that is no fault.
+    if lookup == Lookup::Unknown && !archive.discards() {
+        let why = format!("no sealed file covers {payment}");
+        archive.health.note_failed_read(FailedRead { payment, serial: None, why })
     }
-    lookup.ok().filter(|lookup| *lookup != Lookup::Unknown)
+    Some(lookup).filter(|lookup| *lookup != Lookup::Unknown)
+}
+
+/// For an ID that may not have been sealed yet. `None` if the archive fails.
+pub(super) async fn look_up_any(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
+    let lookup = confirmed(archive).await.lookup(&payment).await;
+    lookup.inspect_err(|error| note_error(archive, payment, None, error)).ok()
 }
 
 /// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.
-pub(super) async fn fetch(node: &Node, payment: PaymentId, serial: u64) -> Option<Option<Accepted>> {
-    let fetched = confirmed(node).await.fetch(&payment, serial).await;
-    fetched.inspect_err(|error| note_error(node, payment, Some(serial), error)).ok()
+pub(super) async fn fetch(
+    archive: &NodeArchive,
+    payment: PaymentId,
+    serial: u64,
+) -> Option<Option<Accepted>> {
+    let fetched = confirmed(archive).await.fetch(&payment, serial).await;
+    fetched.inspect_err(|error| note_error(archive, payment, Some(serial), error)).ok()
 }
 
-fn note_error(node: &Node, payment: PaymentId, serial: Option<u64>, error: &Error) {
+fn note_error(archive: &NodeArchive, payment: PaymentId, serial: Option<u64>, error: &Error) {
     if !error.is_transient() {
-        node.archive.health.note_failed_read(FailedRead { payment, serial, why: error.to_string() });
+        archive.health.note_failed_read(FailedRead { payment, serial, why: error.to_string() });
     }
 }
 
@@ -120,8 +142,8 @@ pub(super) async fn repeat_failed_read(node: Arc<Node>) {
         sleep(REPEAT_FAILED_EVERY).await;
         let Some(read) = node.archive.health.failed_read() else { continue };
         let is_readable = match read.serial {
-            None => look_up(&node, read.payment).await.is_some(),
-            Some(serial) => fetch(&node, read.payment, serial).await.is_some(),
+            None => look_up(&node.archive, read.payment).await.is_some(),
+            Some(serial) => fetch(&node.archive, read.payment, serial).await.is_some(),
         };
         if is_readable {
             node.archive.health.note_readable(&read);
@@ -135,8 +157,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn under_overload_a_read_that_gets_a_turn_has_time_to_finish() {
+    #[tokio::test(start_paused = true)]
+    async fn under_overload_every_read_is_delayed_and_none_is_refused() {
         let (ration, begun) = (ReadRation::new(1), Cell::new(0));
         let read = async || {
             begun.set(begun.get() + 1);
@@ -145,19 +167,25 @@ mod tests {
         };
         let ask = async |number: u32| {
             sleep(number * Duration::from_millis(20)).await;
-            ration.run((), read()).await
+            ration.run((), read).await
         };
         let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
-        assert!(finished > 0);
-        assert_eq!(finished, begun.get());
+        assert_eq!((finished, begun.get()), (200, 200));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
+        let (ration, began) = (ReadRation::new(1), tokio::time::Instant::now());
+        futures::future::join_all((0..200).map(|_| ration.run((), std::future::pending::<Option<()>>))).await;
+        assert!(began.elapsed() <= STALLED_AFTER + READ_WITHIN, "{:?}", began.elapsed());
     }
 
     #[tokio::test]
     async fn a_read_does_not_wait_behind_the_backlog_of_another_party() {
         let (ration, begun) = (ReadRation::new(1), Cell::new(0));
         let read = async || Some(begun.replace(begun.get() + 1));
-        let flood = futures::future::join_all((0..1000).map(|_| ration.run("flood", read())));
-        let (_, place) = tokio::join!(biased; flood, ration.run("modest", read()));
+        let flood = futures::future::join_all((0..1000).map(|_| ration.run("flood", read)));
+        let (_, place) = tokio::join!(biased; flood, ration.run("modest", read));
         assert!(place.is_some_and(|place| place <= 3), "{place:?}");
     }
 }

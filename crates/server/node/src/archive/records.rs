@@ -11,7 +11,8 @@ use tollgate_lane::{RecordPlace, SpoolRead};
 use tollgate_payment::{PaymentId, PaymentRecord};
 use tollgate_topology::ClientId;
 
-use super::reads::{fetch, look_up};
+use super::NodeArchive;
+use super::reads::{fetch, look_up_any};
 use super::upload::load_records;
 use crate::node::Node;
 
@@ -20,20 +21,25 @@ const LOCATE_WITHIN: Duration = Duration::from_millis(500);
 
 pub async fn find_record(node: Arc<Node>, client: ClientId, payment: PaymentId) -> Option<PaymentRecord> {
     let task_node = node.clone();
-    let task = async move { task_node.archive.reads.run(client, find(&task_node, payment)).await };
+    let task = async move { task_node.archive.reads.run(client, || find(&task_node, payment)).await };
     node.archive.spawn(task).await.ok()?
 }
 
 async fn find(node: &Node, payment: PaymentId) -> Option<PaymentRecord> {
-    let serial = match timeout(LOCATE_WITHIN, node.lanes.locate(payment)).await.ok()?? {
+    read_from(&node.archive, timeout(LOCATE_WITHIN, node.lanes.locate(payment)).await.ok()??, payment).await
+}
+
+async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId) -> Option<PaymentRecord> {
+    let serial = match place {
         RecordPlace::Spool(record) => return Some(record),
         RecordPlace::Archive { serial } => serial,
-        RecordPlace::Unlisted => match look_up(node, payment).await? {
+        // A replica that is behind says this of a new payment too.
+        RecordPlace::Unlisted => match look_up_any(archive, payment).await? {
             Lookup::Accepted(listed) => listed.serial,
             Lookup::NeverAccepted | Lookup::Unknown => return None,
         },
     };
-    fetch(node, payment, serial).await?.map(record_of)
+    fetch(archive, payment, serial).await?.map(record_of)
 }
 
 /// Returns at once. The shard's lane then passes the answer on.
@@ -44,7 +50,7 @@ pub fn start_spool_read(
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let records = node.archive.spool_reads.run(caller.node(), load_records(&node, group, slice)).await;
+        let records = node.archive.spool_reads.run(caller.node(), || load_records(&node, group, slice)).await;
         let place = records.into_iter().flatten().find_map(|record| match record {
             Record::Payment(payment) if payment.id == id => Some(RecordPlace::Spool(record_of(payment))),
             _ => None,
@@ -56,4 +62,31 @@ pub fn start_spool_read(
 fn record_of(payment: Accepted) -> PaymentRecord {
     // A copy, or a client that is slow to read would keep a whole page or row group in memory.
     PaymentRecord { signed: payment.signed.to_vec().into(), timestamp_us: payment.timestamp }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_archive::{Archive, ArchiveLimits, ArchiveManifest};
+    use tollgate_payment::LedgerId;
+    use tollgate_topology::{IdRange, NodeId};
+
+    use super::*;
+    use crate::ArchiveLocation;
+
+    #[tokio::test]
+    async fn a_replica_that_has_not_applied_a_payment_yet_raises_no_alarm_about_the_archive() {
+        let (folder, ledger) = (tempfile::tempdir().unwrap(), LedgerId([7; 16]));
+        let location = ArchiveLocation::Directory(folder.path().into());
+        let store = location.store().unwrap();
+        Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
+            .await
+            .unwrap();
+        let archive = NodeArchive::at(vec![location]).unwrap();
+        let mirror = &archive.stores.stores()[0];
+        mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
+        mirror.confirm(archive.stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+
+        assert!(read_from(&archive, RecordPlace::Unlisted, PaymentId([1; 32])).await.is_none());
+        assert_eq!(archive.health.failed_read().map(|read| read.why), None);
+    }
 }

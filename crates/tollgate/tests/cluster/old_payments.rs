@@ -1,0 +1,47 @@
+//! Payments below the horizon, and what holds the horizon back.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use tollgate_client::{Client, Timeouts};
+use tollgate_known_bug::known_bug_async;
+use tollgate_local::Spec;
+use tollgate_payment::{ClientRequest, ClientResponse, Expiry, PaymentStatus};
+
+use crate::archive::spec;
+use crate::support::*;
+
+/// A node reads 2,000 a second, so the last of these waits for longer than the usual deadline of a request.
+#[tokio::test]
+async fn a_burst_of_old_statuses_is_delayed_and_none_is_refused() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    let mints = cluster.short_lived_mints(10).await;
+    let timeouts = Timeouts { deadline: PATIENCE, patience: PATIENCE };
+    // One client alone would keep its backlog to itself.
+    let clients = [(); 8].map(|()| Client::in_order([cluster.endpoints[0].clone()], timeouts).unwrap());
+    let turns = mints.iter().cycle().zip(clients.iter().cycle()).take(8000);
+    let asked = turns.map(|(mint, client)| client.ask_once(ClientRequest::Status(mint.id())));
+    let answers = Vec::from_iter(join_all(asked).await.into_iter().map(Result::unwrap));
+    let refused = answers.iter().filter(|it| **it != ClientResponse::Status(PaymentStatus::Accepted));
+    assert_eq!(refused.clone().next(), None, "{} were refused", refused.count());
+}
+
+#[tokio::test]
+async fn a_stalled_shard_holds_back_no_other_shards_horizon() {
+    let mut cluster = TestCluster::start_as(Spec { replicas: 1, ..spec(&[]) }).await;
+    cluster.short_lived_mints(1).await;
+    let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
+    let keeper = status.directory.voters[0].0 as usize - 1;
+    cluster.local.node_mut((keeper + 1) % 3).kill();
+    let killed_at = Expiry::after(Duration::from_secs(1)).0;
+    let has_passed = async || {
+        let shards = cluster.admin(keeper).status().await.ok()?.shards;
+        shards.iter().any(|shard| shard.horizon > killed_at).then_some(())
+    };
+    known_bug_async("stalled-shard-stops-horizons", "no horizon has moved", async {
+        let moved = timeout(Duration::from_secs(15), eventually("a horizon", has_passed)).await;
+        assert!(moved.is_ok(), "no horizon has moved");
+    })
+    .await;
+}
