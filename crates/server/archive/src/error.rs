@@ -32,6 +32,10 @@ pub enum Error {
     NotShared { node: String },
     #[error("this node cannot tell whether it shares its archive until {nodes} have looked")]
     Unconfirmed { nodes: String },
+    #[error(
+        "every store is a copy of the one that this node knew, and {nodes} have not moved to those copies"
+    )]
+    NotAllMoved { nodes: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
     Untrusted,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.

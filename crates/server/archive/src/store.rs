@@ -148,6 +148,13 @@ impl Store {
         result
     }
 
+    /// Tells an object from a copy of it, without reading it: a file's tag has its inode, and a copy in S3 has a later time.
+    pub(crate) async fn stamp(&self, name: &str) -> Result<Option<String>> {
+        let path = Path::from(name);
+        let object = self.read(name, |objects| async move { objects.head(&path).await }).await?;
+        Ok(object.map(|it| format!("{} {}", it.e_tag.unwrap_or_default(), it.last_modified.timestamp())))
+    }
+
     /// The names of all objects below `folder`, in no order.
     pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
         let mut names = Vec::new();

@@ -111,14 +111,14 @@ async fn either_store_may_lose_every_file_and_is_filled_again_from_the_other() {
 }
 
 #[tokio::test]
-async fn two_nodes_of_three_drop_nothing_into_old_copies_of_both_stores() {
+async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
     let shard = cluster.shards().await.remove(0);
     cluster.coin_on(&shard, &new_key()).await;
     cluster.wait_until_archived().await;
 
-    cluster.mount(&[1, 2], &copies).await;
+    cluster.mount(&[0, 1, 2], &copies).await;
     cluster.coin_on(&shard, &new_key()).await;
     let is_refused = async || {
         let leader = cluster.shards().await[0].leader?.0 as usize - 1;
@@ -129,7 +129,7 @@ async fn two_nodes_of_three_drop_nothing_into_old_copies_of_both_stores() {
     eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
         .await;
 
-    cluster.mount(&[1, 2], &stores).await;
+    cluster.mount(&[0, 1, 2], &stores).await;
     cluster.wait_until_archived().await;
     for store in &stores {
         assert_eq!(cluster.payments_in(store).await, Some(2));
@@ -184,14 +184,37 @@ async fn a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired() {
     eventually("an answer from the mirror", async || status_at(&cluster, 0).await).await;
 }
 
-/// The nodes see just what they would if an operator had moved the archive, and had yet to tell the third node.
 #[tokio::test]
 async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
+    for node in cluster.local.nodes() {
+        let checked = node.data_dir().join("archive-checked");
+        eventually("the first check", async || checked.exists().then_some(())).await;
+    }
+    cluster.local.stop().await;
+    let copies = cluster.copy_stores();
+    cluster.mount(&[1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    for node in [1, 2] {
+        cluster.own_alarm(node, "node-1 have not moved").await;
+    }
+
+    cluster.mount(&[1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    for store in &stores {
+        assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+}
+
+/// The nodes see just what they would if an operator had moved the archive.
+#[tokio::test]
+async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let shard = cluster.shards().await.remove(0);
     cluster.local.stop().await;
     let copies = cluster.copy_stores();
-    cluster.mount(&[1, 2], &copies).await;
+    cluster.mount(&[0, 1, 2], &copies).await;
     cluster.coin_on(&shard, &new_key()).await;
     known_bug_async("complete-copies", "the record is only in the copies", async {
         cluster.wait_until_archived().await;

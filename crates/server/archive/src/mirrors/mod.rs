@@ -6,14 +6,14 @@
 //!
 //! A path may lead to a copy of a store, or to the store of a cluster that was started from a backup. So a store is
 //! used only while it is *confirmed*: the caller has left a probe in it, and other nodes have seen that probe. A
-//! directory must still hold that probe after each read, since another directory may have been mounted meanwhile.
+//! directory must still hold that very file after each call, since another directory may have been mounted meanwhile.
 
 mod marks;
 mod repair;
 mod writes;
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -47,8 +47,18 @@ pub struct Mirror {
     number: u32,
     /// A store that is down at a node's start is opened later.
     archive: OnceLock<Archive>,
-    confirmed: Mutex<Option<Probe>>,
+    confirmed: Mutex<Option<Arc<LeftProbe>>>,
     doubted: Notify,
+}
+
+/// A probe that this node has left in a store.
+#[derive(Debug)]
+pub struct LeftProbe {
+    pub probe: Probe,
+    /// The store's [`Archive::identity`].
+    pub identity: String,
+    /// A copy of the store that was taken since has the probe too, but with another stamp.
+    stamp: String,
 }
 
 impl Mirror {
@@ -66,11 +76,11 @@ impl Mirror {
     }
 
     /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`].
-    pub async fn confirm(&self, probe: Probe) {
+    pub async fn confirm(&self, probe: LeftProbe) {
         if let (Err(_), Some(archive)) = (self.check_unchanged().await, self.opened()) {
             archive.clear_caches();
         }
-        *self.confirmed.lock() = Some(probe);
+        *self.confirmed.lock() = Some(Arc::new(probe));
     }
 
     /// Stops all use of the store until it is confirmed again.
@@ -85,21 +95,19 @@ impl Mirror {
 
     /// Fails unless this is still the store that was confirmed. Only a directory can change under a running node.
     pub async fn check_unchanged(&self) -> Result<()> {
-        let (archive, probe) = self.trusted()?;
+        let (archive, left) = self.trusted()?;
         if !archive.store.is_directory() {
             return Ok(());
         }
-        match archive.check_probe(probe).await {
-            Err(Error::NotShared { .. } | Error::Damaged { .. } | Error::OtherLedger { .. }) => {
-                self.doubted.notify_one();
-                archive.check_present().await.and(Err(Error::Untrusted))
-            }
-            seen => seen,
+        if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
+            return Ok(());
         }
+        self.doubted.notify_one();
+        archive.check_present().await.and(Err(Error::Untrusted))
     }
 
-    fn trusted(&self) -> Result<(&Archive, Probe)> {
-        self.opened().zip(*self.confirmed.lock()).ok_or(Error::Untrusted)
+    fn trusted(&self) -> Result<(&Archive, Arc<LeftProbe>)> {
+        self.opened().zip(self.confirmed.lock().clone()).ok_or(Error::Untrusted)
     }
 
     /// The outcome of a call, unless it may have gone to another store than the confirmed one.
@@ -142,10 +150,14 @@ impl Mirrors {
     }
 
     /// Leaves a new probe in one store, which must be open, for other nodes to look for.
-    pub async fn leave_probe(&self, store: &Mirror, node: NodeId) -> Result<Probe> {
-        let kept = store.confirmed.lock().map_or(0, |probe| probe.slot);
+    pub async fn leave_probe(&self, store: &Mirror, node: NodeId) -> Result<LeftProbe> {
+        let kept = store.confirmed.lock().as_ref().map_or(0, |left| left.probe.slot);
         let slot = store.number * PROBE_SLOTS + (kept + rand::random_range(1..PROBE_SLOTS)) % PROBE_SLOTS;
-        let probe = store.opened().ok_or(Error::Untrusted)?.leave_probe(node, slot).await?;
+        let archive = store.opened().ok_or(Error::Untrusted)?;
+        let probe = archive.leave_probe(node, slot).await?;
+        // In this order, a copy that is mounted in between is never taken for the store of that identity.
+        let stamp = archive.store.stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
+        let identity = archive.identity().await?;
         // A store that hangs must not keep this one from being confirmed.
         let others = self.stores.iter().filter(|other| other.number != store.number);
         for other in others.filter_map(Mirror::opened) {
@@ -153,7 +165,7 @@ impl Mirrors {
                 return Err(Error::Unsuitable("it is the same place as another of the stores".into()));
             }
         }
-        Ok(probe)
+        Ok(LeftProbe { probe, identity, stamp })
     }
 
     /// Makes a call in every store, and fails unless it succeeds in all.

@@ -5,6 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tempfile::TempDir;
 use tollgate_archive::*;
 use tollgate_payment::Expiry;
@@ -211,6 +212,19 @@ async fn a_store_answers_nothing_before_it_is_confirmed_or_after_another_is_moun
     assert!(matches!(append(&node, writer(2), origin(), 0).await, Err(Error::Untrusted)));
     node.stores()[0].distrust();
     assert!(matches!(node.lookup(&accepted).await, Err(Error::Untrusted)));
+}
+
+#[tokio::test]
+async fn a_complete_copy_that_is_mounted_under_a_running_node_takes_no_write() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let identity = node.any().unwrap().identity().await.unwrap();
+    let copies = sites.copy().await;
+    for (site, copy) in sites.0.iter().zip(&copies.0) {
+        renameat_with(CWD, &site.root, CWD, &copy.root, RenameFlags::EXCHANGE).unwrap();
+    }
+    assert!(matches!(append(&node, writer(1), origin(), 0).await, Err(Error::Untrusted)));
+    assert_ne!(node.any().unwrap().identity().await.unwrap(), identity);
 }
 
 #[tokio::test]

@@ -5,22 +5,24 @@
 //! payments that this one has accepted. So a node leaves a random number in each store, which a majority of a panel
 //! must see. Every node asks the same panel, so two nodes that pass have a witness in common.
 //!
+//! A majority is not enough for a node all of whose stores have been replaced by copies. Most nodes may have mounted
+//! those by mistake, and nothing that they wrote would reach the archive. Such a node waits for the whole panel, as is
+//! right if the archive is being moved.
+//!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
-use tollgate_archive::{Error, Probe};
+use tollgate_archive::{Error, LeftProbe, Probe};
 use tollgate_directory::{Genesis, NodeRecord};
-use tollgate_durable::Readers;
 
+use super::NodeArchive;
 use super::health::Work;
-use super::{ArchiveLocation, NodeArchive};
 use crate::node::{Node, PeerCall};
 
 /// The panel is this many of the oldest nodes, taken from each zone in turn.
@@ -34,30 +36,13 @@ const LEAST_PAUSE: Duration = Duration::from_secs(1);
 /// The pause after a check that failed grows from the first to the longest.
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
-/// The file in the data directory that names the locations which have passed, one on each line.
-const CHECKED: &str = "archive-checked";
-
-pub(super) fn is_known(data_dir: &Path, location: &ArchiveLocation) -> bool {
-    let checked = std::fs::read_to_string(data_dir.join(CHECKED)).unwrap_or_default();
-    checked.lines().any(|line| line == format!("{location:?}"))
-}
-
-/// Without the file, the node would refuse to start during an outage of the archive.
-fn remember(data_dir: &Path, locations: &[ArchiveLocation]) {
-    if locations.iter().all(|location| is_known(data_dir, location)) {
-        return;
-    }
-    let lines = String::from_iter(locations.iter().map(|location| format!("{location:?}\n")));
-    let path = data_dir.join(CHECKED);
-    if let Err(error) = tollgate_durable::write(&path, Readers::Anyone, lines) {
-        tracing::warn!(%error, "cannot write {}", path.display());
-    }
-}
+/// How long a check of one store waits to learn whether another is still the one that this node knew.
+const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc<Genesis>) {
-    let NodeArchive { stores, locations, health, .. } = &*node.archive;
-    let (mut pause, mut was_alone, mut is_remembered) = (FIRST_RETRY, false, false);
+    let NodeArchive { stores, locations, known, health, .. } = &*node.archive;
+    let (mut pause, mut was_alone) = (FIRST_RETRY, false);
     loop {
         let (result, is_alone) = check(&node, number, &genesis).await;
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
@@ -73,8 +58,8 @@ pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc
             continue;
         }
         health.note_over(Work::Connect(number));
-        if stores.are_all_confirmed() && !std::mem::replace(&mut is_remembered, true) {
-            remember(&node.config.data_dir, locations);
+        if stores.are_all_confirmed() {
+            known.save(locations);
         }
         sleep(LEAST_PAUSE).await;
         _ = timeout(USUAL_PAUSE - LEAST_PAUSE, stores.stores()[number].doubted()).await;
@@ -91,15 +76,15 @@ async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Err
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    let known = node.archive.known.identity(number);
+    let is_replaced = probed.as_ref().is_ok_and(|left| known.is_some_and(|known| known != left.identity));
+    let probe = probed.as_ref().ok().map(|left| left.probe);
     let answers = match node.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
-        false => ask_panel(node, number, probed.as_ref().ok().copied()).await,
+        false => ask_panel(node, number, probe, is_replaced).await,
     };
     let result = match probed {
-        Ok(probe) if answers.is_confirmed() => {
-            store.confirm(probe).await;
-            Ok(())
-        }
+        Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
         Ok(_) if answers.blind.is_empty() && store.check_unchanged().await.is_ok() => Ok(()),
         Ok(_) => {
@@ -114,6 +99,38 @@ async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Err
         Err(error) => Err(error),
     };
     (result, answers.has_other_archive())
+}
+
+/// Confirms a store in which a majority has seen the probe, unless every store is a copy that some node does not use.
+async fn adopt(
+    archive: &NodeArchive,
+    number: usize,
+    left: LeftProbe,
+    is_replaced: bool,
+    answers: &Answers,
+) -> Result<(), Error> {
+    let store = &archive.stores.stores()[number];
+    if !is_replaced || answers.seeing == answers.size {
+        archive.known.set_identity(number, left.identity.clone());
+    } else if !has_a_known_store(archive).await {
+        store.distrust();
+        return Err(Error::NotAllMoved { nodes: [&answers.blind[..], &answers.silent].concat().join(", ") });
+    }
+    store.confirm(left).await;
+    Ok(())
+}
+
+/// Whether some path still leads to the store that this node knew. Every write goes there too.
+async fn has_a_known_store(archive: &NodeArchive) -> bool {
+    for (number, store) in archive.stores.stores().iter().enumerate() {
+        if let Some(store) = store.opened()
+            && let Ok(Ok(identity)) = timeout(OTHER_STORE_WITHIN, store.identity()).await
+            && archive.known.identity(number) == Some(identity)
+        {
+            return true;
+        }
+    }
+    false
 }
 
 /// What the panel's nodes have said.
@@ -154,8 +171,8 @@ fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
     panel
 }
 
-/// `probe` is `None` if this node could not leave one. It waits for no more answers once a majority has seen it.
-async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>) -> Answers {
+/// `probe` is `None` if this node could not leave one. Unless it `needs_all`, a majority that has seen it is enough.
+async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: bool) -> Answers {
     let request = borsh::to_vec(&PeerCall::CheckProbe(number as u32, probe)).expect("it is in memory");
     let view = node.view.borrow().clone();
     let from = node.config.peer_ip();
@@ -172,7 +189,7 @@ async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>) -> Answers 
         asked.push(async move { (peer.profile.name.clone(), answer.await) });
     }
     let mut answers = Answers { size: asked.len(), ..Answers::default() };
-    while !answers.is_confirmed()
+    while (needs_all || !answers.is_confirmed())
         && let Some((name, answer)) = asked.next().await
     {
         match answer {

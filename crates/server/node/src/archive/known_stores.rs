@@ -1,0 +1,65 @@
+//! What a node remembers of the stores that it has used, in a file in its data directory.
+//!
+//! The locations let it start during an outage of the archive. The identities show when a path has come to lead to a copy.
+
+use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use tollgate_durable::Readers;
+
+use super::ArchiveLocation;
+
+/// It has a line for each store: its location, a tab, and its identity.
+const FILE: &str = "archive-checked";
+
+#[derive(Default)]
+pub(super) struct KnownStores {
+    path: PathBuf,
+    /// As the file had them at the start.
+    locations: Vec<String>,
+    state: Mutex<KnownState>,
+}
+
+#[derive(Default)]
+struct KnownState {
+    /// By the store's number, and empty if none is known.
+    identities: Vec<String>,
+    saved: String,
+}
+
+impl KnownStores {
+    pub fn load(data_dir: &Path) -> Self {
+        let path = data_dir.join(FILE);
+        let saved = std::fs::read_to_string(&path).unwrap_or_default();
+        let fields = saved.lines().map(|line| line.split_once('\t').unwrap_or((line, "")));
+        let (locations, identities) =
+            fields.map(|(at, identity)| (at.to_owned(), identity.to_owned())).unzip();
+        Self { path, locations, state: Mutex::new(KnownState { identities, saved }) }
+    }
+
+    pub fn has_location(&self, location: &ArchiveLocation) -> bool {
+        self.locations.contains(&format!("{location:?}"))
+    }
+
+    pub fn identity(&self, store: usize) -> Option<String> {
+        self.state.lock().identities.get(store).filter(|it| !it.is_empty()).cloned()
+    }
+
+    pub fn set_identity(&self, store: usize, identity: String) {
+        let identities = &mut self.state.lock().identities;
+        identities.resize(identities.len().max(store + 1), String::new());
+        identities[store] = identity;
+    }
+
+    /// Call it when every store has been confirmed. It writes only what is new.
+    pub fn save(&self, locations: &[ArchiveLocation]) {
+        let KnownState { identities, saved } = &mut *self.state.lock();
+        let lines = locations.iter().zip(&*identities).map(|(at, identity)| format!("{at:?}\t{identity}\n"));
+        let text = String::from_iter(lines);
+        if std::mem::replace(saved, text) != *saved
+            && let Err(error) = tollgate_durable::write(&self.path, Readers::Anyone, &*saved)
+        {
+            tracing::warn!(%error, "cannot write {}", self.path.display());
+        }
+    }
+}
