@@ -97,6 +97,7 @@ pub struct SpoolStats {
     pub records: u64,
     pub size_bytes: u64,
     pub memory_bytes: u64,
+    pub is_spilling: bool,
 }
 
 #[derive(Clone)]
@@ -174,7 +175,13 @@ impl Spool {
             records: self.end().position - self.front.place().position,
             size_bytes: self.full_bytes + self.open.summary.size_bytes,
             memory_bytes: self.unwritten_bytes + self.open.summary.size_bytes,
+            is_spilling: self.is_spilling(),
         }
+    }
+
+    /// Whether the spool has outgrown its memory, so that every further payment takes up disk space.
+    pub fn is_spilling(&self) -> bool {
+        self.full_bytes > self.limits.memory_bytes
     }
 
     /// The records from `from` on: at least one if there is any, and then about `max_bytes` of them. `None` if `from`
