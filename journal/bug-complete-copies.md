@@ -1,0 +1,20 @@
+# Records are lost if all nodes mount complete copies of every store, and those are thrown away
+
+- **Outcome:** Shown impossible.
+- **Test:** `all_nodes_together_drop_nothing_into_complete_copies_of_both_stores`, which is expected to fail.
+- **Cost:** None.
+- **Still open:** If the five nodes of the archive's panel all mount up-to-date copies of every store, that counts as a move of the archive, and discarding the copies loses what was written to them.
+  With clones of whole file systems, a majority of them is enough.
+
+## How it showed
+
+We made it on purpose, while fixing [the other ways of trimming into a copy](bug-trimming-into-copies.md).
+
+## The cause
+
+To move the archive, an operator copies every store and points every node at the copies. That is exactly this fault, so no node can observe a difference. A cluster that refused one would refuse the other,
+unless the operator had to announce each move, and that would only turn the fault into a mistaken announcement. The copies are then the archive, and throwing them away is the loss of every store.
+
+A clone of a whole file system keeps its inodes, so a node cannot tell that its store has been replaced at all. For such clones of every store a majority of the panel is enough. We did not test that.
+
+Afterwards the nodes find that the old stores lack their last files, trim nothing more, and raise an alarm.
