@@ -19,7 +19,8 @@ Nodes drop a record once it is in the archive, and the archive was one store.
 ## The fix
 
 Every file is written to two or more stores, read from any, and copied to a store that lacks it after a full check. Each node compares the stores' listings for its shards,
-about 5,000 names a second, and still reads files back to find damaged rows. [The archive](../docs/archive.md#several-stores) has the rules.
+about 5,000 names a second, and still reads files back to find damaged rows. A file in which a look-up meets damage is restored in the next round.
+Damage that nobody reads waits for the walk, and meanwhile that file has one sound copy. [The archive](../docs/archive.md#several-stores) has the rules.
 
 With no `archive`, `init` and `up` make two directories beside the nodes' folders. Those share one disk, as the nodes of such a cluster do. A file that every store loses is still lost,
 and only the slow walk finds that, unless it is a shard's newest.

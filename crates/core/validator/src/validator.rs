@@ -411,12 +411,13 @@ mod tests {
         let first = ask_about_an_old_payment(&mut validator, Now::ZERO, 1);
         let later = Duration::from_secs(3600);
         validator.tick(later);
-        assert_eq!((validator.tasks(), validator.output.responses.drain(..).len()), (0, 1));
+        assert_eq!((validator.tasks(), validator.output.responses.drain(..).len()), (0, 0));
 
         let second = ask_about_an_old_payment(&mut validator, later, 2);
-        validator.take_archive_answer(later, first, ArchiveAnswer::NeverAccepted);
-        assert_eq!(validator.output.responses, []);
-        validator.take_archive_answer(later, second, ArchiveAnswer::Accepted);
+        validator.take_archive_answer(first, ArchiveAnswer::NeverAccepted);
+        let responses = std::mem::take(&mut validator.output.responses);
+        assert_eq!(responses, [(1, ClientResponse::Status(PaymentStatus::Expired))]);
+        validator.take_archive_answer(second, ArchiveAnswer::Accepted);
         assert_eq!(validator.output.responses, [(2, ClientResponse::Status(PaymentStatus::Accepted))]);
     }
 }

@@ -12,6 +12,7 @@ mod marks;
 mod repair;
 mod writes;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -39,6 +40,8 @@ pub struct Mirrors {
     stores: Box<[Mirror]>,
     /// The store that gave the last answer is asked first, so that one which hangs delays few reads.
     preferred: AtomicUsize,
+    /// Files that a read has found damaged in some store, until [`Self::restore_suspects`].
+    suspects: Mutex<BTreeSet<String>>,
 }
 
 /// One of the stores.
@@ -127,7 +130,7 @@ impl Mirrors {
     /// None of the stores is open yet.
     pub fn new(stores: usize) -> Self {
         let stores = (0..stores as u32).map(|number| Mirror { number, ..Mirror::default() }).collect();
-        Self { stores, preferred: AtomicUsize::new(0) }
+        Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default() }
     }
 
     pub fn stores(&self) -> &[Mirror] {
@@ -209,6 +212,7 @@ impl Mirrors {
                     return Ok(answer);
                 }
                 Ok(Some((_, outcome))) => {
+                    outcome.as_ref().err().inspect(|error| self.note_suspect(error));
                     let gravity = |it: &Result<T>| it.as_ref().err().map(|error| !error.is_transient());
                     worst = worst.filter(|worst| gravity(worst) >= gravity(&outcome)).or(Some(outcome));
                 }

@@ -20,6 +20,9 @@ const BUCKETS: usize = 4096;
 /// A comparison looks into as many of those buckets as have about this many names. The next one takes others.
 const MAX_NAMES: usize = 100_000;
 
+/// Reading files back finds the others in time.
+const MAX_SUSPECTS: usize = 64;
+
 /// What a comparison of the stores did.
 #[derive(Debug, Default)]
 pub struct Comparison {
@@ -131,6 +134,26 @@ impl Mirrors {
             restored.extend(self.restore(&name).await?.then_some(name));
         }
         Ok(Verified { next, bytes, restored })
+    }
+
+    pub(super) fn note_suspect(&self, error: &Error) {
+        let mut suspects = self.suspects.lock();
+        if let Error::Damaged { name, .. } = error
+            && names::is_permanent(name)
+            && suspects.len() < MAX_SUSPECTS
+        {
+            suspects.insert(name.clone());
+        }
+    }
+
+    /// Restores the files that reads have found damaged, which listings do not show, and returns their names. One that
+    /// cannot be restored is left to the alarms of the read itself and of [`Self::verify`].
+    pub async fn restore_suspects(&self) -> Vec<String> {
+        let (suspects, mut restored) = (std::mem::take(&mut *self.suspects.lock()), Vec::new());
+        for name in suspects {
+            restored.extend(self.restore(&name).await.unwrap_or(false).then_some(name));
+        }
+        restored
     }
 
     /// Gives a file to each store in which it is absent or damaged, and returns whether there was any.

@@ -135,6 +135,26 @@ async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_o
 }
 
 #[tokio::test]
+async fn rows_that_a_look_up_finds_damaged_are_restored_without_waiting_for_the_walk() {
+    let sites = Sites::new().await;
+    append(&sites.node(1).await, writer(1), origin(), 0).await.unwrap();
+    let path = &sites.paths(&names::segment(&origin()))[0];
+    let (sound, wanted) = (fs::read(path).unwrap(), id(1, 3, EXPIRY));
+    let mut damaged = sound.clone();
+    damaged[sound.windows(32).position(|bytes| bytes == wanted.0).unwrap()] ^= 1;
+    fs::write(path, damaged).unwrap();
+    // On a slow machine, the second store may answer before the first has found the damage.
+    for _ in 0..100 {
+        let node = sites.node(1).await;
+        assert_eq!(node.fetch(&wanted, 3).await.unwrap(), Some(payment(1, 3, 3)));
+        if !node.restore_suspects().await.is_empty() {
+            break;
+        }
+    }
+    assert_eq!(fs::read(path).unwrap(), sound);
+}
+
+#[tokio::test]
 async fn nothing_is_written_while_one_store_is_away() {
     let sites = Sites::new().await;
     let node = sites.node(1).await;

@@ -35,6 +35,7 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
     }
     let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
     let mut fault = None;
+    health.note_restored(stores.restore_suspects().await);
     for replica in node.lanes.stats().await.replicas {
         let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
         let mut folders = vec![names::stream(epoch, route.range.first)];
