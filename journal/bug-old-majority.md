@@ -6,7 +6,7 @@
   `former_members_do_not_revive_a_shard`, `a_true_vouch_does_not_cover_a_shard_that_is_born_on_a_stand_in`, and the
   attacks `old-majority`, `old-majority-of-five` and `marked-revival`, with the planted bugs `rejoin-unread`, `trust-old-majority` and `ignore-highest-mark`.
 - **Cost:** Each node reads and replaces one small file in each store every second, and before each segment. No payment waits for that. Each sync of the log is followed by a write
-  of 24 bytes to shared memory. A cluster waits for its archive at its first start, and after a majority of a shard's machines have rebooted. After a
+  of 24 bytes to a file in `/dev/shm`, which stays until the next reboot. We have not measured the latency that this adds. A cluster waits for its archive at its first start, and after a majority of a shard's machines have rebooted. After a
   restart without a reboot it waits one second. A shard with `archive_mismatch` no longer serves. The storage format is 13.
 
 What marks cannot see is in [the last second](bug-last-second.md), [forks](bug-vouched-twin.md) and [a restore that includes the archive](bug-everything-goes-back.md).
@@ -28,6 +28,8 @@ Rejoining finds an acked payment only if some disk that acked it is current. Not
 - A leader that finds records in the archive that it lacks answers nothing, and tells its followers. That also holds if the marks are lost, but only from its first upload on.
 - A node is not ready while a replica is still in doubt. It could be, and then refused a vouch.
 - An audit does not count a replica that the archive is ahead of.
+
+A shard that had forgotten nothing goes on with the old disks. If a majority of the newer ones is then put back at once, that shard has gone back in its turn, and refuses. The runbook therefore says to put them back one at a time.
 
 We chose marks over a register in the archive that takes part in each commit. In a fuzzer, a register on a stale archive gave wrong answers in 213 seeds of 1,000. Marks can only make a shard wait.
 
