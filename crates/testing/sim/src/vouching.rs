@@ -90,7 +90,7 @@ impl World {
             && !revivable.contains(&group)
     }
 
-    fn vouch(&mut self, node: NodeId, vouch: Vouch) {
+    pub fn vouch(&mut self, node: NodeId, vouch: Vouch) {
         tracing::info!(%node, ?vouch, "vouching");
         let server = self.server_of(node).expect("the node exists");
         let mut groups = Vec::from_iter(self.raft_checker.groups.keys().copied());

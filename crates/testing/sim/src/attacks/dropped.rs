@@ -1,6 +1,13 @@
 //! Attacks on replicas that storage has dropped for damage. They have forgotten entries that they had acknowledged.
 
-use super::script::{AttackScript, SHARD};
+use std::time::Duration;
+
+use tollgate_lane::Vouch;
+use tollgate_payment::ClientRequest;
+use tollgate_topology::ChangeKind;
+
+use super::script::{AttackScript, MOMENT, SHARD};
+use crate::disk::DiskImage;
 
 /// The payment is then only on the leader, which is cut off. The other two must not form a majority without it.
 pub fn one(script: &mut AttackScript) {
@@ -41,8 +48,70 @@ pub fn two(script: &mut AttackScript) {
         script.keep_asking_status(&[leader, holder, laggard], payment);
     }
 
-    script.world.crash(servers[0]);
-    script.world.copied.insert(servers[0]);
-    script.world.servers[servers[0]].drive.borrow_mut().restore(sound);
-    script.world.start(servers[0]);
+    put_back(script, servers[0], sound);
+}
+
+/// The voter that is removed comes back in time to commit its own removal, and a payment. The partner has neither, although
+/// it is now one of only two voters.
+pub fn after_shrinking(script: &mut AttackScript) {
+    let [leader, partner, removed] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, partner)]);
+    script.wait(Duration::from_secs(2));
+    script.tap(&[partner], leader);
+    script.wait(MOMENT);
+    let replies = script.untap();
+    script.link_only(&[]);
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint.clone()));
+    script.world.order(SHARD, ChangeKind::Drop(removed));
+    script.wait(Duration::from_millis(20));
+    script.deliver(replies);
+    script.wait_for("the proposal", |script| script.has_reached("move: a voter dropped"));
+    script.link_only(&[(leader, removed)]);
+    script.wait_for("the removal", |script| script.membership(SHARD).on(removed).is_none());
+    script.wait(Duration::from_secs(2));
+
+    let server = script.server(leader);
+    script.world.crash(server);
+    let sound = script.world.servers[server].drive.borrow().backup();
+    script.world.drop_replica(server, SHARD);
+    script.world.start(server);
+    // The removed voter says who the members now are. It is not asked again.
+    script.link_only(&[(leader, partner), (leader, removed)]);
+    for _round in 0..2 {
+        script.keep_asking_status(&[leader, partner], mint.id());
+    }
+    put_back(script, server, sound);
+}
+
+/// The partner needs the dropped replica's vote, and nothing can tell that the lost entry was never committed. So the shard
+/// waits until an operator accepts the loss.
+pub fn tail_of_two(script: &mut AttackScript) {
+    let [leader, partner, removed] = script.members();
+    script.silence_directory();
+    script.link_only(&[(leader, partner)]);
+    script.order(SHARD, ChangeKind::Drop(removed), |members| members.on(removed).is_none());
+    let payment = script.pay(leader);
+    script.link_only(&[]);
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint));
+    script.wait(MOMENT);
+
+    let server = script.server(leader);
+    script.world.crash(server);
+    script.world.drop_replica(server, SHARD);
+    script.world.start(server);
+    script.link_only(&[(leader, partner)]);
+    script.keep_asking_status(&[leader, partner], payment);
+    assert!(!script.has_leader(SHARD), "the dropped replica elected a partner that lacks its last entry");
+    script.world.vouch(leader, Vouch { accepts_loss: true, ..Vouch::whole_disk(Duration::from_secs(30)) });
+    script.pay(partner);
+}
+
+fn put_back(script: &mut AttackScript, server: usize, image: DiskImage) {
+    script.world.crash(server);
+    script.world.copied.insert(server);
+    script.world.servers[server].drive.borrow_mut().restore(image);
+    script.world.start(server);
 }
