@@ -1,7 +1,7 @@
 //! Makes damage cost only the replicas that it hits.
 //!
 //! A checkpoint, a page and an entry each belong to one group, and a block of history to the shards that its IDs fall
-//! in. At a start, a replica with a damaged part is *dropped*: its files and entries are set aside, and the log keeps only
+//! in. At a start, a replica with a damaged part is *dropped*: its files and entries are set aside with the history, and the log keeps only
 //! its state and the position that it had reached. Its group then sends it a snapshot.
 //!
 //! Every start checks the checkpoints, their pages' names and the runs' indexes. Reading the rest could take long, so that is done only
@@ -79,14 +79,24 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
         // Once the log says that the replica is dropped, the files that are still in place count as left over.
         aside::link(&checkpoints::path_in(data_dir, group), &folder.join("checkpoint"))?;
         aside::link(&pages.folder(group), &folder.join("spool"))?;
-        for run in history.files() {
-            aside::link(&run, &folder.join(run.file_name().expect("a run has a name")))?;
+        // Its lane will free the shard's history, and clear any shard that only this one's log could have rebuilt.
+        if group != GroupId::DIRECTORY {
+            aside::link(&data_dir.join(HISTORY), &folder.join(HISTORY))?;
+            for other in stored.iter().filter(|it| may_depend_on(it, group) && !listed.contains(&it.group)) {
+                save_log(log, other.group, &other.state, &folder.join(format!("log-of-{}", other.group)))?;
+            }
         }
         writer.drop_replica(log, group)?;
     }
     history.remove()?;
     fs::remove_file(&marker).at(&marker)?;
     dir::sync(data_dir)
+}
+
+/// Whether `other` has entries, and may have been split off from `source`.
+fn may_depend_on(other: &StoredGroup, source: GroupId) -> bool {
+    let StoredGroup { group, last_index, .. } = *other;
+    last_index.is_some() && group.lane_key() == source.lane_key() && group.first() > source.first()
 }
 
 fn read_entries(log: &LogReader, group: GroupId) -> Result<()> {

@@ -143,6 +143,61 @@ fn damage_that_is_found_while_the_node_runs_costs_one_replica() {
     }
 }
 
+/// Under load, nearly every write of the log has entries of nearly every replica.
+#[test]
+fn damage_to_an_entry_spares_the_other_replicas_in_its_write() {
+    let dir = tempdir().unwrap();
+    let node = open(dir.path()).unwrap();
+    let entries = vec![entry(1, 7, 10)];
+    [HIT, SPARED].into_iter().for_each(|group| node.host(group));
+    let before = node.storage.totals().log_written_bytes;
+    node.log([HIT, SPARED].map(|group| LogWrite::Append(group, entries.clone())).into()).unwrap();
+    node.log(vec![LogWrite::State(SPARED, vec![2])]).unwrap();
+    let written = node.storage.totals().log_written_bytes - before;
+    drop(node);
+
+    // The write begins with a header of 16 bytes. The entry has 6 bytes of framing, and ends with a hash of 8.
+    let start = first_in(&dir, "log").metadata().unwrap().len() - written + 16;
+    for at in (start as usize..).take(6 + 10 + 8) {
+        let copy = tempdir().unwrap();
+        copy_dir(dir.path(), copy.path());
+        flip(&first_in(&copy, "log"), at);
+        on_new_thread(|| {
+            let node = open(copy.path()).unwrap();
+            catch_unwind(AssertUnwindSafe(|| node.disk.entries(HIT, 1, 2, 0))).unwrap_err();
+            assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt, "at {at}");
+        });
+        on_new_thread(|| {
+            let node = open(copy.path()).unwrap();
+            assert_eq!(node.dropped(), [HIT], "at {at}");
+            assert_eq!(node.disk.entries(SPARED, 1, 2, 0), entries);
+        });
+    }
+}
+
+/// Its lane frees both as soon as it starts: the dropped shard's history, and the log of a shard that was split off from
+/// it and has no checkpoint yet.
+#[test]
+fn what_goes_with_a_dropped_replica_is_set_aside_too() {
+    let (dir, split_off) = (two_shards(), HIT.new_shard_at(1 << 30));
+    let node = open(dir.path()).unwrap();
+    node.host(split_off);
+    node.log(vec![LogWrite::Append(split_off, vec![entry(9, 7, ENTRY_BYTES)])]).unwrap();
+    drop(node);
+    let contents = |folder: &Path| Vec::from_iter(files(folder).iter().map(|it| fs::read(it).unwrap()));
+    let history = contents(&dir.path().join("history"));
+    fs::remove_file(first_in(&dir, "spool")).unwrap();
+
+    let node = open(dir.path()).unwrap();
+    node.log(vec![LogWrite::Clear(split_off)]).unwrap();
+    node.disk.submit(DiskJob::ForgetHistory(range_of(HIT)));
+    drop(node);
+    let aside = contents(&dir.path().join(format!("set-aside-replica-{HIT}")));
+    assert!(history.iter().all(|file| aside.contains(file)), "the history is gone");
+    let log = fs::read(dir.path().join(format!("set-aside-replica-{HIT}/log-of-{split_off}"))).unwrap();
+    assert!(log.len() > ENTRY_BYTES);
+}
+
 /// The replicas keep their votes, so their shards can recover from one sound partner even if two nodes have this.
 #[test]
 fn a_run_of_history_that_cannot_be_opened_costs_the_shards_but_not_the_node() {

@@ -4,10 +4,7 @@ use std::path::{Path, PathBuf};
 
 use tollgate_topology::IdRange;
 
-use super::{
-    HistoryRow, MANIFEST, Manifest,
-    run::{self, Run},
-};
+use super::{HistoryRow, MANIFEST, Manifest, run::Run};
 use crate::{
     failure::{Result, unless_damaged},
     small_file,
@@ -48,10 +45,6 @@ fn salvage(dir: &Path, number: u64) -> Result<(Vec<HistoryRow>, Vec<IdRange>)> {
 }
 
 impl HistoryDamage {
-    pub fn files(&self) -> impl Iterator<Item = PathBuf> {
-        self.runs.iter().map(|&number| run::path_of(&self.dir, number))
-    }
-
     /// Writes the runs again without those blocks, so no replica may need their rows any more. Each keeps its number, and
     /// with it its place among the ranges that have been forgotten.
     pub fn remove(self) -> Result<()> {
