@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use tollgate_probe::reached;
-use tollgate_topology::{Membership, Now};
+use tollgate_topology::{Member, Membership, Now};
 
 use super::Replica;
 use crate::timeouts::{HUNG_AFTER, LEFT_BEHIND_FOR};
@@ -21,6 +21,9 @@ pub(super) struct DiskWatch {
     stuck_after: Option<(u64, Now)>,
     /// Set while this replica leads: an index that another voter has synced and it has not, and since when.
     left_behind: Option<(u64, Now)>,
+    /// This replica has stepped down, or was slow to sync its own vote. If it is elected all the same, the group needs its
+    /// disk, and stepping down would only start the same slow election again. Cleared when the others do without it.
+    gave_others_a_turn: bool,
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -29,9 +32,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.disk_watch.stuck_after =
             (!self.unsynced.is_empty()).then_some(stuck_after.unwrap_or((io.logged, io.now)));
         match self.raft.role() {
-            StateRole::Leader => self.step_down_if_left_behind(io),
-            _ => self.disk_watch.left_behind = None,
+            StateRole::Leader => return self.step_down_if_left_behind(io),
+            StateRole::Candidate => {
+                let is_slow = |(_, since)| io.now >= since + LEFT_BEHIND_FOR;
+                self.disk_watch.gave_others_a_turn |= self.disk_watch.stuck_after.is_some_and(is_slow)
+            }
+            _ => self.disk_watch.gave_others_a_turn &= self.raft.leader().is_none(),
         }
+        self.disk_watch.left_behind = None;
     }
 
     pub(super) fn is_hung_learner(&self, io: &HostContext<D>) -> bool {
@@ -42,6 +50,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// One voter that is ahead is enough. The leader may be cut off from the others, and its heartbeats would keep that
     /// one from electing any of them.
     fn step_down_if_left_behind(&mut self, io: &HostContext<D>) {
+        if self.disk_watch.gave_others_a_turn && !self.followers_are_a_majority() {
+            return;
+        }
+        self.disk_watch.gave_others_a_turn = false;
         let is_ahead = |&(index, _): &(u64, Now)| index > self.raft.persisted_index();
         let voters = self.membership().into_iter().flat_map(Membership::voters);
         let furthest = voters.map(|id| (self.raft.matched(id), io.now)).max();
@@ -56,6 +68,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reached("slowness: a leader was left behind");
             self.raft.step_down(self.raft.term());
             self.stop_serving(io);
+            (self.disk_watch.left_behind, self.disk_watch.gave_others_a_turn) = (None, true);
         }
+    }
+
+    /// Whether those that have taken entries in this term are a majority without the leader.
+    fn followers_are_a_majority(&self) -> bool {
+        let follows = |member: &Member| member.id != self.id && self.raft.matched(member.id) > 0;
+        self.membership()
+            .is_some_and(|members| members.has_quorum(|node| members.on(node).is_some_and(follows)))
     }
 }

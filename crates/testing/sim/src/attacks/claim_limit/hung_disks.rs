@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{ChangeKind, NodeId};
 
-use super::{claims, expect_claims_to_end, now, run};
+use super::{BusyDisks, TURN, claims, expect_claims_to_end, now, run};
 use crate::attacks::resolver::{merge, mint};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::server::SimInput;
@@ -90,5 +91,42 @@ fn a_learner_whose_disk_hangs_does_not_keep_voters_from_rejoining() {
             script.world.start(script.server(node));
         }
         script.pay(leader);
+    });
+}
+
+/// One replica dies, so that the majority needs one whose disk takes `sync`. The third is quick.
+fn expect_a_payment_beside_a_slow_disk(seed: u64, sync: Duration, is_slow_one_leading: bool) {
+    run(seed, |script| {
+        let ([first, _, last], [validator, ..]) = (script.members(), script.outsiders::<3>());
+        let (slow, dead) = if is_slow_one_leading { (first, last) } else { (last, first) };
+        script.world.crash(script.server(dead));
+        let mut disks = BusyDisks::on(script, vec![slow], sync);
+        let (mint, slow_from) = (script.new_mint(), now(script) + sync);
+        let limit = slow_from + 6 * CLAIM_LIMIT;
+        while !script.is_accepted(mint.id()) {
+            assert!(now(script) < limit, "a shard with a majority accepted nothing for a minute");
+            if now(script) >= slow_from {
+                script.ask(validator, ClientRequest::Submit(mint.clone()));
+            }
+            for _ in 0..50 {
+                disks.turn(script);
+                script.wait(TURN);
+            }
+        }
+    })
+}
+
+/// The slow replica wins each election, since the quick one does not wait long enough for its vote.
+#[test]
+fn a_slow_leader_that_its_shard_needs_does_not_step_down_again_and_again() {
+    for (seed, is_slow_one_leading) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
+        expect_a_payment_beside_a_slow_disk(seed, Duration::from_millis(1500), is_slow_one_leading);
+    }
+}
+
+#[test]
+fn a_leader_is_elected_when_the_majority_includes_a_disk_that_takes_seconds() {
+    known_bug("no-leader-beside-a-very-slow-disk", "accepted nothing for a minute", || {
+        (0..16).for_each(|seed| expect_a_payment_beside_a_slow_disk(seed, Duration::from_millis(2500), true))
     });
 }

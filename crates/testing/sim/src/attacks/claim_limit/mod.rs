@@ -92,8 +92,12 @@ struct BusyDisks {
 
 impl BusyDisks {
     fn new(script: &mut AttackScript, sync: Duration) -> Self {
+        Self::on(script, script.world.nodes(), sync)
+    }
+
+    fn on(script: &mut AttackScript, nodes: Vec<NodeId>, sync: Duration) -> Self {
         let (began, mut next) = (now(script), Vec::new());
-        for node in script.world.nodes() {
+        for node in nodes {
             script.world.feed_all(script.server(node), || SimInput::Slowness(sync.into()));
             next.push((node, began + script.world.rng.up_to(sync)));
         }
