@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use tollgate_ledger::UploadOutcome;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
 
 use super::{BusyDisks, TURN, abandon_a_claim, run};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::network::{Cut, NarrowLinks};
+use crate::server::SimInput;
 
 /// A payment is acked, and a second later its home's leader dies. Both followers live, and have applied it. Every node
 /// is asked for its status every 100 ms. Returns how many answers were not `accepted`.
@@ -61,6 +63,29 @@ fn a_follower_that_is_behind_says_nothing_of_a_payment() {
         let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
         script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
         let payment = script.pay(leader);
+        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+        let refused = script.world.clients.told_no_majority;
+        script.ask(asked, ClientRequest::Status(payment));
+        script.wait(REQUEST_DEADLINE + 10 * TURN);
+        assert_eq!(script.world.clients.told_no_majority, refused + 1);
+    });
+}
+
+/// The leader of such a shard refuses everything, since what it has accepted may spend coins a second time.
+#[test]
+fn a_follower_that_contradicts_the_archive_says_nothing_of_a_payment() {
+    run(0, |script| {
+        let ([leader, other, survivor], [asked, ..]) = (script.members(), script.outsiders::<3>());
+        let payment = script.pay(leader);
+        let find_the_archive_ahead = |script: &mut AttackScript| {
+            let outcome = SimInput::Uploaded(SHARD, UploadOutcome::Diverged);
+            script.world.feed(script.server(leader), SHARD.lane_key(), outcome)
+        };
+        script.wait(REQUEST_DEADLINE);
+        script.repeat("the follower to be told", find_the_archive_ahead, |script| {
+            let mut lanes = script.world.servers[script.server(survivor)].lanes();
+            lanes.any(|lane| lane.inspection(SHARD).is_some_and(|it| !it.has_caught_up))
+        });
         [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
         let refused = script.world.clients.told_no_majority;
         script.ask(asked, ClientRequest::Status(payment));
