@@ -15,3 +15,7 @@ A fetch kept the sender from beginning a checkpoint, but not from finishing one 
 ## The fix
 
 A leader abandons its checkpoint when a voter that it waits for asks for a piece. [One copy can still take too long.](bug-claims-wait-for-a-snapshot.md)
+
+## Review
+
+An independent reviewer read the fix and found nothing. The test that first showed the bug measured the wait against 10 s. This one had dropped that, and now checks it again, as well as that the snapshot is not abandoned.

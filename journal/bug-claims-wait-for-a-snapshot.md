@@ -19,3 +19,8 @@ The copy [no longer begins again](bug-checkpoint-restarts-snapshot.md), and the 
 
 Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
 only copy of a committed entry without being able to lead, so elections and rejoining would need new arguments for their safety. Neither was built.
+
+## Review
+
+An independent reviewer found that the test failed for another reason than the stated one. Its first piece held 482 kB of unarchived records, and [copies of that piece filled the link](bug-snapshot-floods-a-slow-link.md),
+so no snapshot ever arrived. The test now lets the records be archived first, and requires the copy to end. It then fails with a claim of 31 s.

@@ -38,12 +38,27 @@ pub(crate) struct Fetch<M> {
     pub is_urgent: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
     next: Option<Cursor>,
-    /// The pieces that are on their way, and when to ask for each again.
-    asked: Vec<(Cursor, Now)>,
+    asked: Vec<AskedPiece>,
+    /// How long to wait before asking for a piece again. It follows the time that the last one took. Otherwise a slow link
+    /// would fill up with copies, each of which makes the next piece later still.
+    patience: Duration,
     /// How many pieces are with the disk.
     unwritten: usize,
     /// The disk is putting the checkpoint in place, and meanwhile the replica takes no part in Raft.
     is_installing: bool,
+}
+
+/// A piece that is on its way.
+struct AskedPiece {
+    cursor: Cursor,
+    since: Now,
+    ask_at: Now,
+}
+
+impl AskedPiece {
+    fn new(cursor: Cursor, now: Now) -> Self {
+        Self { cursor, since: now, ask_at: now }
+    }
 }
 
 impl<M> Fetch<M> {
@@ -58,6 +73,7 @@ impl<M> Fetch<M> {
             is_urgent: false,
             next: Some(Cursor::State(0)),
             asked: Vec::new(),
+            patience: ASK_AGAIN_AFTER,
             unwritten: 0,
             is_installing: false,
         }
@@ -65,12 +81,12 @@ impl<M> Fetch<M> {
 
     pub fn deadline(&self) -> Option<Now> {
         let next = (self.next.is_some() && self.has_room()).then_some(self.last_piece);
-        self.asked.iter().map(|&(_, again)| again).chain(next).min()
+        self.asked.iter().map(|it| it.ask_at).chain(next).min()
     }
 
     /// A late piece of another checkpoint, or of another sender's at the same index, would not fit the rest.
     fn awaits(&self, from: ReplicaId, index: u64, cursor: Cursor) -> bool {
-        let is_asked = self.asked.iter().any(|&(asked, _)| asked == cursor);
+        let is_asked = self.asked.iter().any(|it| it.cursor == cursor);
         is_asked && from == self.sender && index == self.header.position.index
     }
 
@@ -161,15 +177,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && fetch.has_room()
             && let Some(cursor) = fetch.next.take()
         {
-            fetch.asked.push((cursor, io.now));
+            fetch.asked.push(AskedPiece::new(cursor, io.now));
             if let Cursor::Page(number) = cursor {
                 fetch.next = Some(fetch.header.cursor_at_page(number + 1));
             }
         }
         let (sender, index, mut due) = (fetch.sender, fetch.header.position.index, Vec::new());
-        for (cursor, again) in fetch.asked.iter_mut().filter(|(_, again)| *again <= io.now) {
-            *again = io.now + ASK_AGAIN_AFTER;
-            due.push(*cursor);
+        for piece in fetch.asked.iter_mut().filter(|it| it.ask_at <= io.now) {
+            piece.ask_at = io.now + fetch.patience;
+            due.push(piece.cursor);
         }
         due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
     }
@@ -217,7 +233,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
         fetch.last_piece = (fetch.last_piece + rest).max(io.now);
         fetch.bytes += bytes as u64;
-        fetch.asked.retain(|&(asked, _)| asked != cursor);
+        for arrived in fetch.asked.extract_if(.., |it| it.cursor == cursor) {
+            fetch.patience = (2 * (io.now - arrived.since)).clamp(ASK_AGAIN_AFTER, FETCH_TIMEOUT / 2);
+        }
         fetch.unwritten += 1;
         if !matches!(cursor, Cursor::Page(_)) {
             fetch.next = next;
@@ -318,7 +336,7 @@ mod tests {
             pages: 0..0,
         };
         let (mut fetch, first) = (Fetch::new(sender, header, (), 0, Now::ZERO), Cursor::State(0));
-        fetch.asked.push((first, Now::ZERO));
+        fetch.asked.push(AskedPiece::new(first, Now::ZERO));
         assert!(fetch.awaits(sender, 9, first));
         assert!(!fetch.awaits(other, 9, first));
         assert!(!fetch.awaits(sender, 8, first));

@@ -4,12 +4,15 @@ use std::time::Duration;
 
 use tollgate_known_bug::known_bug;
 use tollgate_topology::NodeId;
+use tollgate_topology::timeouts::CLAIM_LIMIT;
 
-use super::{TURN, abandon_a_claim, expect_claims_to_end, run_with};
+use super::{TURN, abandon_a_claim, claims, now, run_with};
 use crate::attacks::resolver::mint_coins;
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::network::NarrowLinks;
+
+const LINK_BYTES_PER_S: u32 = 40_000;
 
 fn checkpoint_often(mix: &mut Mix, piece_bytes: usize) {
     (mix.bulk_delay, mix.tuning.ledger.upload.interval) = (Duration::from_micros(100), 10 * TURN);
@@ -46,26 +49,47 @@ fn a_checkpoint_does_not_restart_an_urgent_snapshot() {
             mint_coins(script, true, 1);
         }
         script.link_only(&[(leader, laggard)]);
+        let began = now(script);
         script.pay(leader);
+        assert!(now(script) - began <= CLAIM_LIMIT, "the shard committed nothing for too long");
         assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
         assert!(!script.has_reached("snapshot: abandoned"), "the snapshot had to begin again");
     };
     (0..8).for_each(|seed| run_with(seed, tune, play));
 }
 
-/// A scale model of a large shard: its coins take longer than the limit to cross a link.
-#[test]
-fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot() {
+/// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
+/// when the majority needs a copy of them.
+fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
     let play = |script: &mut AttackScript| {
         let ([_, up_to_date, _], [validator, ..]) = (script.members(), script.outsiders::<3>());
-        leave_a_follower_behind(script, 1000);
+        let (leader, _) = leave_a_follower_behind(script, 1000);
+        // Records that are not yet archived would make the first piece of the checkpoint far larger than the others.
+        script.wait(Duration::from_secs(5));
+        (0..3).for_each(|_| _ = mint_coins(script, true, 50));
+        script.wait_for("the checkpoint", |script| !is_writing_checkpoint(script, leader));
         abandon_a_claim(script, validator);
         script.world.crash(script.server(up_to_date));
         script.world.cuts.retain(|cut| cut.only.is_some());
-        script.world.narrow_links = Some(NarrowLinks::new(40_000));
-        expect_claims_to_end(script, |_| {});
+        script.world.narrow_links = Some(NarrowLinks::new(LINK_BYTES_PER_S));
+        let began = now(script);
+        script.expect_within(6 * CLAIM_LIMIT, "the copy", |script| claims(script).is_empty());
+        assert!(script.has_reached("snapshot: replaced a state"), "the follower must have needed a snapshot");
+        now(script) - began
     };
+    run_with(0, |mix| checkpoint_often(mix, piece_bytes), play)
+}
+
+/// Each piece takes 750 ms, as one of the usual size does on a link of 350 kB/s.
+#[test]
+fn a_snapshot_arrives_over_a_link_on_which_each_piece_is_late() {
+    claim_behind_a_snapshot(LINK_BYTES_PER_S as usize * 3 / 4);
+}
+
+#[test]
+fn a_claim_ends_while_its_majority_waits_for_a_large_snapshot() {
     known_bug("claims-wait-for-a-snapshot", "a claim outlasted its limit", || {
-        run_with(0, |mix| checkpoint_often(mix, 2_000), play)
+        let took = claim_behind_a_snapshot(2_000);
+        assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}")
     });
 }
