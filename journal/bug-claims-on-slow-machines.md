@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, all expected to fail.
 - **Cost:** None beyond [that of the partial fix](bug-one-very-slow-follower.md).
-- **Still open:** After a node dies, claims can last 11 to 18 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. No answer is wrong.
+- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node rarely give just over 10 s. No answer is wrong.
 
 ## How it showed
 
@@ -34,3 +34,7 @@ Each was tried in the simulator with syncs of 700 ms, where 18 seeds of 24 passe
 
 An independent reviewer also tried overlapping the two syncs of an election, and resolving a claim as soon as its attempt ends. The first changes Raft's rules, and the second made three scenarios fail.
 Combined with other changes on real processes they gave 15 s, which was worse than without them. The overlap is the most promising step that is left, and needs a reviewer of its own.
+
+## Review
+
+An independent reviewer ran the three tests, and each fails because a claim outlasts 10 s. With every node standing still for up to 1.5 s, one claim lasted 23.8 s, which is more than the table's most.

@@ -13,3 +13,7 @@ The independent checker sent over twice what links of 400 kB/s could carry. A cl
 
 This is from reading. Two nodes share one link, whose outbox is a single queue of up to 16 MiB: 40 s at that rate. Heartbeats, Aborts, Settles and Releases wait in it behind payments that
 have long passed their deadline. A fix needs the mesh to send those first and to drop stale requests, and to keep little in the kernel's buffer, where nothing can be reordered.
+
+## Review
+
+An independent reviewer ran the test. It fails because a claim outlasts 10 s, with no fault but the narrow links.

@@ -16,3 +16,7 @@ took the contested coin with their older tickets, and failed only afterwards.
 ## The fix
 
 A dry run waits until its parent is applied. It also waits for a queued Commit that would spend its coin. This changes only screening, and every write is judged again when it is applied.
+
+## Review
+
+An independent reviewer read how a waiting dry run is woken, and found nothing. The test had 12 seeds and two cases, where the one that first showed the bug had 24 and three. It has those again, and passes.

@@ -18,3 +18,8 @@ for these payments. The hung node also queued entries for its disk without a bou
 An entry gives back its spare capacity. A node whose log has hung for 30 s exits and says why, as it does when a sync fails. It counts that time in windows of
 measurement, so a pause of the whole process does not count. A hang of a checkpoint's or the history's write alone does not end the node.
 With the same load, the hung node now exits, and the sound ones were at about 100 to 125 MiB after eight minutes.
+
+## Review
+
+An independent reviewer read the rule for exiting, and ran nothing. A pause of the process counts as one window, however long it is. A frozen file system or a stall of shared storage does count, and
+ends every node on it, as the cost above says. The exit status is 1, after which the systemd unit restarts the node without limit.

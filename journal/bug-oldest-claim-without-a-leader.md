@@ -16,3 +16,7 @@ Only a serving leader reported ages, since a follower may be behind.
 
 A replica that follows no other node reports the oldest claim in its own state. `oldest_claim_s` in `GET /v1/node` still covers only the shards that the node
 leads, as its description says, because checkers take it as evidence that a claim was there.
+
+## Review
+
+An independent reviewer read the fix and ran its test, and found nothing.

@@ -39,3 +39,8 @@ Going by the clock, without the leader's patience, made the worst seeds worse: 2
 ## Changed tests
 
 `slow-survivor` no longer declares an outage for the slow node's shards, which makes it stricter.
+
+## Review
+
+An independent reviewer read the three rules against reads, handovers and fenced replicas, and found no wrong answer: reads are confirmed by a quorum and use no lease. The change to `slow-survivor` only takes
+an excuse away, so it is stricter. The reviewer did not run it. `claims_end_when_a_node_dies_among_starved_ones` had 4 seeds where the test that first showed the bug had 24. It has 24 again, and passes.

@@ -18,3 +18,8 @@ Only the leader resolved claims. It could take a detour through a follower of th
 Followers resolve claims that are 5 s old too. That is safe from however old a state: the home decides, `Dead` is final for a ticket, and `Accepted` is final for
 a payment. A leader drops a Release whose ticket is neither on the claim nor queued, so a follower that is behind adds nothing to the log.
 On real processes the owner now spends the coin after 5.2 s.
+
+## Review
+
+An independent reviewer read the fix against followers that are stale, rejoining, forked or from before a split, and against `TooOld`, and found no wrong answer. A Settle names only a coin, but is sent only when
+the home has accepted a payment that spends it. `claims_end_whatever_ails_a_minority` had 100 seeds where the test that first showed the bug had 200. It has 200 again, and passes.

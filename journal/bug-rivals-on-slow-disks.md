@@ -21,3 +21,7 @@ Spreading a slow log's uncommitted entries over the time of a commit did not hel
 
 An independent reviewer had rivals reserve their coins in the leaders' memory before they log Claims. That gave 7.8 s at 400 ms in the simulator. Combined with other fixes on real processes it
 gave 15 s against 11 s, so it has not been taken.
+
+## Review
+
+An independent reviewer ran the test. It fails for the stated reason, with a contest of 10.3 s.

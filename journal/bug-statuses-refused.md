@@ -29,3 +29,5 @@ leader had found the archive ahead of the shard, although that state may have sp
 
 Two costs were found by reading, and remain. Queries for a shard that is down now count for 3 s towards a stream's 16,384 unanswered look-ups, so over about 5,000 a second they delay that stream's other requests.
 The SDKs wait 4 s for one answer, so they ask again for a status that is later than that, while the node still works on the first query.
+
+The reviewer also checked, by reading, that a query which reaches the archive after its first 3 s is no longer refused at once: the archive's queue now has no deadline of its own.

@@ -23,3 +23,8 @@ crowded claim still takes a ticket that is older than all of its own. A validato
 
 The same flood was run three times with the fix, on a machine with five to eight times more work than cores. The longest claim was 4.5 s, and the slowest other payment took 0.3 to 2.9 s. Leaders
 still changed 52 to 102 times. In the one run where we counted them, 50 changes were handovers from slow nodes, so the flood should be run again on a quiet machine.
+
+## Review
+
+An independent reviewer read the fix and found nothing. The limit is applied only when a leader screens a Claim, so replicas cannot differ. A refused Claim makes no grant, and an attempt that was offered
+still asks its home before it releases anything. The flood was not run again.

@@ -73,10 +73,10 @@ fn owner_behind_proven_rivals(script: &mut AttackScript, lag_s: i64, per_turn: u
 
 #[test]
 fn doomed_rivals_cannot_pass_their_dry_runs_and_keep_a_coin() {
-    for (lag_s, per_turn) in [(0, 4), (2, 1)] {
+    for (lag_s, per_turn) in [(0, 1), (0, 4), (2, 1)] {
         let tune = |mix: &mut Mix| (mix.skew, mix.conditions) = (Duration::ZERO, NetworkConditions::loaded());
         let play = |seed| run_with(seed, tune, |script| owner_behind_proven_rivals(script, lag_s, per_turn));
-        let longest = (0..12).into_par_iter().map(play).max().expect("there are seeds");
+        let longest = (0..24).into_par_iter().map(play).max().expect("there are seeds");
         assert!(longest <= CLAIM_LIMIT, "doomed rivals kept a coin from its owner for {longest:?}");
     }
 }

@@ -101,7 +101,7 @@ fn claims_beside_a_sick_minority(script: &mut AttackScript) -> (Duration, String
 
 #[test]
 fn claims_end_whatever_ails_a_minority() {
-    (0..100).into_par_iter().for_each(|seed| {
+    (0..200).into_par_iter().for_each(|seed| {
         let (took, faults) = run(seed, claims_beside_a_sick_minority);
         assert!(took <= CLAIM_LIMIT, "with seed {seed}, a claim lasted {took:?} beside {faults}");
     });

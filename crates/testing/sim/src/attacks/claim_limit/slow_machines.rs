@@ -153,7 +153,7 @@ fn claims_end_when_a_majority_includes_one_very_slow_follower() {
 
 #[test]
 fn claims_end_when_a_node_dies_among_starved_ones() {
-    expect_within_limit(Case::Starved(800), 4, "a claim", |it| it.longest_claim);
+    expect_within_limit(Case::Starved(800), 24, "a claim", |it| it.longest_claim);
 }
 
 /// A follower has just stood still, so the leader is as patient as it can be. Then it loses its majority, though the
