@@ -23,3 +23,9 @@ join needs a vouch or the data that was set aside, which is kept and still has i
 
 `a_node_may_not_give_up_data_that_a_group_needs_for_its_majority` stopped two partners, and expected the first to be allowed on the strength of the
 second's last report. That was the bug. It now stops the second after the first has joined, and stops the unreplicated node before its join.
+
+## Review
+
+An independent reviewer read the join for crashes between its steps, and for two partners that move at once. It shared [a gap in the rule](bug-removal-counts-stuck-partner.md) with removals.
+
+The changed test is right. Its old first assertion demanded the bug, both refusals remain, and `a_report_from_before_the_request_does_not_count` covers the old order of events.

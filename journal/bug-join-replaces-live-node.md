@@ -27,3 +27,7 @@ and those lost their majority when the true disks were mounted again. So a newco
 
 The rule first demanded that replicas report exactly the membership in the view. The simulator then found a disk that was never replaced, because the view of a
 new shard can be a guess that differs in a detail. The rule now goes by the leader's membership.
+
+## Review
+
+An independent reviewer looked for a join that waits for ever, by reading. A newcomer stays empty only while a shard needs the old ID, and the runbook gives the way out.

@@ -29,3 +29,10 @@ that answers. An abandoned ID is retired by itself, and an alarm advises a remov
 
 `a_dead_machine_that_has_had_two_node_ids_is_no_outage` needs both IDs active, and the abandoned one is now retired unless a shard needs it. So it
 keeps a partner catching up for those seconds. Its assertions are the same.
+
+## Review
+
+An independent reviewer read the rule against two removals at once and in turn, late reports, a change of the directory's leader, splits, joint memberships,
+five replicas, namesakes and an out-of-date `--accept-loss`. None of those got past it. But it [counted partners that stored nothing](bug-removal-counts-stuck-partner.md), which is now fixed.
+
+`a_dead_machine_that_has_had_two_node_ids_is_no_outage` is as strict as before: it reaches the same state, waits the same 70 s, and asserts the same.

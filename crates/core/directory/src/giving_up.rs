@@ -5,6 +5,8 @@
 //!
 //! - A partner counts only once its replica is current. One that has restarted is up, but may be waiting for this very
 //!   disk, or may lack entries that only this disk has.
+//! - Nor does one count whose log hangs, that has stopped, or that does not hear its leader. It keeps its leader's term,
+//!   but stores nothing.
 //! - A report counts only if it was made after the request arrived. The reports of partners that stopped together with
 //!   the node look fresh for some seconds more.
 //!
@@ -35,12 +37,13 @@ fn serves_without(cluster: &ClusterModel, route: &Route, nodes: &[NodeId], since
         let host = &cluster.hosts[cluster.view.node(node)?.id];
         let report = host.heard?.replica_since(route.group, since)?;
         let is_serving = matches!(report.state, ReplicaState::Leading | ReplicaState::Following { .. });
-        (host.is_present() && !nodes.contains(&node) && is_serving && report.is_current).then_some(report)
+        (host.is_present() && !nodes.contains(&node) && is_serving && report.is_dependable).then_some(report)
     };
     let leaders = route.membership.nodes().filter_map(witness).filter(|it| it.state == ReplicaState::Leading);
     let Some(led) = leaders.map(|leader| &leader.route).max_by_key(|led| led.term) else { return false };
+    let follows = |it: &ReplicaReport| (it.route.term, it.route.leader) == (led.term, led.leader);
     // If the ranges differ, the view may lack a shard that has just been split off.
     led.range == route.range
         && !route.membership.is_newer_than(&led.membership)
-        && led.membership.has_quorum(|node| witness(node).is_some_and(|it| it.route.term == led.term))
+        && led.membership.has_quorum(|node| witness(node).is_some_and(follows))
 }

@@ -57,8 +57,9 @@ pub struct ReplicaReport {
     /// The range and membership that the replica has applied. A replica that knows neither yet names no members.
     pub route: Route,
     pub state: ReplicaState,
-    /// It has rejoined, and its disk holds all that any earlier start of its node acknowledged.
-    pub is_current: bool,
+    /// It has rejoined, and its disk holds all that any earlier start of its node acknowledged. Its log does not
+    /// hang, and it has not stopped for having another history than its group.
+    pub is_dependable: bool,
     pub coins: u64,
     /// Roughly the memory that the replica takes.
     pub bytes: u64,

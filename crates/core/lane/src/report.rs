@@ -118,7 +118,8 @@ impl Reporter {
         machine: Option<&GroupMachine<H>>,
         status: ReplicaStatus,
     ) -> ReplicaReport {
-        let ReplicaStatus { group, route, phase, lag, is_current, .. } = status;
+        let is_dependable = status.is_dependable();
+        let ReplicaStatus { group, route, phase, lag, .. } = status;
         let state = match phase {
             Phase::Rejoining { waiting_for } => ReplicaState::Rejoining { waiting_for },
             Phase::Receiving { bytes } => ReplicaState::Receiving { bytes },
@@ -131,7 +132,7 @@ impl Reporter {
         let mut report = ReplicaReport {
             route,
             state,
-            is_current,
+            is_dependable,
             coins: 0,
             bytes: 0,
             load: 0,

@@ -101,6 +101,21 @@ fn a_partner_that_has_yet_to_rejoin_does_not_count() {
     model.remove(4).unwrap();
 }
 
+/// Such a follower keeps its term, and the leader may be serving with the very node that is to go.
+#[test]
+fn a_partner_that_does_not_hear_its_leader_does_not_count() {
+    let mut model = SimulatedCluster::new(6);
+    model.stop(4);
+    let led_by_partners = model.groups.values_mut().filter(|shard| shard.voters().contains(&NodeId(4)));
+    led_by_partners.for_each(|shard| shard.elect(Some(NodeId(6))));
+    model.cut_off.insert(NodeId(5));
+    model.run(5);
+    assert_needed(model.remove(4));
+
+    model.cut_off.clear();
+    model.remove(4).unwrap();
+}
+
 #[test]
 fn a_report_from_before_the_request_does_not_count() {
     let mut model = SimulatedCluster::new(6);

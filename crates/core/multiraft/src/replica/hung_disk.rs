@@ -42,9 +42,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.disk_watch.left_behind = None;
     }
 
-    pub(super) fn is_hung_learner(&self, io: &HostContext<D>) -> bool {
+    pub(super) fn is_hung(&self, io: &HostContext<D>) -> bool {
         let is_hung = |(job, since)| job == io.logged && io.now >= since + HUNG_AFTER;
-        self.disk_watch.stuck_after.is_some_and(is_hung) && !self.raft.is_voter()
+        self.disk_watch.stuck_after.is_some_and(is_hung)
+    }
+
+    pub(super) fn is_hung_learner(&self, io: &HostContext<D>) -> bool {
+        self.is_hung(io) && !self.raft.is_voter()
     }
 
     /// One voter that is ahead is enough. The leader may be cut off from the others, and its heartbeats would keep that

@@ -2,9 +2,10 @@
 
 use std::{mem::take, time::Duration};
 
-use tollgate_directory::DirectoryCommand;
+use tollgate_directory::{DirectoryCommand, NodeLifecycle, View};
 use tollgate_lane::Phase;
 use tollgate_lane::Vouch;
+use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::UNREACHABLE_AFTER;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
@@ -226,4 +227,29 @@ pub fn removed_voter(script: &mut AttackScript) {
         |script| script.has_reached("directory: dropping a lost replica"),
     );
     script.pay(leader);
+}
+
+/// The follower answers heartbeats, so the shard keeps its leader, but it commits nothing. Its disk then turns out dead.
+pub fn hung_partner(script: &mut AttackScript) {
+    let [leader, hung, rebooting] = script.members();
+    move_directory_away(script);
+    script.pay(leader);
+    let server = server_of(script, rebooting);
+    script.world.crash(server);
+    script.stall_log(hung, script.world.event_queue.now() + Duration::from_secs(25));
+    let mint = script.new_mint();
+    script.ask(leader, ClientRequest::Submit(mint));
+    script.wait(Duration::from_secs(6));
+    assert!(script.leads(leader), "the script needs the leader to stay");
+
+    script.world.command(0, DirectoryCommand::Remove { nodes: vec![rebooting], accept_loss: Vec::new() });
+    script.wait(Duration::from_secs(10));
+    let is_removed = |view: &View| view.node(rebooting).unwrap().lifecycle == NodeLifecycle::Removed;
+    assert!(
+        !script.world.servers.iter().flat_map(Server::lanes).any(|lane| is_removed(lane.view())),
+        "{rebooting} was removed, although the shard commits nothing without it"
+    );
+    script.destroy(hung);
+    script.world.start(server);
+    expect_a_leader(script, "one disk was lost");
 }

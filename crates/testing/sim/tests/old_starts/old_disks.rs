@@ -164,4 +164,8 @@ fn a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them() {
     cluster.links = None;
     cluster.assert_serves("elder");
     assert!(cluster.status("a").has_forked && cluster.holds("a", SHARD, "cherry"));
+    // Nothing else in its report would keep the directory from letting a partner be removed.
+    let (status, term) = (cluster.status("a"), cluster.status("b").route.unwrap().term);
+    assert!(status.is_current && status.phase == Phase::Following && !status.is_dependable());
+    assert_eq!(status.route.unwrap().term, term);
 }

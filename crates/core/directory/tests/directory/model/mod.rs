@@ -15,7 +15,7 @@ pub use shard::{SimulatedShard, WorkDone};
 use tollgate_directory::*;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Expiry, Ledger, LedgerId, PublicKey};
-use tollgate_topology::{GroupId, Incarnation, NodeId, Now};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Now, Route};
 
 const STEP: Duration = Duration::from_millis(50);
 pub const LANES: u8 = 2;
@@ -39,6 +39,8 @@ pub struct SimulatedCluster {
     pub rejoining: BTreeMap<NodeId, NodeId>,
     /// Nodes whose replicas follow their leaders, and have yet to get back what an old disk has forgotten.
     pub catching_up: BTreeSet<NodeId>,
+    /// Nodes that reach the directory, and hear from no leader of a shard.
+    pub cut_off: BTreeSet<NodeId>,
     /// The chance that a message is lost, and also that it is copied.
     pub unreliability: f64,
     pub work: WorkDone,
@@ -95,6 +97,7 @@ impl SimulatedCluster {
             slow: BTreeSet::new(),
             rejoining: BTreeMap::new(),
             catching_up: BTreeSet::new(),
+            cut_off: BTreeSet::new(),
             unreliability: 0.0,
             work: WorkDone::default(),
             most_receiving: 0,
@@ -283,9 +286,10 @@ impl SimulatedCluster {
                 None if shard.voters().contains(&node) => ReplicaState::Following { lag: 0 },
                 None => ReplicaState::Receiving { bytes: shard.copied_bytes(self.now) },
             };
+            let leader = shard.route.leader.filter(|_| !self.cut_off.contains(&node));
             ReplicaReport {
-                route: shard.route.clone(),
-                is_current: !self.rejoining.contains_key(&node) && !self.catching_up.contains(&node),
+                route: Route { leader, ..shard.route.clone() },
+                is_dependable: !self.rejoining.contains_key(&node) && !self.catching_up.contains(&node),
                 coins: shard.coins,
                 bytes: shard.coins * BYTES_PER_COIN,
                 load: (self.true_load(shard) * noise) as u32,
