@@ -23,5 +23,14 @@ disks that exist and have forgotten nothing.
 
 - `a_node_that_returns_empty_replaces_itself_at_once` demanded 13 drops and 13 copies. It now demands no drop and 13 copies, in the same time.
 - The simulator's operator still orders sound voters dropped, which the planner never does. A run in which another disk was destroyed while that order was
-  in flight used to be excused, and would now be a violation that no system could avoid. So the drop counts as the loss of a copy, and the simulator does not add a loss
-  that the group could not bear on top of it (`drops.rs`). Rollbacks still coincide with drops.
+  in flight would now be a violation that no system could avoid. So such a drop counts as the loss of a copy (`drops.rs`).
+
+## Review
+
+An independent reviewer looked for a dead voter that now stays for ever. One stays only while no node can take its replica, and `under_replicated` is raised meanwhile.
+
+`a_node_that_returns_empty_replaces_itself_at_once` is as strict as before: it has the same time limit, and exact counts.
+
+The first change to the simulator was not. It left out every run in which a drop met the loss of a disk, and those had been checked for wrong answers. It also kept the operator from
+ordering a drop while another voter was dead, which the leader must refuse. The reviewer restored both, and so the guess at how long an order lasts is gone. A run is now excused if the voter
+that it lacks was dropped by the simulated operator, and not if the planner dropped it. The storms have no disk that comes back after a join, so that case rests on the attack.

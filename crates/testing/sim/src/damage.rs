@@ -14,7 +14,7 @@ impl World {
         let (node, drive) =
             (self.servers[server].node.expect("the server has joined"), self.servers[server].drive.clone());
         let is_proved = self.rng.chance(0.2);
-        if self.rng.chance(0.25) || !self.try_to_lose_data(node, is_proved) {
+        if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
             reached("fault: an unsynced write torn");
             drive.borrow_mut().tear();
         } else if is_proved {
@@ -28,7 +28,7 @@ impl World {
     /// Damages any one replica, if its group can stand that. The server must have just crashed.
     pub fn damage_replica(&mut self, server: usize) {
         let (node, groups) = (self.servers[server].node, self.servers[server].drive.borrow().groups());
-        if !groups.is_empty() && node.is_some_and(|node| self.try_to_lose_data(node, false)) {
+        if !groups.is_empty() && node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
             let group = self.rng.pick(&groups);
             self.drop_replica(server, group);
         }

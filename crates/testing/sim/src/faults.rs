@@ -191,7 +191,7 @@ impl World {
             Fault::WorstTwin => _ = self.plan_twin_fault(victim),
             Fault::Wipe | Fault::Death => {
                 self.crash_for(victim, outage);
-                if self.try_to_lose_data(node, true) {
+                if self.raft_checker.try_to_lose_data(node) {
                     self.lose_disk(victim, matches!(fault, Fault::Death));
                 }
             }
@@ -271,7 +271,7 @@ impl World {
     /// the loss.
     pub fn roll_back(&mut self, victim: usize, backup: usize, outage: Duration) -> bool {
         self.crash_for(victim, outage);
-        if !self.servers[victim].node.is_some_and(|node| self.try_to_lose_data(node, false)) {
+        if !self.servers[victim].node.is_some_and(|node| self.raft_checker.try_to_lose_data(node)) {
             return false;
         }
         let server = &mut self.servers[victim];

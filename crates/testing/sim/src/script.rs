@@ -74,7 +74,7 @@ impl World {
     }
 
     /// Whether a group has lost its majority for good. No fault does that on purpose, but a new member counts only once
-    /// some surviving replica knows of it. A majority that was lost by dropping a sound voter is no excuse.
+    /// some surviving replica knows of it. A sound voter that the planner has dropped is no excuse.
     pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
         let group = &self.raft_checker.groups[&id];

@@ -49,7 +49,7 @@ impl World {
         for server in self.servers_in_zone_of(member) {
             let node = self.servers[server].node.expect("it has joined");
             self.crash_for(server, outage);
-            if loses_disks && self.try_to_lose_data(node, true) {
+            if loses_disks && self.raft_checker.try_to_lose_data(node) {
                 self.lose_disk(server, for_good);
             }
         }
