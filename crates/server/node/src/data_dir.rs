@@ -91,9 +91,13 @@ impl DataDir {
         save(&path, &(profile, token)).map(|()| token)
     }
 
+    pub(crate) fn forget_join_token(&self) -> Result<(), Failure> {
+        Ok(remove_durably(&self.0.join(JOIN_TOKEN))?)
+    }
+
     pub(crate) fn open(&self, config: &NodeConfig) -> Result<Storage, Failure> {
         // Once the ID has been used, no empty disk may get it again.
-        remove_durably(&self.0.join(JOIN_TOKEN))?;
+        self.forget_join_token()?;
         if !has_been_opened(&self.0)? {
             self.bind()?;
         }

@@ -133,6 +133,8 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
             let join_info = join(&identity, from, &config.seeds, request, &starting, &reason).await?;
             // Not before, since the directory admits the node only if its groups can do without the data.
             if discards.is_some() {
+                // An operator may put that data back, and it must not join under this ID again.
+                data_dir.forget_join_token()?;
                 drop(lock);
                 tollgate_storage::set_aside(&data_dir.0)?;
                 lock = data_dir.lock()?;

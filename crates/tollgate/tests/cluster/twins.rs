@@ -61,6 +61,8 @@ async fn a_copy_that_is_opened_elsewhere_joins_as_a_new_node() {
     copy.wait_until_ready().await.unwrap();
     assert_eq!(cluster.admin(2).stats().await.unwrap().id, 4);
     assert!(copy.node(2).data_dir().join("set-aside/identity").exists());
+    // If that folder were put back with the token, its next join would give the new ID to an empty disk.
+    assert!(!copy.node(2).data_dir().join("set-aside/join-token").exists());
     cluster.assert_spendable(&coins).await;
 }
 
