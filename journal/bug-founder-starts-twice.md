@@ -16,3 +16,8 @@ The first start copied the founder's identity to the data directory, and only wa
 
 Every start now deletes an original that is left, and fails if it cannot. If unused copies of the folders are installed again, no file can
 show that they have run. The marks in the archive do, and those nodes wait as any old disks would.
+
+## Review
+
+An independent reviewer added `founders_that_are_installed_again_do_not_found_the_ledger_twice`, which puts unused founders' folders in place of all three disks.
+The nodes refuse to serve and the audit fails, and the ledger is whole once the true disks are back.

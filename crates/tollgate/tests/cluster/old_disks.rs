@@ -6,6 +6,7 @@ use tollgate_admin::{AlarmKind, VouchHere};
 use tollgate_client::{Error, PaymentState};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
+use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
 
 use crate::archive::copy;
@@ -97,6 +98,27 @@ async fn a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit() 
     assert_refuses(&cluster, &rivals).await;
     let problems = cluster.admin(0).audit().await.unwrap().problems;
     assert!(problems.iter().any(|it| it.contains("has no leader")), "{problems:?}");
+}
+
+/// The operator keeps the folders that `init` made, and nothing in them shows that the ledger has been founded.
+#[tokio::test]
+async fn founders_that_are_installed_again_do_not_found_the_ledger_twice() {
+    let (mut cluster, coin, rivals) = spend_after_a_backup(&[]).await;
+    for node in cluster.local.nodes() {
+        let mut founder = DataDir(node.data_dir()).load().unwrap().unwrap();
+        founder.view = founder.genesis.view();
+        let unused = DataDir(node.dir().join("other"));
+        fs::remove_dir_all(&unused.0).unwrap();
+        unused.stamp(&founder).unwrap();
+    }
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "the archive shows that node-").await;
+    assert_refuses(&cluster, &rivals).await;
+    let problems = cluster.admin(0).audit().await.unwrap().problems;
+    assert!(problems.iter().any(|it| it.contains("has no leader")), "{problems:?}");
+
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    cluster.assert_spent(&[coin]).await;
 }
 
 #[tokio::test]
