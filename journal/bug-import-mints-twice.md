@@ -3,7 +3,7 @@
 - **Outcome:** Fixed.
 - **Test:** `a_row_is_minted_once_whatever_its_place_and_its_neighbours`, and the model in `runs_that_overlap_and_are_killed_and_repeated_late_mint_everything_once`.
 - **Cost:** An import makes 16 times as many payments, and holds all rows in memory. On a busy machine, 200,000 rows took 8.8 s and not 3.1 s. It first reads the ledger's whole feed, which needs the `feed` scope, takes up to 5 s on a new ledger, and grows with the ledger's history.
-  Two files that hold different coins must now be given different names with `--set`, or a row that is in both is minted once. The command says how many rows had been minted before.
+  Two files that hold different coins must now be given different names with `--set`, or a row that is in both is minted once. [That is refused where it shows](bug-import-skips-a-shared-row.md). The command says how many rows had been minted before.
 
 ## How it showed
 
@@ -28,3 +28,10 @@ Sorting the rows would have kept the old speed, but a file with one more row wou
 The model and the two tests of imports in `late_clients.rs` use the new interface, with the same assertions. The model's runs now also import random parts of the rows in random orders, and live for up to 90 steps and not 60, since reading the feed takes steps.
 The test that moves the archive away now moves both stores, and watches for 8 s and not 2, since an import takes longer to begin.
 The two tests of the fingerprint now compare the parsed rows.
+
+## Review
+
+An independent reviewer checked the rule for rungs against overlapping runs, a crash at each step, a feed that is behind and a token for some owners, by reading, and found no way to mint a row twice
+under one name. They found that [a row could be left out](bug-import-skips-a-shared-row.md).
+
+The model, the two tests of parsing and the two in `late_clients.rs` are as strict as before. The model is stricter, since its runs now have different rows.

@@ -81,9 +81,26 @@ async fn a_row_is_minted_once_whatever_its_place_and_its_neighbours() {
     assert_eq!((first.0, first.1.len()), (121, 4));
     assert_eq!(import(&[10, 100, 1, 10], "").await, first);
 
-    let (minted, ids) = import(&[1000, 10, 10, 10, 1], "").await;
+    let (minted, ids) = import(&[1000, 10, 10, 10, 1], " --set default").await;
     assert_eq!((minted, ids.intersection(&first.1).count()), (1131, 3));
     assert_eq!(import(&[10], " --set another").await.0, 1141);
+}
+
+#[tokio::test]
+async fn a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set() {
+    let cluster = TestCluster::start().await;
+    let import = async |amounts: &[u64], flags: &str| {
+        let rows: String =
+            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
+        fs::write(cluster.local.dir().join("rows.csv"), rows).unwrap();
+        let output = tollgate(&cluster, &format!("import rows.csv{flags}")).output().unwrap();
+        (output.status.success(), cluster.audit().await.minted)
+    };
+    assert_eq!(import(&[1, 10], "").await, (true, 11));
+    assert_eq!(import(&[1, 10, 100], "").await, (true, 111), "a file that has grown");
+    assert_eq!(import(&[1000], "").await, (true, 1111), "a file that shares no row");
+    assert_eq!(import(&[10, 10_000], "").await, (false, 1111), "the row of 10 may be another coin");
+    assert_eq!(import(&[10, 10_000], " --set second").await, (true, 11_121));
 }
 
 #[test]

@@ -33,9 +33,10 @@ pub struct Args {
     /// A CSV file with a row for each coin: the owner's address or public key, and the amount. It may have a header
     file: PathBuf,
     /// The name of this set of coins. Give each file of a set that comes in parts a name of its own, or a row that is
-    /// in two of them is minted only once. Under another name, every row is minted again
-    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
-    set: String,
+    /// in two of them is minted only once. Under another name, every row is minted again. Without this flag the name
+    /// is `default`, and a file that shares only some rows with earlier imports, and lacks others of theirs, is refused
+    #[arg(long, value_name = "NAME")]
+    set: Option<String>,
     /// Where to write the rows with their coin IDs [default: FILE with the extension .coins.csv]
     #[arg(long, value_name = "FILE")]
     coins_out: Option<PathBuf>,
@@ -67,7 +68,7 @@ pub async fn run(args: Args) -> Result<()> {
         let same_file = coins_out.canonicalize().ok() == Some(args.file.canonicalize()?);
         ensure!(!same_file, "the coin IDs would overwrite the file that is being imported");
         let (issuer, ledger) = (args.issuer.key()?, args.connect.client()?.ledger().await?);
-        let (mut rows, progress) = (ImportRows::new(&args.set, outputs)?, bar("Importing", coins));
+        let (mut rows, progress) = (ImportRows::new(args.set.as_deref(), outputs)?, bar("Importing", coins));
         let mut minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
         // The last row of a file that is still being written may have lost some digits of its amount.
         ensure!(
@@ -95,9 +96,7 @@ pub async fn run(args: Args) -> Result<()> {
         println!("Imported {what} in {seconds:.1} s. Their IDs are in {}.", coins_out.display());
         if let Some(earlier @ 1..) = earlier {
             let earlier = HumanCount(earlier);
-            println!(
-                "An earlier import had minted {earlier} of them, and those were not minted again. See --set in --help."
-            );
+            println!("An earlier import had minted {earlier} of them, and those were not minted again.");
         }
     }
     Ok(())
