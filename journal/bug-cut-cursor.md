@@ -16,3 +16,7 @@ A Protocol Buffers message that is cut between two fields is still valid, and a 
 
 Both SDKs check, when they load a cursor that has begun, that its places cover its range. The ledger's ID comes first, so a cut before the first place shows too.
 The only other cuts that pass lose `began`, or the `since` of a cursor that has read nothing. Both give more payments, and never fewer.
+
+## Review
+
+An independent reviewer read both checks, and the order of the fields. They found no cut that passes and gives fewer payments.

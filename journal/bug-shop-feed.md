@@ -19,3 +19,7 @@ A request for more than its token may see is refused, and the message mentions i
 ## Changed tests
 
 Both tests above expected a request with no owners to be narrowed; the second was `a_credential_narrows_a_request_and_is_never_widened_by_one`. They now expect a refusal, and still check that a request which names the owner gets exactly its payments.
+
+## Review
+
+An independent reviewer read the check and found no request that is still narrowed. Both changed tests are as strict: each keeps its exact list of payments, and has one more refusal.

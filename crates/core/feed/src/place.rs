@@ -29,11 +29,6 @@ impl FeedPlace {
         Self { epoch, range, position: 0, serial, watermark, is_ended: false }
     }
 
-    /// Whether no reader can have come here by reading.
-    pub fn is_unread(&self) -> bool {
-        self.position == 0 && self.watermark == 0
-    }
-
     /// The name of the shard and of its stream.
     pub fn shard(&self) -> u32 {
         self.range.first

@@ -129,6 +129,33 @@ async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() 
     assert_exactly(&read, later);
 }
 
+/// The history takes several batches, and the reader starts again from its cursor after each.
+#[tokio::test]
+async fn a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will() {
+    let cluster = TestCluster::start().await;
+    let wide = |_| cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 1); MAX_OUTPUTS]));
+    for _ in 0..10 {
+        cluster.accept_all(&Vec::from_iter((0..10).map(wide))).await;
+    }
+    cluster.audit().await;
+
+    let reader = |cursor| FeedReader::new([cluster.endpoints[0].clone()], cursor, OwnerFilter::default());
+    let mut cursor = FeedCursor::at_present(IdRange::ALL, now_us() + 3_600_000_000);
+    let opening = async {
+        while cursor.complete_until() == 0 {
+            let mut reader = reader(cursor.clone()).unwrap();
+            while *reader.cursor() == cursor {
+                assert_eq!(reader.next().await.unwrap().len(), 0, "payments from before it began");
+            }
+            cursor = reader.cursor().clone();
+        }
+    };
+    timeout(PATIENCE, opening).await.unwrap();
+    assert_eq!(cursor.places().map(|place| place.serial).sum::<u64>(), 100);
+    let later = mint_to(&cluster, &cluster.alice, 20).await;
+    assert_exactly(&read_to_now(&mut reader(cursor).unwrap()).await.unwrap(), later);
+}
+
 #[tokio::test]
 async fn a_token_sees_only_its_own_owners_and_only_until_it_is_revoked() {
     let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;

@@ -33,7 +33,7 @@ pub(super) struct StreamReader<'a> {
     segment: Option<OpenSegment>,
     has_searched: bool,
     /// The stream is being read for the first time, and has neither reached its end nor had to wait. So its records are
-    /// from before the reader began.
+    /// from before the reader began. Its place has no watermark meanwhile, so that a later call carries the opening on.
     is_opening: bool,
     /// The last read found no more, so the next one waits.
     is_at_end: bool,
@@ -50,7 +50,7 @@ impl<'a> StreamReader<'a> {
             place,
             segment: None,
             has_searched: false,
-            is_opening: place.is_unread(),
+            is_opening: place.watermark == 0 && call.opening_filter.since() > call.filter.since(),
             is_at_end: false,
             trust_follower_until,
             peer_turn: 0,
@@ -83,7 +83,7 @@ impl<'a> StreamReader<'a> {
             let outcome = Box::pin(self.read(&mut read)).await;
             read.finish();
             self.is_opening &= !self.is_at_end;
-            match outcome {
+            match outcome.map(|batch| self.withhold_watermark(batch)) {
                 Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
                 Ok(_) => failing = None,
                 Err(FeedError::Unavailable(why)) => {
@@ -103,6 +103,16 @@ impl<'a> StreamReader<'a> {
         }
     }
 
+    /// A watermark tells the reader that nothing more is left out, so none is given until the opening is over.
+    fn withhold_watermark(&mut self, mut batch: FeedBatch) -> FeedBatch {
+        let began = self.call.opening_filter.since();
+        self.is_opening &= batch.places().iter().all(|place| place.watermark <= began);
+        if let (true, FeedBatch::Stream { after, .. }) = (self.is_opening, &mut batch) {
+            after.iter_mut().for_each(|place| place.watermark = 0);
+        }
+        batch
+    }
+
     fn filter(&self) -> &'a FeedFilter {
         if self.is_opening { self.call.opening_filter } else { self.call.filter }
     }
@@ -117,7 +127,9 @@ impl<'a> StreamReader<'a> {
         if self.call.cut.is_none() && self.segment.is_none() {
             match self.read_spools(read).await {
                 SpoolAnswer::Read { batch, has_more, .. } => {
-                    self.is_at_end = !has_more;
+                    // A batch stops at a split, whatever follows.
+                    let has_split = batch.places().iter().any(|place| place.range != self.place.range);
+                    self.is_at_end = !has_more && !has_split;
                     return Ok(batch);
                 }
                 SpoolAnswer::Diverged(why) => return Err(FeedError::RolledBack(why)),
