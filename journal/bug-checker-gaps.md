@@ -26,3 +26,13 @@ One gap stays. The scenario `hostile-client` counts its attacks as faults, since
 ## Changed tests
 
 None was eased. Every scenario is now held to the rules above.
+
+## Review
+
+An independent reviewer looked for right histories that the new rules accuse, and wrote two by hand. Both were accused, and are now tests.
+
+- A spare node that is joining answers `not_validating`, and `scale-out` has no fault to excuse that. Such a refusal is now allowed until that endpoint has first served something.
+- A payment met a short claim, waited out an outage of its own home, and met another. That counted as one long claim. Refusals during such an outage no longer continue the run.
+
+The rules for ancestors and for `input_held` with no rival accuse no right history that they could find. The rule for statuses knows only the faults that the harness made, so a machine that stalls
+for the 3 s of a request's deadline can still break it.

@@ -25,3 +25,7 @@ In each case the test was wrong, and not the system: it took for granted a step 
 ## Changed tests
 
 All five. No limit, fault or assertion changed, and `expired` before the expiry still fails the last two.
+
+## Review
+
+An independent reviewer read all five changes, and found each as strict as before. A shard splits above the setting, so 37 is right. The two mints keep their lifetimes, and fail on any other error.

@@ -22,3 +22,7 @@ No coin was spent twice in that run's archive.
 A load and a batch of the scenario's clients record their open requests however they end. The side traffic stops even if the load has failed.
 `overload` stops when the cluster could not finish the surge, and says that the capacity may be wrong. The first violations are printed as
 they are recorded, so their text cannot be lost again.
+
+## Review
+
+An independent reviewer read the change. A batch is recorded exactly once, when it is dropped, and the new condition in `overload` only adds a way to fail. No test was eased.

@@ -28,3 +28,7 @@ and splits. CI runs 60 of its seeds.
 
 The thirteenth is `.chain(incoming)` in `forget_expired`, which keeps the rows of a snapshot that is being fetched. The simulated disk's check covers
 it, but no seed reaches it. It matters only if a fetched checkpoint overlaps a replica with a higher horizon, and we found no way to bring that about.
+
+## Review
+
+An independent reviewer read the tests of snapshots, of the validator and of sealed parts, and the hostile episodes, but deleted no guard. `Fetch::awaits` is the old condition, and the attack `urgent-snapshot` has the same steps as before.

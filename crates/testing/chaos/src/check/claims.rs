@@ -61,7 +61,10 @@ impl<'a> Claims<'a> {
             }
             // A payment that lacks a parent is not yet owed its coins.
             RecordedReply::NotNow(RetryReason::ParentUnseen) => {}
-            RecordedReply::NotNow(_) if is_contested => self.refusals.push((attempt, None)),
+            // Nor is one whose own home may be down. The outages that excuse a claim do not include that shard.
+            RecordedReply::NotNow(_) if is_contested && !self.home_may_be_down(&attempt) => {
+                self.refusals.push((attempt, None))
+            }
             _ => {}
         }
     }
@@ -107,6 +110,11 @@ impl<'a> Claims<'a> {
         let needs_any = |is_down: &dyn Fn(u32) -> bool| needs.into_iter().flatten().any(is_down);
         let known = needs.is_some().then_some(&needs_any as NeedsAny);
         self.judge(life, known, format_args!("a watched claim that needs {needs:08x?}"), judgement);
+    }
+
+    fn home_may_be_down(&self, RecordedAttempt { payment, asked, answered }: &RecordedAttempt) -> bool {
+        let overlaps = |outage: &Outage| outage.from < *answered && *asked < outage.until;
+        self.part.outages.iter().any(|outage| overlaps(outage) && outage.covers(payment.prefix()))
     }
 
     /// Whether the coin's parent had been acked, and `refused` is the only submission that can have claimed it.

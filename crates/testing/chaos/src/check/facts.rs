@@ -32,6 +32,8 @@ pub struct RecordFacts {
     pub outages: Vec<Outage>,
     pub faults_known: bool,
     pub disturbed: Vec<Range<Micros>>,
+    /// When each endpoint first gave an answer that was no refusal.
+    pub first_served: HashMap<u16, Micros>,
     /// When each answer came that blamed a missing majority, to a tenth of a second, with each shard that its request needed.
     pub no_majority: BTreeSet<(Micros, u32)>,
     /// The first prefix of each shard.
@@ -64,6 +66,7 @@ impl Facts {
             outages: Vec::new(),
             faults_known: true,
             disturbed: Vec::new(),
+            first_served: HashMap::new(),
             no_majority: BTreeSet::new(),
             shards: BTreeSet::new(),
             closing: NEVER,
@@ -239,7 +242,10 @@ impl RecordFacts {
     }
 
     fn learn(&mut self, exchange: &RecordedExchange) {
-        let RecordedExchange { asked, answered, reply, .. } = *exchange;
+        let RecordedExchange { asked, answered, reply, endpoint, .. } = *exchange;
+        if !reply.is_open() {
+            lower(self.first_served.entry(endpoint).or_insert(NEVER), answered);
+        }
         if reply == RecordedReply::NotNow(RetryReason::NoMajority) {
             let at = answered.next_multiple_of(100_000);
             for prefix in exchange.request.needs().iter().map(ShortId::prefix) {

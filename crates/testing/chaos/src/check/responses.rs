@@ -110,6 +110,7 @@ impl ExchangeCheck<'_> {
                 self.had_majority(payment, self.exchange.asked)
             }
             RecordedReply::NotNow(RetryReason::RateLimited) | RecordedReply::Lost => Ok(()),
+            RecordedReply::NotNow(RetryReason::NotValidating) if self.met_a_joining_node() => Ok(()),
             RecordedReply::NotNow(_) => {
                 let acked = self.knew(self.facts.proved(self.part, payment));
                 forbid(
@@ -165,6 +166,14 @@ impl ExchangeCheck<'_> {
         !part.faults_known
             || faults
                 .any(|fault| fault.start <= *answered && *asked <= fault.end.saturating_add(AFTER_A_FAULT))
+    }
+
+    /// Whether the endpoint had yet to serve anything. Clients know the spare nodes from the start, and joining is no fault.
+    fn met_a_joining_node(&self) -> bool {
+        !self.facts.parts[self.part]
+            .first_served
+            .get(&self.exchange.endpoint)
+            .is_some_and(|&at| self.knew(at))
     }
 
     fn had_lapsed(&self, payment: &ShortId) -> bool {
