@@ -21,3 +21,8 @@ That does not help a shard which is [already hours behind](bug-slow-clock-after-
 
 The simulator required that most of a shard's voters had read its ledger time, which is the behaviour that stopped it. It now requires that one voter has read it, and that most would have,
 had their clocks run on from their readings like the fastest monotonic clock that it simulates.
+
+## Review
+
+An independent reviewer found the simulator's new rule far looser than it had to be. The fastest clock that it simulates runs at five times true speed, so a minute into any run, one fast clock could have taken
+ledger time four minutes ahead unnoticed. The rule now uses the highest pace that a clock has really had in that run so far. It is still looser than the first rule, as it must be, since that one forbade the fix.

@@ -13,6 +13,12 @@ pub struct SimClock {
     pace: u32,
 }
 
+impl Default for SimClock {
+    fn default() -> Self {
+        Self::start(Time::ZERO)
+    }
+}
+
 impl SimClock {
     pub const TRUE_PACE: u32 = 100;
     pub const FASTEST_PACE: u32 = 500;
@@ -33,6 +39,11 @@ impl SimClock {
 
     pub fn set_pace(&mut self, time: Time, pace: u32) {
         *self = Self { set_at: time, reading_then: self.read(time), pace };
+    }
+
+    /// Sets the pace, unless it is higher already.
+    pub fn hasten(&mut self, time: Time, pace: u32) {
+        self.set_pace(time, pace.max(self.pace));
     }
 
     pub fn leap(&mut self, by: Duration) {

@@ -251,7 +251,9 @@ impl World {
                 self.feed_all(victim, || SimInput::Wake);
             }
             Fault::ClockPace => {
-                process.clock.set_pace(time, self.rng.pick(&[10, 50, 200, SimClock::FASTEST_PACE]))
+                let pace = self.rng.pick(&[10, 50, 200, SimClock::FASTEST_PACE]);
+                process.clock.set_pace(time, pace);
+                self.time_checker.fastest_clock.hasten(time, pace);
             }
             Fault::WallClockJump => self.jump_wall_clocks(victim, outage),
             Fault::WeekOff => self.switch_off_for_a_week(outage),
