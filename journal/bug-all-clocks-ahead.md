@@ -16,3 +16,8 @@ The first must catch up, or its payments would expire late for ever. So the seco
 A lower speed limit would move the half minute, and lengthen the lag after every outage in proportion. It would not remove the case.
 
 [While one voter's clock is right](bug-two-clocks-ahead.md), the two can be told apart.
+
+## Review
+
+An independent reviewer agrees for clocks that stay ahead for long enough, or across a restart. The half minute is a choice, though. A leader that sees the jump happen could wait some minutes before
+it follows, which would pass this test and cost nothing after an ordinary outage. That has not been tried.

@@ -21,3 +21,7 @@ On such a ledger the keys also depend on the issuer's secret, and each nonce is 
 ## Changed tests
 
 `bench_runs_in_parts_that_resume_merge_and_report` and the test of two load machines now pass the new flags. Their assertions are the same.
+
+## Review
+
+An independent reviewer read the change. Both tools check the ledger's ID before they mint, and a guarded nonce depends on a secret, the key and the message. They found nothing. The two changed tests only gain flags and a refusal.

@@ -20,3 +20,7 @@ The date decides only which refusal is given. If the two nodes' clocks differ by
 ## Changed tests
 
 A test that waited for a new token to stop being `credential_unknown` now waits for it to stop being `credential_too_new`.
+
+## Review
+
+An independent reviewer read the change. The date in a token chooses only between two refusals, and the check asks nothing of other nodes. The changed wait is as strict: a final 401 now fails that test.

@@ -15,3 +15,7 @@ The children shared their parent's open connection, and each read whichever resp
 ## The fix
 
 Connections, locks and the balancer belong to one process, and are made anew in any other. The client compares process IDs, since a server that forks from C does not run Python's hooks.
+
+## Review
+
+An independent reviewer read the change, and looked for other state that a fork shares. Keys and nonces come from the operating system. They found nothing.

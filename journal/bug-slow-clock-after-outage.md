@@ -1,6 +1,6 @@
 # A shard that is hours behind, with a silent voter and a slow clock, refuses every payment
 
-- **Outcome:** Shown impossible.
+- **Outcome:** Not reached.
 - **Test:** `a_shard_that_is_hours_behind_accepts_payments_with_a_voter_silent_and_a_clock_as_slow`, which is expected to fail.
 - **Cost:** None.
 - **Still open:** A shard that has been off for two hours or more, and comes back with one voter missing and one clock as slow, answers `expiry_too_far` until the voter returns or the clock is set.
@@ -16,3 +16,8 @@ Admitting the later expiries would let one fast clock make nodes keep payments f
 So the shard refuses.
 
 A running shard [no longer drifts into this state](bug-slow-clock-stops-time.md).
+
+## Review
+
+An independent reviewer agrees that no fix is possible in a cluster of three nodes. In a larger one the argument fails, since the other nodes' clocks show which of the two is right, and the directory
+already sends their median. It is used only as an upper limit. Using it to admit expiries has not been tried, so the outcome is no longer "Shown impossible".

@@ -21,3 +21,11 @@ The validator asks the home for the status before it says `expiring`, since a de
 
 - `a_parent_from_a_shard_that_is_ahead_moves_the_watermark_and_not_the_ledger_time` had a payment accepted a week past its expiry. Its parent is now 500 s ahead and within the expiry. The assertions are the same.
 - The simulator allowed `expiring` only if the ledger time of an input's shard had passed the expiry. It now requires that of the watermark of an input's shard or of the home. No other shard counts.
+
+## Review
+
+An independent reviewer followed the new refusal through the validator, by reading. A Commit that is told `expiring` is aborted at the home before any claim is released, and an accepted payment is recognised first.
+The rule reads only replicated state, and `expired` still comes only from the home's own ledger time. They found no double spend, false `expired` or divergence.
+The cost is wider than stated: [one payment carries a shard's lead to another](bug-lead-spreads.md).
+
+The changed ledger test is as strict. The simulator's rule for `expiring` allows more than before, but only what the new refusal needs.

@@ -15,3 +15,7 @@ A file always won over a token, whether each came from a flag or from the enviro
 ## The fix
 
 Either flag overrides both variables. Between the variables the file still wins, as in the Python client.
+
+## Review
+
+An independent reviewer read the change, and found no command that reads the token's flags or variables by another way.

@@ -25,3 +25,9 @@ which covers a shard whose third voter is wrong too. That median alone does not 
 
 At first only a clock that had been heard in the last 2 s could hold ledger time back, and it had to be within 10 s. On an overloaded machine, half of the shards still ran 312 s ahead.
 A moment's silence is enough for that, since a shard that has once passed the right clock no longer agrees with it. A silent voter's clock is now taken to run on, for an hour.
+
+## Review
+
+An independent reviewer read the rules, and found no way for one wrong clock to take ledger time ahead. Two can still do so if the shard's time stops for over 30 s while the directory's median is missing or wrong too,
+or at the ledger's founding, before there is a median. The cost above also means that one wrong clock can matter: a machine that resumes with the time at which the shard stopped holds ledger time there.
+A restarted leader cannot tell that from two clocks that jumped. The documents said that one wrong clock changes nothing, and now say this.

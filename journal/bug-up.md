@@ -20,3 +20,7 @@ It refuses a folder with another plan, locks the folder while it runs, and advis
 ## Changed tests
 
 `test_the_guide` now sets all three endpoints, as `up` advises.
+
+## Review
+
+An independent reviewer read the change, and found nothing. `test_the_guide` runs the same examples, with the endpoints that `up` now advises.
