@@ -16,3 +16,9 @@ The gRPC decoder reserves a message's whole length when it reads the prefix, and
 
 The meter follows the prefixes, and counts each length when it is announced. That charge stays with its own message when a stream hands on the batch before it, or a client could hold large batches at the price of small ones.
 A gRPC call's `content-length` no longer counts, and an HTTP body's counts for 4 MiB at most, since neither makes the node keep more.
+
+## Review
+
+An independent reviewer found that the fix could stop all of a client's streams for good. Streams are not read while half of the client's quota is held, and announced lengths now count
+towards that, though only reading frees them. On a small node, four batches of 4 MiB were enough. A stream that has begun a batch, and has nothing unanswered, is now read regardless.
+`a_stream_is_read_although_what_it_has_announced_is_half_of_the_clients_quota` failed before that change, and passes with it.

@@ -68,6 +68,11 @@ impl Meter {
         Some(share.split_off_all_but(*prepaid))
     }
 
+    /// Whether anything has arrived or been announced that has not been split off.
+    pub fn holds_bytes(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.lock().share.amount() > 0)
+    }
+
     /// Streams are not read beyond this point, which leaves the rest for messages that have begun to arrive.
     pub fn is_half_full(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.lock().share.is_quota_half_full())

@@ -109,11 +109,13 @@ impl RequestStream {
     }
 
     fn has_room(&self) -> bool {
-        let limits = &self.opening.limits;
+        let StreamSetup { limits, meter, .. } = &self.opening;
+        // Only reading frees what a batch that has begun holds. Such batches alone may be half of the client's quota.
+        let must_go_on = || self.unanswered == 0 && meter.holds_bytes();
         self.unanswered < limits.stream_requests
             && self.unanswered_look_ups < limits.stream_look_ups
             && self.held_bytes.held_by(()) < limits.stream_bytes
-            && !self.opening.meter.is_half_full()
+            && (!meter.is_half_full() || must_go_on())
     }
 
     fn ask(&mut self, mut batch: v1::Questions) -> Result<(), Status> {

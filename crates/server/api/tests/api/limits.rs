@@ -308,3 +308,26 @@ async fn a_client_is_not_harmed_by_another_that_shares_its_proxys_connection() {
     };
     known_bug_async("shared-proxy-connection", "the modest client lost its answer", test).await;
 }
+
+/// The end of one batch and the prefix of the next often arrive together.
+#[tokio::test]
+async fn a_stream_is_read_although_what_it_has_announced_is_half_of_the_clients_quota() {
+    let limits = Limits { body_bytes_per_client: 100_000, ..Limits::default() };
+    let mut api = TestServer::with_limits(limits).await;
+    let framed = |tag, bytes| {
+        let batch =
+            prost::Message::encode_to_vec(&v1::Questions::pack([submission(tag, bytes)]).next().unwrap());
+        [&[0][..], &(batch.len() as u32).to_be_bytes(), &batch].concat()
+    };
+    let (small, large) = (framed(1, 10), framed(2, 60_000));
+    let (mut sender, body) = channel::<std::io::Result<Bytes>>(2);
+    sender.send(Ok([&small, &large[..5]].concat().into())).await.unwrap();
+    let request = Request::post("/tollgate.v1.Tollgate/Ask").header("Authorization", "Bearer client");
+    let request = request.body(tonic::body::Body::new(Body::from_stream(body))).unwrap();
+    let _answers = connect(&api).await.oneshot(request).await.unwrap();
+    api.answer(&[ACCEPTED]).await;
+
+    sender.send(Ok(large[5..].to_vec().into())).await.unwrap();
+    let asked = timeout(Duration::from_secs(20), api.next_asked()).await;
+    assert_eq!(asked.expect("the stream is never read again").0, [submission(2, 60_000)]);
+}
