@@ -23,6 +23,8 @@ pub struct LaneReport {
     pub memory: MemoryUsage,
     /// The traffic of the whole node. It is boxed, since it is large beside the other messages.
     pub traffic: Box<Traffic>,
+    /// The version of the node's view, which it may have from another node and not from its lanes.
+    pub view_version: u64,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
     /// What is wrong at the node that the directory cannot see for itself. At most one of each kind.

@@ -3,6 +3,7 @@
 //! The leader decides, and the log carries only the facts that it decided on. Applying them cannot fail.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::NodeId;
@@ -72,18 +73,35 @@ impl DirectoryState {
 
     /// The first facts that a view at version `since` lacks, and the version to which they bring it.
     pub fn facts_since(&self, since: u64) -> (Vec<Fact>, u64) {
-        let (mut facts, mut version, mut bytes) = (Vec::new(), since, 0);
-        for (&changed_at, subject) in self.changes.range(since.saturating_add(1)..).take(MAX_FACTS_PER_UPDATE)
-        {
+        let (facts, version) = self.facts_within(since.saturating_add(1)..);
+        (facts, version.unwrap_or(since))
+    }
+
+    /// As many of the first facts of these versions as fit in a message, and the version of the last.
+    fn facts_within(&self, versions: impl RangeBounds<u64>) -> (Vec<Fact>, Option<u64>) {
+        let (mut facts, mut version, mut bytes) = (Vec::new(), None, 0);
+        for (&changed_at, subject) in self.changes.range(versions).take(MAX_FACTS_PER_UPDATE) {
             let fact = self.view.fact(subject);
             bytes += encoded_bytes(&fact);
             facts.extend(fact);
-            version = changed_at;
+            version = Some(changed_at);
             if bytes >= FULL_UPDATE_BYTES {
                 break;
             }
         }
         (facts, version)
+    }
+
+    /// The next facts to state again, so that in the end a view at `version` lacks them all. Empty once it does.
+    ///
+    /// A directory that has lost the end of its log gives out the same versions a second time, and a node that had them the
+    /// first time would ignore those changes. So the directory skips past that node's version, and repeats what it knows.
+    pub fn facts_to_repeat(&self, version: u64) -> Vec<Fact> {
+        if let Some(behind) = version.checked_sub(self.view.version) {
+            let count = behind.saturating_add(1).min(MAX_FACTS_PER_UPDATE as u64);
+            return vec![Fact::Settings(self.view.settings); count as usize];
+        }
+        self.facts_within(..=version).0
     }
 
     /// The view with which a node that has joined starts. It must fit in one message, so if the credentials are large, it

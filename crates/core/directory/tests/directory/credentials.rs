@@ -97,3 +97,30 @@ fn all_credentials_together_have_a_bound() {
     // An admin's token must always be replaceable.
     issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
 }
+
+/// The sixth node has the newest view, and is down until after the revocation.
+#[test]
+fn a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back() {
+    let mut model = SimulatedCluster::new(6);
+    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
+    let backup = model.copy_directory();
+    let change_much = |model: &mut SimulatedCluster| {
+        for _ in 0..20 {
+            issue(model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
+            model.command(DirectoryCommand::Revoke("shop".into())).unwrap();
+        }
+        model.run(2);
+    };
+    change_much(&mut model);
+    model.stop(6);
+    model.restore_directory(backup);
+
+    let Ok(CommandReply::Revoked { .. }) = model.command(DirectoryCommand::Revoke("leaked".into())) else {
+        panic!("it is not revoked")
+    };
+    model.start(6);
+    model.run(10);
+    for (node, lanes) in &model.agents {
+        assert!(lanes.iter().all(|it| it.view().credential("leaked").is_none()), "{node} takes the token");
+    }
+}

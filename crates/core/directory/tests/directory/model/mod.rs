@@ -367,13 +367,22 @@ impl SimulatedCluster {
 
     /// The next leader gets the replicated state through a capture, and nothing else.
     fn hand_over_directory(&mut self) {
+        let next = self.copy_directory();
+        self.restore_directory(next);
+    }
+
+    pub fn restore_directory(&mut self, mut copy: Directory) {
+        copy.lead(self.now, self.directory_leader.is_some());
+        self.directory = copy;
+    }
+
+    pub fn copy_directory(&mut self) -> Directory {
         let mut next = Directory::new(&self.genesis, Incarnation(self.random.random()));
         self.directory.begin_capture();
         while let Some(piece) = self.directory.capture_piece(1000) {
             next.restore_piece(&piece);
         }
         assert_eq!(next.view(), self.directory.view());
-        next.lead(self.now, self.directory_leader.is_some());
-        self.directory = next;
+        next
     }
 }
