@@ -16,3 +16,7 @@ A node stopped accepting at 4,096 connections, and refused an address's 1,025th,
 
 Clients may own only so many connections that the anonymous ones, as which every connection begins, always have room. That holds for each address too, since an admin may share one with the clients of a proxy.
 While the pool of memory is full, each client may still hold 1 MiB of requests and as much of responses.
+
+## Review
+
+An independent reviewer read the fix. No room is set aside that another token could take: an admin's connection enters as any other, and the client with the most connections gives way.

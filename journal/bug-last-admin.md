@@ -17,3 +17,7 @@ The directory refused to revoke the last admin's credential, but it counted thos
 
 Only credentials that never expire count. Leaving out just the expired ones would put off the same loss until the next expiry, and
 would make the decision depend on the leader's clock.
+
+## Review
+
+An independent reviewer read the fix, and found no way to revoke the last lasting admin, since the directory decides one command at a time.

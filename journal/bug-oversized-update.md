@@ -19,3 +19,8 @@ The answer to a join holds the whole view, and crosses a link whenever the seed 
 
 An update ends once it holds 1 MiB, and the agent asks for the rest at once. If the credentials are larger than that, the answer to a join
 has only the founding ones and the version zero, so that the new node fetches every change in updates.
+
+## Review
+
+An independent reviewer read the fix. Updates go in the order of versions and end between two facts, so no revocation is lost between them.
+A view that is partway through may still hold a token whose name was revoked and later issued again, until the last update or a member's answer arrives.

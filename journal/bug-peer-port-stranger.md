@@ -28,3 +28,8 @@ Rationing by address was the other choice. It cannot tell a node from a stranger
 ## Changed tests
 
 `hostile-client` has one more phase, which attacks the peer port, and is held to the same limits as the others.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. The verifiers still check the authority, the dates, the key's purpose, the name and the handshake's signature, and a client's certificate is still mandatory.
+The pass only changes the order of handshakes, and a renewed certificate has the same one. `hostile-client` gained a phase, and none of its limits changed.

@@ -24,3 +24,10 @@ in seed 68 of `old-view`, the only live node that the survivor knew of was a new
 
 The attack `departed-directory` found the directory through an ID alone, which no real node can do. Its script and limit are unchanged, but it now passes through a seed.
 The simulator takes the seeds to be up to date, except in `old-view` and `old-tombstone`, which have none.
+
+## Review
+
+An independent reviewer read the fix, and found that [a view from a lost history could spread](bug-reused-view-versions.md). That is fixed.
+
+`departed-directory` is weaker than it was, but its old form relied on a message that no real node could send. Only `old-view` and `old-tombstone` now test a search without seeds.
+A node that knows no live member, has no live seed and is dialled by nobody stays unready until its `seeds` are corrected. The mesh's test only gained an assertion.

@@ -32,3 +32,14 @@ it takes the newest view of any node that it asks. [What that leaves open](bug-r
 ## Attempts that failed
 
 None was built. Waiting for the directory's first update would have made a stalled directory impossible to vouch for. Trusting any one other node would let two nodes that missed the same revocation confirm each other.
+
+## Review
+
+An independent reviewer read the fix, and found that it could lock the operator out for good. With two of the directory's three disks lost, no node ever took a vouch again, so a shard that had
+outlived the directory stopped for ever at its next restart beside a dead partner. Nobody could read the feed or a whole payment either, and the runbook still said that `vouch` goes on.
+No token can be trusted to override this, so the override is a setting of the node, `trust_saved_credentials`.
+`a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost` shows the refusal, and then the way out. The reviewer also found [that versions of views could be reused](bug-reused-view-versions.md).
+
+By reading, a vouch that can bring the directory back is not refused, with three or five members and whatever their disks hold, since it needs a majority of them running anyway.
+The exception is the second or so after a change of members, while saved views still name the old ones. The setting covers that too.
+The two majorities share a voter only if it still has what it saved: a member on an old disk and one that missed a revocation confirm each other until the third answers.

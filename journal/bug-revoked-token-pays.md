@@ -15,3 +15,8 @@ In the test, a shard's three nodes are down during a revocation. They start agai
 Those nodes hold and hear exactly what they would if nothing had been revoked, so they must act alike in both cases. Either they take the payment, or the loss of two of the directory's nodes stops every shard.
 Waiting for every node to hear of a revocation would only make it impossible to revoke while one is down. We keep the payments going, since no token can spend a coin.
 [The rest of the bug](bug-revoked-admin.md) is fixed.
+
+## Review
+
+An independent reviewer read the argument, and agrees with it, given that payments must go on without the directory and that a token can be revoked while a node is down.
+It is a choice between two promises, and does not show that no system could refuse the token.

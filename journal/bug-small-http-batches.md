@@ -15,3 +15,7 @@ Admission judges each stream by itself, and shares a client's turns among its st
 ## The fix
 
 All the HTTP batches of one client are one stream, as its single calls already were.
+
+## Review
+
+An independent reviewer read the fix. A payment leaves the queue without waiting for the answer to the one before, so a child cannot block its parent. Look-ups have a queue of their own, and are not refused as a flood.

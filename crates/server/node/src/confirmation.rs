@@ -14,6 +14,9 @@
 //!
 //! The last row keeps payments going while the directory is down. No token can spend a coin.
 //!
+//! A directory may be lost for good, and shards that outlive it must still take vouches and show their payments. No token can
+//! be trusted to say so, but whoever may edit the node's settings can: with `trust_saved_credentials`, having tried is enough.
+//!
 //! A node that requires no credentials does none of this.
 
 use std::collections::BTreeMap;
@@ -76,20 +79,26 @@ impl Confirmation {
 
 /// Whether a majority of the directory's voters have lately had no newer credentials.
 pub fn is_confirmed(node: &Node) -> bool {
-    has_majority(node, true, |answer| answer.asked_at.elapsed() < LEASE)
+    has_majority(node, true, |answer| answer.asked_at.elapsed() < LEASE) || is_excused(node)
 }
 
 /// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.
 pub fn has_tried(node: &Node) -> bool {
-    let has_had_time =
-        |state: &State| state.last_tick.elapsed() < LEASE && state.last_tick >= state.awake_since + TRY_FOR;
-    let has_had_time = node.config.secure && has_had_time(&node.confirmation.0.borrow());
-    has_had_time || is_confirmed(node)
+    node.config.secure && has_had_time(node) || is_confirmed(node)
+}
+
+fn has_had_time(node: &Node) -> bool {
+    let state = node.confirmation.0.borrow();
+    state.last_tick.elapsed() < LEASE && state.last_tick >= state.awake_since + TRY_FOR
+}
+
+fn is_excused(node: &Node) -> bool {
+    node.config.trust_saved_credentials && has_had_time(node)
 }
 
 /// Whether a majority of the voters have had no newer credentials when asked at or after this time.
 pub fn is_confirmed_since(node: &Node, time: Instant) -> bool {
-    has_majority(node, true, |answer| answer.asked_at >= time)
+    has_majority(node, true, |answer| answer.asked_at >= time) || is_excused(node)
 }
 
 /// Waits a few seconds for one of the conditions above, and returns whether it holds.
@@ -125,6 +134,9 @@ fn has_majority(node: &Node, counts_itself: bool, counts: impl Fn(&Answer) -> bo
 
 /// Keeps one task asking each of the directory's other voters.
 pub async fn follow_voters(node: Arc<Node>) {
+    if node.config.trust_saved_credentials {
+        tracing::warn!("`trust_saved_credentials` is set, so a revoked admin may be able to vouch here");
+    }
     let mut tasks = BTreeMap::<NodeId, AbortHandle>::new();
     loop {
         let view = node.view.borrow().clone();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch};
+use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch, VouchHere};
 use tollgate_client::{Client, Endpoint};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
@@ -128,6 +128,30 @@ async fn nodes_that_all_missed_a_revocation_take_no_payment_with_that_token() {
         assert!(answer.is_err(), "the revoked token's payment was accepted");
     };
     known_bug_async("revoked-token-pays", "the revoked token's payment was accepted", test).await;
+}
+
+/// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
+#[tokio::test]
+async fn a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+    let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
+    let status = eventually("the cluster to settle", is_settled).await;
+    let dead = &status.directory.voters[..2];
+    let shard = status.shards.iter().find(|it| dead.iter().all(|node| !it.voters.contains(node))).unwrap();
+    let number = |node: &NodeId| node.0 as usize - 1;
+    let (lost, restarted) = (&shard.voters[0], number(&shard.voters[1]));
+    dead.iter().chain([lost]).for_each(|node| cluster.local.node_mut(number(node)).kill());
+    cluster.local.node_mut(restarted).restart().unwrap();
+    let (admin, vouch) = (cluster.admin(restarted), VouchHere { seconds: 300, ..Default::default() });
+    assert_eq!(first_answer(async || admin.vouch_here(&vouch).await).await, "directory_unavailable");
+
+    cluster.local.node_mut(restarted).set("trust_saved_credentials", true);
+    cluster.local.node_mut(restarted).restart().unwrap();
+    eventually("the node to take a vouch", async || admin.vouch_here(&vouch).await.ok()).await;
+    let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
+    cluster.via(restarted).submit(&mint).await.unwrap();
+    let token = cluster.local.admin_token().unwrap();
+    assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Ok);
 }
 
 #[tokio::test]
