@@ -52,9 +52,11 @@ pub fn two(script: &mut AttackScript) {
 }
 
 /// The voter that is removed comes back in time to commit its own removal, and a payment. The partner has neither, although
-/// it is now one of only two voters.
-pub fn after_shrinking(script: &mut AttackScript) {
+/// it is now one of only two voters. The leader's replica is then dropped, or its disk is rolled back.
+pub fn after_shrinking(script: &mut AttackScript, is_rolled_back: bool) {
     let [leader, partner, removed] = script.members();
+    let server = script.server(leader);
+    let old = script.world.servers[server].drive.borrow().backup();
     script.silence_directory();
     script.link_only(&[(leader, partner)]);
     script.wait(Duration::from_secs(2));
@@ -72,11 +74,14 @@ pub fn after_shrinking(script: &mut AttackScript) {
     script.wait_for("the removal", |script| script.membership(SHARD).on(removed).is_none());
     script.wait(Duration::from_secs(2));
 
-    let server = script.server(leader);
     script.world.crash(server);
     let sound = script.world.servers[server].drive.borrow().backup();
-    script.world.drop_replica(server, SHARD);
-    script.world.start(server);
+    if is_rolled_back {
+        put_back(script, server, old);
+    } else {
+        script.world.drop_replica(server, SHARD);
+        script.world.start(server);
+    }
     // The removed voter says who the members now are. It is not asked again.
     script.link_only(&[(leader, partner), (leader, removed)]);
     for _round in 0..2 {
@@ -85,7 +90,7 @@ pub fn after_shrinking(script: &mut AttackScript) {
     put_back(script, server, sound);
 }
 
-/// The partner needs the dropped replica's vote, and nothing can tell that the lost entry was never committed. So the shard
+/// The partner needs the dropped replica's vote, which does not know that its lost entry was never committed. So the shard
 /// waits until an operator accepts the loss.
 pub fn tail_of_two(script: &mut AttackScript) {
     let [leader, partner, removed] = script.members();
