@@ -125,6 +125,17 @@ fn after_a_crash_no_flip_loses_a_write_unreported() {
     }
 }
 
+/// Such a bit once cost the node all its replicas. The entry fills the first file, whose last write it therefore is.
+#[test]
+fn a_flipped_bit_in_the_structure_of_the_log_is_corrected() {
+    let log = Log::write(&[32 << 10, 10]);
+    let (Range { start, end }, header) = (log.place(1), 0..16);
+    let (headers, records) = (header.map(|at| start + at), (start - 40..start).chain(end - 200..end));
+    for at in headers.chain(records.step_by(9)).chain([start + 1_000, end - 1]) {
+        assert_eq!(log.start_on(&log.flipped(at), 2), StartOutcome::Entries(2), "at {at}");
+    }
+}
+
 #[test]
 fn after_a_crash_every_cut_is_damage() {
     let log = Log::write(&[10, 10]);

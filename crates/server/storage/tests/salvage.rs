@@ -240,13 +240,16 @@ fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
     }
 }
 
-/// The bit is in the engine's record of the first write that names [`HIT`].
+/// The damage is in the engine's record of the first write that names [`HIT`].
 #[test]
-fn a_flipped_bit_in_the_structure_of_the_log_spares_the_other_replicas() {
+fn damage_to_the_structure_of_the_log_spares_the_other_replicas() {
     tollgate_known_bug::known_bug("shared-files-cost-every-replica", "the sound replica is lost too", || {
         let dir = two_shards();
         let log = first_in(&dir, "log");
-        flip(&log, fs::read(&log).unwrap().windows(7).position(|key| key == b"outline").unwrap());
+        let mut bytes = fs::read(&log).unwrap();
+        let at = bytes.windows(7).position(|key| key == b"outline").unwrap();
+        bytes[at..at + 7].fill(0);
+        fs::write(log, bytes).unwrap();
         let spared = on_new_thread(|| read(&open(dir.path())?, SPARED));
         assert!(spared.is_ok(), "the sound replica is lost too: {spared:?}");
     });

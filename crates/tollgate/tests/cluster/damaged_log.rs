@@ -14,9 +14,9 @@ const BEHIND: usize = 2;
 const VOUCH: VouchHere = VouchHere { shard: None, seconds: 600, accept_loss: false };
 
 #[tokio::test]
-async fn a_flipped_bit_in_the_newest_log_file_is_damage() {
+async fn a_changed_byte_in_the_newest_log_file_is_damage() {
     let (mut cluster, coins) =
-        spend_and_damage(false, |log, before_payment| log[before_payment - 1] ^= 1).await;
+        spend_and_damage(false, |log, before_payment| log[before_payment - 1] ^= 0xff).await;
 
     await_words(&cluster, "had been synced. Setting it aside").await;
 
