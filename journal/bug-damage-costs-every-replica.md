@@ -16,7 +16,7 @@ Storage had one answer to all damage: mark the directory, and join as a new node
 
 ## The fix
 
-A start now drops only the replicas whose checkpoint, pages, entries or rows of history are damaged or missing. Their files and readable entries go to `set-aside-replica-GROUP`. A running node that
+A start now drops only the replicas whose checkpoint, pages, entries or rows of history are damaged or missing. Their files and readable entries go to `set-aside-replica-GROUP`, with links to the history. A running node that
 meets damage exits and leaves the file `SUSPECT`, and its next start reads everything to find whose damage it is.
 
 A run of history whose index is unreadable may have held rows of any shard, so it costs all the node's shards their state, but not their votes.
@@ -38,3 +38,21 @@ replicas would have elected a third that was behind. `the_only_replica_of_a_shar
 - `a_damaged_checkpoint_is_not_loaded`, `a_missing_checkpoint_is_damage_but_a_deleted_one_is_not` and `a_missing_page_is_damage` expected the start to fail. They now expect it to drop just that replica.
 - `every_change_to_a_small_file_is_noticed` is now `a_small_file_survives_damage_to_either_copy_and_reports_damage_to_both`.
 - `a_row_that_expires_late_does_not_keep_the_others_of_its_run` allowed 1,000 bytes of history with the manifest. The manifest now takes 8 KiB, so it allows 800 without it.
+
+## Review
+
+An independent reviewer read the drop against votes, vouches, marks, splits, moves and a crash at each of its steps. They found three bugs, saw a test fail for each, and fixed them:
+
+- [The fence's exception for groups of two lost an acked payment.](bug-forgotten-after-shrinking.md)
+- The entries of one write share a CRC, so a damaged entry cost every replica in that write, which was 5 to 7 of 12 in the independent checker's run. Reads now rely on each entry's own keyed hash
+  (`damage_to_an_entry_spares_the_other_replicas_in_its_write`). The price is that a purge copies a damaged entry without noticing, and it is found only when it is read.
+- Not all was kept. The lane freed a dropped shard's history, and cleared the log of a shard that had been split off from it and had no checkpoint yet. Both are now set aside too
+  (`what_goes_with_a_dropped_replica_is_set_aside_too`). The links keep the history's files on the disk until an operator deletes the folder.
+
+A dropped replica does not tell its partners how far its log had got. So if the only other holder of an entry is rolled back at the same time, only the marks show that, within [their window](bug-last-second.md).
+
+The changed tests are as strict as the new behaviour allows, with one gap: `SampleData::check` does not ask whether a dropped replica was the damaged one. The tests in `salvage.rs` do.
+The cluster tests were read and run, but not run without the fix.
+
+The simulator's twin fault asked one question of whether a node may lose data, and its rollback asked a stricter one. When they disagreed, the stand-in started on an empty disk, and seed 647 failed with "doubts a disk that was never torn
+or copied". Both now ask the stricter one, as every other loss does, and the simulator asserts that they agree. The reviewer saw that seed fail at its commit, and pass with only this change. The fault was in the simulator, and no check was weakened.

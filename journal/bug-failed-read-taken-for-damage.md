@@ -17,3 +17,7 @@ does the same.
 
 The file system that we give the engine notes a failed read, and the files that the engine has not opened. After either it refuses to truncate or create anything, and the start fails with the
 error. Storage and the node's data directory use `try_exists`. A failed read of `/etc/machine-id` also fails the start, where it used to make the data look like a copy from another machine.
+
+## Review
+
+An independent reviewer read the fix, and found nothing. The test of the machine's name was read and not run without the fix: the old code skipped every error, so its second assertion could not have held.

@@ -15,3 +15,8 @@ Each page takes two syncs, and nothing slowed a shard that made pages faster tha
 ## The fix
 
 Storage counts the bytes of the pages that wait. A long backlog counts as a full disk, so leaders refuse new payments. A full one blocks whoever adds a page, which paces a replay and a follower that catches up.
+
+## Review
+
+An independent reviewer read the code for deadlocks, and found none: the thread that writes pages never waits for a lane. The exit after a hung write runs on a thread of its own, so a waiting lane does not delay it. It watches only the log,
+so if only the pages' writes hang, the lane waits and the node does not exit.

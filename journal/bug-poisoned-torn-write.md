@@ -20,3 +20,8 @@ A CRC is linear, and the client chose the bytes that it covered. Nothing between
 The log stores each entry XORed with a ChaCha stream, under a secret that is drawn for each log, so a client knows none of the bytes on the disk. The entry
 also carries a keyed hash, which every read checks, so an entry that has changed is neither applied nor sent. Checkpoints, pages and history hold clients' bytes too, and
 now have checksums with a random key for each file. Last, a shard's leader decodes each new entry before it appends it, so a fault in the encoder would stop that leader and not the shard.
+
+## Review
+
+An independent reviewer read the code. The log's secret and the files' keys are random, and no reply or message carries them. Each is under a checksum itself, so damage to one is reported. They found no bytes of a client's that are left under a plain CRC.
+`an_entry_that_is_cut_short_is_stopped` tests the check alone: no test fails if the leader stops calling it.

@@ -15,3 +15,7 @@ A purge may delete a file between the engine's look-up of an entry and its read.
 ## The fix
 
 A read counts as failed only if no file was deleted while it ran, and is otherwise tried again. Besides, a running node no longer condemns its disk: its next start reads everything, and drops nothing if all is sound.
+
+## Review
+
+An independent reviewer read the fix, and found nothing. They did not run the test without it.

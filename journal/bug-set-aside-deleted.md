@@ -17,3 +17,7 @@ deleted all of the first.
 
 Files are moved into `set-aside-unfinished`, which any later attempt goes on filling. It is then renamed to the first free name of `set-aside`, `set-aside-2` and so on, and the marker goes last. Nothing is
 moved onto a name that exists. A start looks for the marker before anything else.
+
+## Review
+
+An independent reviewer read each step against a crash, and found nothing in this fix. [Dropping one replica](bug-damage-costs-every-replica.md#review) did delete some data, and no longer does.

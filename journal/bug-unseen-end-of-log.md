@@ -38,3 +38,12 @@ the log is as quick, but a power cut can let the number through without the writ
 
 `a_purge_syncs_each_record_before_it_writes_the_next` covers the syncing of the log's rewrites. `a_start_reads_the_end_of_the_log_from_the_disk_and_not_from_the_page_cache` covers dropping the page cache.
 It checks nothing on a file system that has no disk below it.
+
+## Review
+
+An independent reviewer went through each order of the two syncs and a power cut, writes that are too large for a copy, new files, purges, and stale or missing copies. This was by reading, and they found no way to lose an acknowledged write.
+
+Damage to the last write in both places cannot be told from a write that is torn in both. It leaves a disk that is one write old, as a disk that ignores syncs would. That loses a payment only if the disk is vouched for, or
+the other holder forgets too, and the marks do not show it, so it is a case of [the last second](bug-last-second.md). The old doubt caught it only if some bytes of the write were left.
+
+The changed tests are as strict, or stricter. `writes_that_vanish_after_a_power_cut_are_put_back_or_missed` allows two outcomes, and demands in both that the coins stay spent.

@@ -1,0 +1,23 @@
+# One flipped bit in the structure of the log cost a node all its replicas
+
+- **Outcome:** Fixed. [Larger damage there](bug-shared-files-cost-every-replica.md) is still open.
+- **Test:** `a_flipped_bit_in_the_structure_of_the_log_is_corrected`.
+- **Cost:** A start reads the log's files once more. The time for that was not measured.
+
+## How it showed
+
+The independent checker flipped one bit in the log of each of four nodes. One bit hit a write's own record, so that node set all its data aside and joined anew.
+
+## The cause
+
+`raft-engine` reads no further than a write whose header or record is damaged.
+
+## The fix
+
+Before the engine opens the log, a start walks through its writes. If a CRC is wrong in the way that one flipped bit would make it, the start logs an error and corrects that bit. That covers each write's header and
+record, and the entries of an older file's last write. It does not cover the first 69 bytes of a file, or the log's very last write, which may be torn.
+
+## Changed tests
+
+- The cluster test `a_flipped_bit_in_the_newest_log_file_is_damage` is now `a_changed_byte_in_the_newest_log_file_is_damage`. It inverts the whole byte, and demands the same.
+- The test of the open bug zeroes seven bytes, where it flipped one bit.
