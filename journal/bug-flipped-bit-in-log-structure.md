@@ -17,6 +17,8 @@ The independent checker flipped one bit in the log of each of four nodes. One bi
 Before the engine opens the log, a start walks through its writes. If a CRC is wrong in the way that one flipped bit would make it, the start logs an error and corrects that bit. That covers each write's header and
 record, and the entries of an older file's last write. It does not cover the first 69 bytes of a file, or the log's very last write, which may be torn.
 
+The checker's run now keeps every promise. Three of its four bits were corrected, and the fourth cost one replica.
+
 ## Changed tests
 
 - The cluster test `a_flipped_bit_in_the_newest_log_file_is_damage` is now `a_changed_byte_in_the_newest_log_file_is_damage`. It inverts the whole byte, and demands the same.
