@@ -17,5 +17,7 @@ That was an old fault. But nodes now [take each other's newer views](bug-returni
 
 When a node reports a version beyond the directory's own, the leader skips past that version, and then states every fact again. It decides no command meanwhile.
 A node also reports the version of a view that it has from another node, since that one may be gone by the time that the directory starts.
+It tells only members of the directory, or a former member that leads on an old disk could overtake the true directory, and bring revoked tokens back. The first form of the fix
+allowed that, as `a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back` showed.
 
 What the directory has forgotten stays lost, as `--accept-loss` warns. The runbook says how to repeat the changes of credentials.

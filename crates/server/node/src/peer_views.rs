@@ -103,6 +103,7 @@ pub async fn ask(
     let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
     if let Some(view) = answer.view.take() {
         node.publish_view(&view);
+        node.lanes.redirect(&view.directory);
         node.lanes.set_view_version(view.version);
         answer.has_access_changed = false;
     }

@@ -1,6 +1,9 @@
 //! Who may give commands, and credentials that are too large for one message.
 
-use tollgate_directory::{CommandError, CommandReply, Credential, DirectoryCommand};
+use std::time::Duration;
+
+use tollgate_directory::{AgentEvent, CommandError, CommandReply, Credential, DirectoryCommand, LaneReport};
+use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
 use tollgate_topology::{NodeId, Scope};
 
@@ -122,5 +125,36 @@ fn a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone
     model.run(10);
     for (node, lanes) in &model.agents {
         assert!(lanes.iter().all(|it| it.view().credential("leaked").is_none()), "{node} takes the token");
+    }
+}
+
+#[test]
+fn a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back() {
+    let mut model = SimulatedCluster::new(6);
+    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
+    let (mut fork, former) = (model.copy_directory(), model.view().directory.leader.unwrap());
+    model.command(DirectoryCommand::Drain(former)).unwrap();
+    model.settle();
+    model.command(DirectoryCommand::Revoke("leaked".into())).unwrap();
+    model.run(2);
+
+    let (&node, lanes) = model.agents.iter_mut().find(|(node, _)| **node != former).unwrap();
+    let (agent, mut now) = (&mut lanes[0], model.now);
+    assert!(agent.view().directory.membership.on(former).is_none());
+    fork.lead(now, true);
+    for _ in 0..10 {
+        now += Duration::from_secs(1);
+        agent.tick(now, LaneReport::default);
+        for event in agent.take_events() {
+            if let AgentEvent::Send((_, _, message)) = event {
+                fork.receive(now, node, message);
+            }
+        }
+        while fork.has_proposal() {
+            let entry = fork.take_proposal();
+            fork.apply(now, &entry, true);
+        }
+        fork.take_messages().into_iter().for_each(|(_, _, message)| agent.receive(now, former, message));
+        assert!(agent.view().credential("leaked").is_none(), "the token is back");
     }
 }
