@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tollgate_admin::AlarmKind;
@@ -58,6 +58,13 @@ impl TestCluster {
             copy(&store, &store.with_extension("copy"));
             store.with_extension("copy")
         })
+    }
+
+    async fn wait_until_stores_are_known(&self) {
+        for node in self.local.nodes() {
+            let checked = node.data_dir().join("archive-checked");
+            eventually("the first check", async || checked.exists().then_some(())).await;
+        }
     }
 
     /// Restarts the nodes, which then find `stores` at their usual paths.
@@ -184,14 +191,74 @@ async fn a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired() {
     eventually("an answer from the mirror", async || status_at(&cluster, 0).await).await;
 }
 
+struct ForkedStore {
+    cluster: TestCluster,
+    /// It was accepted, and the fork's sealed file denies that.
+    mint: SignedPayment,
+    /// Where the true store would have that file.
+    spoiled: PathBuf,
+    /// Where the fork would have one of the true store's.
+    true_file: PathBuf,
+}
+
+/// These nodes find a fork in place of the first store, beside the true second one. The fork has sealed a long span at
+/// once, as a cluster does that is started from a backup, so its file has a name that no true file has.
+async fn mount_a_fork_of_one_store(nodes: &[usize]) -> ForkedStore {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    let ([_, mirror], [fork, _]) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    let mint = cluster.short_lived_mints(1).await.remove(0);
+    fs::remove_dir_all(fork.join(names::ids(0))).unwrap_or_default();
+    let store = cluster.open_store(&fork).await;
+    let span = store.manifest().period_seconds << 12;
+    let start = mint.id().expiry().0 / span * span;
+    store.seal(IdRange::ALL, start..start + span, Vec::new()).await.unwrap();
+    let sealed = |store: &Path| {
+        let files = tables(&store.join(names::ids(0)));
+        Vec::from_iter(files.iter().map(|file| file.strip_prefix(store).unwrap().to_owned()))
+    };
+    let (denial, true_file) = (sealed(&fork).remove(0), fork.join(sealed(&mirror).remove(0)));
+    assert!(!mirror.join(&denial).exists());
+
+    cluster.mount(nodes, &[fork.clone(), mirror.clone()]).await;
+    ForkedStore { cluster, mint, spoiled: mirror.join(denial), true_file }
+}
+
+#[tokio::test]
+async fn a_fork_of_one_store_at_two_nodes_of_three_answers_nothing_and_spoils_no_other_store() {
+    let ForkedStore { cluster, mint, spoiled, true_file } = mount_a_fork_of_one_store(&[1, 2]).await;
+    for node in [1, 2] {
+        let status = async || match cluster.via(node).ask_once(ClientRequest::Status(mint.id())).await.ok()? {
+            ClientResponse::Status(PaymentStatus::Unavailable(_)) => None,
+            answer => Some(answer),
+        };
+        assert_eq!(eventually("an answer", status).await, ClientResponse::Status(PaymentStatus::Accepted));
+    }
+    // Each node may restore this file in its first comparison, so the later ones show that one of those has ended.
+    for _ in 0..4 {
+        eventually("a comparison of the stores", async || fs::remove_file(&true_file).ok()).await;
+    }
+    assert!(!spoiled.exists(), "the true store has been given the fork's sealed file");
+}
+
+#[tokio::test]
+async fn a_fork_of_one_store_at_every_node_spoils_no_other_store() {
+    let fork = mount_a_fork_of_one_store(&[0, 1, 2]).await;
+    known_bug_async("fork-as-a-new-store", "has been given the fork's sealed file", async {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            assert!(!fork.spoiled.exists(), "the true store has been given the fork's sealed file");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
-    for node in cluster.local.nodes() {
-        let checked = node.data_dir().join("archive-checked");
-        eventually("the first check", async || checked.exists().then_some(())).await;
-    }
+    cluster.wait_until_stores_are_known().await;
     cluster.local.stop().await;
     let copies = cluster.copy_stores();
     cluster.mount(&[1, 2], &copies).await;

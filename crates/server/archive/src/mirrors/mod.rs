@@ -60,6 +60,9 @@ pub struct LeftProbe {
     pub probe: Probe,
     /// The store's [`Archive::identity`].
     pub identity: String,
+    /// Set this if the store may be a fork, which some node does not use. It then gets every write, but nothing is read
+    /// from it or copied out of it.
+    pub is_write_only: bool,
     /// A copy of the store that was taken since has the probe too, but with another stamp.
     stamp: String,
 }
@@ -76,6 +79,10 @@ impl Mirror {
 
     pub fn is_confirmed(&self) -> bool {
         self.confirmed.lock().is_some()
+    }
+
+    fn is_write_only(&self) -> bool {
+        self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
 
     /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`].
@@ -105,6 +112,8 @@ impl Mirror {
         if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
             return Ok(());
         }
+        // The true store may be back before the next check, which would then keep what was read from this one.
+        archive.clear_caches();
         self.doubted.notify_one();
         archive.check_present().await.and(Err(Error::Untrusted))
     }
@@ -123,6 +132,15 @@ impl Mirror {
             return outcome;
         }
         self.check_unchanged().await.and(outcome)
+    }
+
+    /// Like [`Self::call`], for an outcome that will be believed.
+    async fn read<'a, T, F>(&'a self, read: impl FnOnce(&'a Archive) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let outcome = self.call(read).await;
+        if self.is_write_only() { Err(Error::Untrusted) } else { outcome }
     }
 }
 
@@ -168,7 +186,7 @@ impl Mirrors {
                 return Err(Error::Unsuitable("it is the same place as another of the stores".into()));
             }
         }
-        Ok(LeftProbe { probe, identity, stamp })
+        Ok(LeftProbe { probe, identity, is_write_only: false, stamp })
     }
 
     /// Makes a call in every store, and fails unless it succeeds in all.
@@ -196,9 +214,10 @@ impl Mirrors {
         F: Future<Output = Result<T>>,
     {
         let (first, count, read) = (self.preferred.load(Relaxed), self.stores.len(), &read);
-        let ask = |number: usize| async move { (number, self.stores[number].call(read).await) };
-        let (mut unasked, mut asked) =
-            ((0..count).map(|turn| (first + turn) % count), FuturesUnordered::new());
+        let ask = |number: usize| async move { (number, self.stores[number].read(read).await) };
+        let turns = (0..count).map(|turn| (first + turn) % count);
+        let readable = Vec::from_iter(turns.filter(|&number| !self.stores[number].is_write_only()));
+        let (mut unasked, mut asked) = (readable.into_iter(), FuturesUnordered::new());
         let mut worst: Option<Result<T>> = None;
         loop {
             asked.extend(unasked.next().map(ask));
@@ -216,7 +235,7 @@ impl Mirrors {
                     let gravity = |it: &Result<T>| it.as_ref().err().map(|error| !error.is_transient());
                     worst = worst.filter(|worst| gravity(worst) >= gravity(&outcome)).or(Some(outcome));
                 }
-                Ok(None) => return worst.expect("there is a store"),
+                Ok(None) => return worst.unwrap_or(Err(Error::Untrusted)),
                 Err(_) => {}
             }
         }

@@ -165,11 +165,15 @@ impl Mirrors {
             }
         });
         let copies = copies.await?;
-        let mut sound = copies.iter().flatten().flatten();
-        let Some((file, content)) = sound.next() else {
+        let sound = || copies.iter().flatten().flatten();
+        let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
+        let Some((file, content)) = donors.flat_map(|(_, copy)| copy).flatten().next() else {
+            if sound().next().is_some() {
+                return Ok(false);
+            }
             return Err(copies.into_iter().find_map(Result::err).unwrap_or_else(|| Error::missing(name)));
         };
-        if sound.any(|(_, other)| other != content) {
+        if sound().any(|(_, other)| other != content) {
             return Err(Error::Mismatch { name: name.into() });
         }
         let (file, mut has_restored) = (file.clone(), false);

@@ -8,7 +8,8 @@ use std::process::Command;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tempfile::TempDir;
 use tollgate_archive::*;
-use tollgate_payment::Expiry;
+use tollgate_known_bug::known_bug;
+use tollgate_payment::{Expiry, PaymentId};
 use tollgate_topology::{GroupId, IdRange, Mark, Marks, NodeId, Position, ReplicaId};
 
 use crate::support::*;
@@ -134,15 +135,40 @@ async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_o
     assert!(!paths[0].exists());
 }
 
+/// Damages the row of one payment, and not the file's index or its length.
+fn damage_row(path: &Path, payment: &PaymentId) {
+    let mut bytes = fs::read(path).unwrap();
+    let at = bytes.windows(32).position(|bytes| bytes == payment.0).unwrap();
+    bytes[at] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// A node that is over its rate for reading back checks only a file's index.
+#[tokio::test]
+async fn rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file() {
+    let sites = Sites::new().await;
+    let node = sites.node(1).await;
+    let end = append(&node, writer(1), origin(), 0).await.unwrap();
+    let (paths, wanted) = (sites.paths(&names::segment(&origin())), id(1, 3, EXPIRY));
+    damage_row(&paths[0], &wanted);
+    let extent = Extent { range: IdRange::ALL, archived: Some(end), horizon: Expiry(0) };
+    let walk = node.any().unwrap().stream_walk(&extent).await.unwrap().unwrap();
+    node.verify(walk, &extent, Depth::Headers).await.unwrap();
+    node.compare(names::EPOCHS).await.unwrap();
+    node.restore_suspects().await;
+
+    fs::remove_file(&paths[1]).unwrap();
+    let fetched = node.fetch(&wanted, 3).await;
+    known_bug("unread-damage", "Damaged", || assert_eq!(fetched.unwrap(), Some(payment(1, 3, 3))));
+}
+
 #[tokio::test]
 async fn rows_that_a_look_up_finds_damaged_are_restored_without_waiting_for_the_walk() {
     let sites = Sites::new().await;
     append(&sites.node(1).await, writer(1), origin(), 0).await.unwrap();
     let path = &sites.paths(&names::segment(&origin()))[0];
     let (sound, wanted) = (fs::read(path).unwrap(), id(1, 3, EXPIRY));
-    let mut damaged = sound.clone();
-    damaged[sound.windows(32).position(|bytes| bytes == wanted.0).unwrap()] ^= 1;
-    fs::write(path, damaged).unwrap();
+    damage_row(path, &wanted);
     // On a slow machine, the second store may answer before the first has found the damage.
     for _ in 0..100 {
         let node = sites.node(1).await;
@@ -232,6 +258,24 @@ async fn a_store_answers_nothing_before_it_is_confirmed_or_after_another_is_moun
     assert!(matches!(append(&node, writer(2), origin(), 0).await, Err(Error::Untrusted)));
     node.stores()[0].distrust();
     assert!(matches!(node.lookup(&accepted).await, Err(Error::Untrusted)));
+}
+
+#[tokio::test]
+async fn what_was_read_while_a_fork_was_mounted_for_a_moment_is_forgotten() {
+    let sites = Sites::new().await;
+    let fork = sites.copy().await;
+    seal(&fork.node(2).await, 0..SEALED_UNTIL + 64 * PERIOD, &[]).await.unwrap();
+    let (node, accepted) = (sites.node(1).await, id(1, 3, EXPIRY));
+    seal(&sites.node(3).await, 0..SEALED_UNTIL, &[3]).await.unwrap();
+    let exchange = || {
+        for (site, fork) in sites.0.iter().zip(&fork.0) {
+            renameat_with(CWD, &site.root, CWD, &fork.root, RenameFlags::EXCHANGE).unwrap();
+        }
+    };
+    exchange();
+    assert!(matches!(node.lookup(&accepted).await, Err(Error::Untrusted)));
+    exchange();
+    assert!(matches!(node.lookup(&accepted).await.unwrap(), Lookup::Accepted(_)));
 }
 
 #[tokio::test]

@@ -7,7 +7,7 @@
 //!
 //! A majority is not enough for a node all of whose stores have been replaced by copies. Most nodes may have mounted
 //! those by mistake, and nothing that they wrote would reach the archive. Such a node waits for the whole panel, as is
-//! right if the archive is being moved.
+//! right if the archive is being moved. A single store that has been replaced is written to meanwhile, but not believed.
 //!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
@@ -105,14 +105,16 @@ async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Err
 async fn adopt(
     archive: &NodeArchive,
     number: usize,
-    left: LeftProbe,
+    mut left: LeftProbe,
     is_replaced: bool,
     answers: &Answers,
 ) -> Result<(), Error> {
     let store = &archive.stores.stores()[number];
     if !is_replaced || answers.seeing == answers.size {
         archive.known.set_identity(number, left.identity.clone());
-    } else if !has_a_known_store(archive).await {
+    } else if has_a_known_store(archive).await {
+        left.is_write_only = true;
+    } else {
         store.distrust();
         return Err(Error::NotAllMoved { nodes: [&answers.blind[..], &answers.silent].concat().join(", ") });
     }
@@ -161,13 +163,19 @@ impl Answers {
     }
 }
 
-/// The loss of one zone must leave a majority of it.
+/// With three zones or more, the loss of one must leave a majority of it.
 fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
     let mut panel = Vec::from_iter(nodes.iter().filter(|it| !it.lifecycle.is_retired()));
     let mut older_in_zone = BTreeMap::new();
     panel
         .sort_by_cached_key(|it| *older_in_zone.entry(&it.profile.zone).and_modify(|n| *n += 1).or_insert(0));
     panel.truncate(PANEL);
+    let has_half = |panel: &[&NodeRecord], zone| {
+        2 * panel.iter().filter(|it| it.profile.zone == zone).count() >= panel.len()
+    };
+    while older_in_zone.len() >= 3 && older_in_zone.keys().any(|zone| has_half(&panel, zone.as_str())) {
+        panel.pop();
+    }
     panel
 }
 
@@ -219,5 +227,30 @@ impl NodeArchive {
             }
         };
         self.spawn(look).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_directory::{NodeLifecycle, NodeProfile};
+    use tollgate_topology::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn most_of_the_panel_outlives_any_zone_however_uneven_the_zones_are() {
+        let node = |(number, zone): (u32, char)| {
+            let (name, peer_address, api_address, role) = Default::default();
+            let profile = NodeProfile { name, zone: zone.into(), peer_address, api_address, role };
+            NodeRecord { id: NodeId(number), profile, lifecycle: NodeLifecycle::Active }
+        };
+        let zones_of_panel = |zones: &str| {
+            let nodes = Vec::from_iter((1..).zip(zones.chars()).map(node));
+            String::from_iter(panel(&nodes).iter().map(|it| it.profile.zone.as_str()))
+        };
+        assert_eq!(
+            ["abca", "aaabc", "abcabc", "abcd", "abab", "aaa"].map(zones_of_panel),
+            ["abc", "abc", "abcab", "abcd", "abab", "aaa"]
+        );
     }
 }
