@@ -1,5 +1,6 @@
 //! Payments below the horizon, and what holds the horizon back.
 
+use std::iter::repeat_with;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -7,7 +8,7 @@ use tokio::time::timeout;
 use tollgate_client::{Client, Timeouts};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
-use tollgate_payment::{ClientRequest, ClientResponse, Expiry, PaymentStatus};
+use tollgate_payment::{ClientRequest, ClientResponse, Expiry, PaymentId, PaymentStatus};
 
 use crate::archive::spec;
 use crate::support::*;
@@ -20,10 +21,15 @@ async fn a_burst_of_old_statuses_is_delayed_and_none_is_refused() {
     let timeouts = Timeouts { deadline: PATIENCE, patience: PATIENCE };
     // One client alone would keep its backlog to itself.
     let clients = [(); 8].map(|()| Client::in_order([cluster.endpoints[0].clone()], timeouts).unwrap());
-    let turns = mints.iter().cycle().zip(clients.iter().cycle()).take(8000);
-    let asked = turns.map(|(mint, client)| client.ask_once(ClientRequest::Status(mint.id())));
-    let answers = Vec::from_iter(join_all(asked).await.into_iter().map(Result::unwrap));
-    let refused = answers.iter().filter(|it| **it != ClientResponse::Status(PaymentStatus::Accepted));
+    // Requests for one ID would share a read.
+    let invented = || (PaymentId(rand::random()).with_expiry(mints[0].id().expiry()), PaymentStatus::Expired);
+    let accepted = mints.iter().map(|mint| (mint.id(), PaymentStatus::Accepted));
+    let turns = repeat_with(invented).take(7990).chain(accepted).zip(clients.iter().cycle());
+    let asked = turns.map(|((id, status), client)| async move {
+        (client.ask_once(ClientRequest::Status(id)).await.unwrap(), ClientResponse::Status(status))
+    });
+    let answers = join_all(asked).await;
+    let refused = answers.iter().filter(|(answer, expected)| answer != expected);
     assert_eq!(refused.clone().next(), None, "{} were refused", refused.count());
 }
 

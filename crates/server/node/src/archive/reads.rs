@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use tokio::sync::Semaphore;
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Accepted, Error, Lookup, Mirrors};
 use tollgate_lane::ArchiveAnswer;
@@ -79,12 +81,36 @@ impl<P: Eq + Hash> ReadRation<P> {
     }
 }
 
+/// Lets a question that is asked again wait for the read which it has in the queue already.
+///
+/// A client gives up an attempt after a few seconds, and the node is not told. If each attempt had a read of its own, a
+/// backlog of those few seconds would grow to its limit, and every answer would come too late for as long as clients retried.
+pub struct SharedReads<K, T>(Mutex<HashMap<K, Arc<OnceCell<T>>>>);
+
+impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    /// The caller must wait for the end.
+    async fn share(&self, question: K, read: impl Future<Output = T>) -> T {
+        let answer = self.0.lock().entry(question).or_default().clone();
+        let first = async || {
+            let answer = read.await;
+            self.0.lock().remove(&question);
+            answer
+        };
+        *answer.get_or_init(first).await
+    }
+}
+
 /// Returns at once. The lane is told the answer, whatever it is.
 pub fn start_query(node: &Arc<Node>, lane: usize, (tag, client, payment): (u64, ClientId, PaymentId)) {
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let answer = match node.archive.reads.run(client, || look_up(&node.archive, payment)).await {
+        let read = node.archive.reads.run(client, || look_up(&node.archive, payment));
+        let answer = match node.archive.look_ups.share((client, payment), read).await {
             Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
             Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
             Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
@@ -171,6 +197,19 @@ mod tests {
         };
         let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
         assert_eq!((finished, begun.get()), (200, 200));
+    }
+
+    /// The backlog takes 16 s, and each caller asks again whenever it has waited for 4 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_ends_although_its_callers_give_up_and_ask_again() {
+        let reads = Arc::new((ReadRation::new(1), SharedReads::new()));
+        let attempt = |question: u32| {
+            let reads = reads.clone();
+            tokio::spawn(async move { reads.1.share(question, reads.0.run((), async || Some(()))).await })
+        };
+        let ask = async |question| while timeout(Duration::from_secs(4), attempt(question)).await.is_err() {};
+        let all = timeout(Duration::from_secs(30), futures::future::join_all((0..2000).map(ask)));
+        assert!(all.await.is_ok(), "every answer comes after its caller has given up");
     }
 
     #[tokio::test(start_paused = true)]

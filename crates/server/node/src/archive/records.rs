@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::time::timeout;
 use tollgate_archive::{Accepted, Lookup, Record};
 use tollgate_lane::{RecordPlace, SpoolRead};
@@ -22,7 +23,10 @@ const LOCATE_WITHIN: Duration = Duration::from_millis(500);
 pub async fn find_record(node: Arc<Node>, client: ClientId, payment: PaymentId) -> Option<PaymentRecord> {
     let task_node = node.clone();
     let task = async move { task_node.archive.reads.run(client, || find(&task_node, payment)).await };
-    node.archive.spawn(task).await.ok()?
+    // A caller that gives up takes its read out of the queue, or its next try would wait behind that.
+    let (task, record) = task.remote_handle();
+    node.archive.spawn(task);
+    record.await
 }
 
 async fn find(node: &Node, payment: PaymentId) -> Option<PaymentRecord> {
