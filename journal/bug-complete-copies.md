@@ -18,3 +18,8 @@ unless the operator had to announce each move, and that would only turn the faul
 A clone of a whole file system keeps its inodes, so a node cannot tell that its store has been replaced at all. For such clones of every store a majority of the panel is enough. We did not test that.
 
 Afterwards the nodes find that the old stores lack their last files, trim nothing more, and raise an alarm.
+
+## Review
+
+An independent reviewer agrees for the whole panel: the nodes observe nothing that differs from a move, unless moves must be announced. The argument does not show that a majority must be enough for clones.
+Nor does it cover a node that has never known the true stores, for which a majority of the panel is enough as well. They found that by reading, and did not test it.

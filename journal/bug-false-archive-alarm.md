@@ -16,3 +16,7 @@ file for the ID, and raised an alarm that stood until the payment was sealed.
 ## The fix
 
 Only an ID that its shard has called too old must be in a sealed file. Every read-back begins with that status query, so a lost file still raises the alarm.
+
+## Review
+
+An independent reviewer read the change, and found no fault. A status query still raises the alarm for an ID that no sealed file covers.

@@ -17,3 +17,9 @@ A node trusted a location for good once it had passed the check that it is share
 
 A store is used only while it is confirmed: a majority of the panel has seen this start's probe in it, and a directory still holds that file after each call. A node that has been outvoted,
 or not yet checked, neither writes, witnesses nor answers from that store, but still reads from another. The panel now takes its five nodes from each zone in turn, so that it survives the loss of a zone.
+
+## Review
+
+An independent reviewer found that [a majority on a fork of one store](bug-fork-of-one-store.md) was believed, and that [one zone could hold half of the panel](bug-uneven-panel.md). Both are fixed.
+[A fork at the whole panel](bug-fork-as-a-new-store.md) is open. They read the code for a cycle after a power cut, and found none: marks are read from a store that is not confirmed yet,
+and the panel answers as soon as its stores are open, with no need for a leader.

@@ -21,3 +21,9 @@ The exception is a snapshot without which its shard cannot commit, which may use
 
 `with_no_archive_and_no_disk_payments_are_refused_and_none_is_lost` paid below the reserve until its spool spilled. It now spills first, and restarts the nodes with the large reserve, below which the very next payment must be refused.
 It restarts them with a small one to go on. Its other checks are unchanged.
+
+## Review
+
+An independent reviewer read the change, and gave [its exception](bug-snapshots-use-the-reserve.md) a test. One full disk now stops its shards' payments although the other two replicas have room,
+so in a cluster of three it stops them all. That gives no wrong answer and matches the rule for memory, but a full node does more harm than a dead one. The runbook now says that stopping it helps.
+The changed test is as strict: it still spills, and it now allows no payment at all below the reserve.

@@ -16,3 +16,7 @@ A call that timed out kept its blocking thread. Once such calls had all 512, spo
 
 Each directory has a bound on its calls, and a call counts until it has really ended. So a hung store leaves threads for the other store and for the spools. Opening a store takes one thread at most.
 A read of the feed that fails after 20 s now ends the call at once, so that the reader tries another node. That last change has no test of its own.
+
+## Review
+
+An independent reviewer read the bound on calls, and found no fault. They did not read the change to the feed.

@@ -15,3 +15,7 @@ The first look-up read the origin of every stream. It ran out of time and kept n
 ## The fix
 
 Origins are read from the ID's own prefix downwards, only until one fits, and each batch is cached at once. Among 1,024 streams the first look-up took 13.1 s, and now takes under 0.8 s.
+
+## Review
+
+An independent reviewer read the search for origins. It can at worst miss a payment, which is answered as unavailable, since the row's ID is compared.

@@ -22,3 +22,8 @@ Such a request leaves its task, and has no deadline. It waits for its turn for a
 - `under_overload_a_read_that_gets_a_turn_has_time_to_finish` is now `under_overload_every_read_is_delayed_and_none_is_refused`. It demanded that every read which begins finishes, and now also that all begin.
 - `a_client_that_asks_without_end_leaves_room_for_another` has the new bound, and `under_overload_a_retry_has_about_the_chance_of_a_new_query` runs 16 times as long to reach it.
 - `a_late_answer_from_the_archive_does_not_go_to_another_payment` expected the first request to be given up, and its late answer dropped. That answer must now go to the first request, and still not to the second.
+
+## Review
+
+An independent reviewer found that this fix [let retries make every answer late](bug-old-statuses-all-late.md), which is fixed, and gave [the remaining bound](bug-many-old-statuses-at-one-lane.md) a test.
+A waiting request holds up no child's Commit, since its task steps aside when it ends. The four changed tests are as strict: the first demands more, two only follow the new bound, and the last checks both answers.

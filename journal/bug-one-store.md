@@ -33,3 +33,9 @@ Each of these made its fault in the only store, and now makes it in both. What t
 - `the_alarm_of_a_failed_read_ends_when_the_archive_is_back`, and the scenario `old-ledger`.
 - `a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond_it` begins its epoch in both stores.
 - `payments_reach_s3_as_they_were_sent_and_duckdb_reads_them` is given a mirror, and reads both.
+
+## Review
+
+An independent reviewer read the repair for a way to copy a wrong file, and found one: [a fork's](bug-fork-of-one-store.md). They gave [damage that nobody reads](bug-unread-damage.md) a test.
+By their reading, a node that lists more or fewer stores than the others trims nothing wrongly, but may lead shards that then cannot archive. Two paths to one store go unnoticed while it takes over 250 ms to answer.
+The changed tests make the same faults in both stores and assert what they did, so they are as strict.

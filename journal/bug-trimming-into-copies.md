@@ -24,7 +24,7 @@ A trim needed only a majority of voters to find the file, each by its own path.
 
 1. A writer leaves a receipt under its own name, and a witness must find that too.
 2. A write needs the shard's last segment and sealed file to be in some store, and an outvoted node [does nothing with that store](bug-forked-archive.md).
-3. A copy of one store does no harm, since the other gets every file. A node remembers the inode and time of each store's manifest. If all have changed, it waits until the whole panel uses the new ones.
+3. A copy of one store loses no record, since the other gets every file. A node remembers the inode and time of each store's manifest. If all have changed, it waits until the whole panel uses the new ones.
 
 The simulator has the first two rules and the second store, and none of the panel's checks. In 200 seeds it found 1 violation without the receipts, 3 without the check for gaps, and none with both.
 [One case cannot be fixed](bug-complete-copies.md).
@@ -33,3 +33,8 @@ The simulator has the first two rules and the second store, and none of the pane
 
 At first we let a majority of the panel confirm any store. The independent checker then gave two zones complete copies of both stores, and the archive kept 6,980 of 63,720 payments. That led to the third rule.
 We did not simply let any dissenting voter stop a trim, since one node on a copy could then fill every disk.
+
+## Review
+
+An independent reviewer read the receipts, the check for gaps and `accept-loss`, and found no way to lose a record but [complete copies](bug-complete-copies.md). The check is each shard's own,
+so for a new shard, or one that has been idle, a copy is complete as long as it has the last sealed file. They corrected the guarantee, which had said "old copies".

@@ -11,6 +11,7 @@ use crate::attacks::resolver::mint_coins;
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::network::NarrowLinks;
+use crate::server::SimInput;
 
 const LINK_BYTES_PER_S: u32 = 40_000;
 
@@ -56,6 +57,26 @@ fn a_checkpoint_does_not_restart_an_urgent_snapshot() {
         assert!(!script.has_reached("snapshot: abandoned"), "the snapshot had to begin again");
     };
     (0..8).for_each(|seed| run_with(seed, tune, play));
+}
+
+/// Nothing compares the snapshot's size with the free space, so a real node would write until it exits.
+#[test]
+fn an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone() {
+    let tune = |mix: &mut Mix| {
+        checkpoint_often(mix, 240);
+        mix.tuning.replica.keep_log_for = Duration::from_secs(1);
+    };
+    let play = |script: &mut AttackScript| {
+        let (leader, laggard) = leave_a_follower_behind(script, 50);
+        script.world.feed_all(script.server(laggard), || SimInput::DiskFull(true));
+        script.link_only(&[(leader, laggard)]);
+        script.wait(Duration::from_secs(10));
+        assert!(
+            !script.has_reached("snapshot: replaced a state"),
+            "a snapshot was written below the reserve"
+        );
+    };
+    known_bug("snapshots-use-the-reserve", "written below the reserve", || run_with(0, tune, play));
 }
 
 /// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
