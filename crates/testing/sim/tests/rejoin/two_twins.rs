@@ -1,6 +1,7 @@
 //! A second, smaller model: five voters, two of which have twins, and one election. Here a replaced process can count
 //! at another replaced process, so this model checks the quorums themselves. The term has at most one leader, and the
-//! old leader confirms no read that begins after the election.
+//! old leader confirms no read that begins after the election. A stand-in may rejoin without one voter, if the three
+//! that have answered had themselves joined.
 //!
 //! It leaves out logs, changes of membership and duels: a stand-in always outranks the process that it replaces.
 
@@ -27,6 +28,7 @@ enum Rules {
     KeepTwinsVote,
     KeepTwinsConfirmation,
     VoteTwice,
+    RejoinOnMajority,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -35,6 +37,8 @@ struct Process {
     stand_ins: Nodes,
     /// The voters whose answers it still needs. It has joined once there are none.
     awaited: Nodes,
+    /// The voters that answered before they had joined.
+    unsettled: Nodes,
     /// The voters whose answers have reported the new term.
     new_terms: Nodes,
     is_in_new_term: bool,
@@ -61,6 +65,8 @@ enum Step {
         from: usize,
         to: usize,
     },
+    /// A stand-in stops waiting for the silent voters.
+    DoWithout(usize),
     Stand(usize),
     RequestVote {
         from: usize,
@@ -70,6 +76,14 @@ enum Step {
     CountVote(usize),
     /// The old leader's heartbeat to this process, and the reply.
     ConfirmRead(usize),
+}
+
+impl Process {
+    fn join(&mut self, rules: Rules) {
+        (self.awaited, self.unsettled) = (0, 0);
+        self.is_in_new_term = std::mem::take(&mut self.new_terms) != 0;
+        self.has_voted = self.is_in_new_term && rules != Rules::VoteTwice;
+    }
 }
 
 impl State {
@@ -82,6 +96,7 @@ impl State {
         if here.awaited != 0 {
             here.awaited |= news;
             here.new_terms &= !news;
+            here.unsettled &= !news;
         }
         let bug = if here.is_in_new_term { Rules::KeepTwinsVote } else { Rules::KeepTwinsConfirmation };
         if rules != bug {
@@ -108,10 +123,16 @@ impl State {
                 let (answer, asker) = (self.processes[to], &mut self.processes[from]);
                 asker.awaited &= !node_of(to);
                 asker.new_terms |= if answer.is_in_new_term { node_of(to) } else { 0 };
+                asker.unsettled |= if answer.awaited != 0 { node_of(to) } else { 0 };
                 if asker.awaited == 0 {
-                    asker.is_in_new_term = std::mem::take(&mut asker.new_terms) != 0;
-                    asker.has_voted = asker.is_in_new_term && rules != Rules::VoteTwice;
+                    asker.join(rules);
                 }
+            }
+            Step::DoWithout(process) => {
+                let it = &mut self.processes[process];
+                let covering = NODES as u32 - 1 - (it.awaited | it.unsettled).count_ones();
+                (covering + u32::from(rules == Rules::RejoinOnMajority) >= MAJORITY).then_some(())?;
+                it.join(rules);
             }
             Step::Stand(process) => {
                 let it = &mut self.processes[process];
@@ -173,6 +194,7 @@ impl Model for Search {
             let is_in_old_term = it.awaited == 0 && !it.is_in_new_term;
             // Nodes 2 to 4 are alike, so two of them are enough for two candidates.
             steps.extend((is_in_old_term && state.candidates < 2 && from != 4).then_some(Step::Stand(from)));
+            steps.extend((it.awaited != 0).then_some(Step::DoWithout(from)));
             steps.extend(it.ballot.map(|_| Step::CountVote(from)));
             if is_reading && is_in_old_term && node_of(from) != node_of(OLD_LEADER) {
                 steps.push(Step::ConfirmRead(from));
@@ -225,7 +247,8 @@ fn no_second_quorum_is_completed_by_late_votes() {
 
 #[test]
 fn each_rule_is_needed() {
-    for bug in [Rules::KeepTwinsVote, Rules::KeepTwinsConfirmation, Rules::VoteTwice] {
+    for bug in [Rules::KeepTwinsVote, Rules::KeepTwinsConfirmation, Rules::VoteTwice, Rules::RejoinOnMajority]
+    {
         println!("{bug:?}: {:?}", search(bug, false).assert_any_discovery(RULE).into_actions());
     }
 }
