@@ -4,10 +4,11 @@
 //! accepted a loss or vouched falsely, and then a replica that holds the entry comes back. It must not acknowledge or apply
 //! the other history on top of its own. Nor may it be overwritten, since it may have the only copy of some payments.
 //!
-//! So it takes no more part in Raft, and writes no checkpoint. Nothing records that: a later start meets the same evidence.
-//! The node's other replicas go on.
+//! So it takes no more part in Raft, writes no checkpoint, and is not deleted if its group removes it. Nothing records
+//! that, so a later start must meet the evidence again. The node's other replicas go on.
 
 use raft::eraftpb::{Message, MessageType};
+use tollgate_topology::Membership;
 
 use super::Replica;
 use crate::StateMachine;
@@ -15,7 +16,7 @@ use crate::disk::Disk;
 use crate::io::HostContext;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub(super) fn has_forked(&self) -> bool {
+    pub fn has_forked(&self) -> bool {
         self.is_stopped_by_fork || self.state().is_some_and(|state| state.machine.has_forked())
     }
 
@@ -29,6 +30,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         message.msg_type == MessageType::MsgAppend
             && message.term >= self.raft.term()
             && entries.chain([(message.index, message.log_term)]).any(differs)
+    }
+
+    /// Whether a membership that is no older than the applied one has a member that this replica's log has removed, or
+    /// never added. Former members that have revived the group make such memberships.
+    pub(super) fn is_of_another_history(&self, theirs: &Membership) -> bool {
+        let own = self.membership().filter(|own| !self.is_removed() && !own.is_newer_than(theirs));
+        own.is_some_and(|own| theirs.members.iter().any(|member| own.has_removed(member.id)))
     }
 
     pub(super) fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
