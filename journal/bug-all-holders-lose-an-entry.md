@@ -12,3 +12,7 @@ the payment any more. A mark says that there was an entry at some position, but 
 
 Writing each payment to the archive before its ack would only add one more holder, which can be lost like the others. So the most that a protocol can do is to notice the loss and refuse, as
 [marks](bug-old-majority.md) do. Payments that the archive does hold are [another matter](bug-restore-has-no-way-out.md).
+
+## Review
+
+An independent reviewer agrees with the proof. It rests on a payment being acked before it is archived, which is a choice of the design.

@@ -3,14 +3,18 @@
 - **Outcome:** Shown impossible.
 - **Test:** `a_restore_of_every_disk_and_the_archive_is_noticed`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If every replica of a shard and the archive are restored to one earlier moment, the cluster serves from there, and coins can be spent again. No protocol can notice that. Never restore the archive together with the disks.
+- **Still open:** If every replica of a shard and the archive are restored to one earlier moment, the cluster serves from there, and coins can be spent again. No protocol can notice that if all other nodes go back too. Never restore the archive together with the disks.
 
 ## Why no fix is possible
 
 Take the moment of the backup, and compare two histories.
 
 1. The power fails at that moment, and everything starts again.
-2. The cluster goes on, and accepts a payment. Then every replica and the archive are put back to that moment, and everything starts again.
+2. The cluster goes on, and accepts a payment. Then every node and the archive are put back to that moment, and every machine reboots.
 
 Every byte that any node can read is the same in both, and clocks may be wrong. So the cluster acts alike in both. It must serve in the first, and therefore serves in the second. Only a client's
 receipt knows better. A further witness outside the cluster would move the problem to a restore that includes that witness.
+
+## Review
+
+An independent reviewer found that the proof needs every node to go back, and every machine to reboot, and it now says so. A node that stays current could in principle notice that one shard and the archive have gone back, but none checks that.

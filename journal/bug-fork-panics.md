@@ -20,3 +20,7 @@ or names a record that its spool lacks. It keeps its data, and the node raises a
 ## Attempts that failed
 
 The first version compared with the entries that had been handed to the disk. Seed 98 of the simulator stopped a sound replica whose newest entries had not been handed over yet.
+
+## Review
+
+An independent reviewer read both conditions for a way to stop a sound replica, and found none. But a stopped replica [was deleted once its shard dropped it](bug-fork-deletes-replicas.md), which is now fixed until its node restarts.

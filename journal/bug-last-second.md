@@ -3,7 +3,7 @@
 - **Outcome:** Not reached.
 - **Test:** `disks_that_go_back_by_less_than_a_second_are_noticed`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If a majority of a shard's disks go back to a moment that is later than their last marks, which are about a second old, the payments that only they had acked since then are lost unnoticed. An outage of the archive widens that window.
+- **Still open:** If a majority of a shard's disks go back to a moment that is later than their last marks, which are about a second old, the payments that only they had acked since then are lost unnoticed. [An outage of the archive](bug-old-disks-in-an-outage.md) widens that window.
 
 ## The cause
 

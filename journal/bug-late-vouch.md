@@ -25,3 +25,7 @@ A command whose connection stays open, as behind a proxy, can still run late. No
 
 `a_finished_vouch_does_not_reach_a_later_start`, `a_vouch_covers_only_the_start_that_is_running`, `a_vouch_needs_no_directory_and_ends_with_the_process`, the vouches in `damaged_log.rs`, `giving_up.rs` and `old_views.rs`, and the attack `lingering-vouch` now list
 the starts before they vouch. They assert what they did before. The third and the last also repeat the vouch after the restart.
+
+## Review
+
+An independent reviewer read the change, and found no way for a vouch to reach a start that it does not name. They did not run it on real processes.

@@ -47,3 +47,11 @@ We chose marks over a register in the archive that takes part in each commit. In
 - Attacks begin two seconds after the founders start, and take the cluster to be formed by then. Forming now reads the marks, from a simulated archive that may take seconds. So those first reads are
   answered at once in attacks, though not in storms. Without that, seed 6 of `lost-transfer` and of `rivals-amid-handovers` failed.
 - The first 300 storms had to reach `directory: dropping a lost replica`, and with marks they take other courses and none does. The new attack `removed-voter` now fails unless it reaches that branch.
+
+## Review
+
+An independent reviewer read the code for a mark that is too high, for a false proof in shared memory, and for a way in which a deposed leader's upload or a slow follower could stop a sound shard for good. They found none.
+Old disks do pass the marks [after an outage of the archive](bug-old-disks-in-an-outage.md).
+
+The changed tests are as strict as before. `a_mismatch_raises_an_alarm_and_stops_the_trimming` keeps its assertions. `revival` still runs without marks in half of its seeds. `removed-voter` requires in every seed the branch that the storms had to reach once.
+The quick first reads shorten only the forming of the cluster. With them turned off again, seeds 0 to 399 of `lost-transfer` and `rivals-amid-handovers` passed, so the two failures could not be reproduced on the later code.

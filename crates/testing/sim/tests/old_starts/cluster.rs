@@ -126,6 +126,8 @@ pub struct Cluster {
     last_start: u64,
     pub superseded: Vec<Name>,
     pub archive: BTreeMap<NodeId, Marks>,
+    /// While it is, no mark is written. Reads still succeed, as they do once an outage is over.
+    pub is_archive_down: bool,
 }
 
 impl Cluster {
@@ -178,7 +180,7 @@ impl Cluster {
                 for of in mem::take(&mut process.mark_reads) {
                     process.take(Input::Marks(of, self.archive.get(&of).cloned().unwrap_or_default()));
                 }
-                if process.now.subsec_millis() == 0 {
+                if process.now.subsec_millis() == 0 && !self.is_archive_down {
                     let marks = process.host.statuses().filter_map(|it| Some((it.group, it.mark?)));
                     self.archive.entry(node(name)).or_default().raise(marks);
                 }
@@ -208,11 +210,25 @@ impl Cluster {
         assert!(self.holds(leader, group, word), "the script needs {word} to be committed");
     }
 
+    pub fn run_until(&mut self, what: &str, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..2_000 {
+            if is_done(self) {
+                return;
+            }
+            self.run(0.006);
+        }
+        panic!("the script needs {what}");
+    }
+
     pub fn order(&mut self, group: GroupId, step: ChangeKind) {
+        self.send_order(group, step);
+        self.run(4.0);
+    }
+
+    pub fn send_order(&mut self, group: GroupId, step: ChangeKind) {
         let leader = self.leader(group).expect("the script needs a leader");
         let Route { range, membership, .. } = self.at(leader).host.route(group).unwrap();
         self.at(leader).take(Input::Order(GroupChange { group, range, version: membership.version, step }));
-        self.run(4.0);
     }
 
     pub fn status(&self, name: Name) -> ReplicaStatus {

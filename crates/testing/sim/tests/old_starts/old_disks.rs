@@ -121,17 +121,61 @@ fn control_the_marks_are_written_first() {
     restore_after(1.3);
 }
 
-/// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
 #[test]
-fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_ones() {
-    let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f"]);
+fn disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed() {
+    known_bug("old-disks-in-an-outage", LOST, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.is_archive_down = true;
+        cluster.commit(SHARD, "apple");
+        let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
+        cluster.link_only(&[("a", "b")]);
+        cluster.commit(SHARD, "berry");
+        cluster.run(10.0);
+        backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+        (cluster.links, cluster.is_archive_down) = (None, false);
+        cluster.assert_no_leader_lacks(SHARD, "berry");
+    });
+}
+
+/// The shard has dropped `e`, but `b`, `d` and `e` do not know that, and elect `b` as three of five. Then `b` forgets its
+/// term. `a` and `c` are in every majority of four, but were not in that one.
+#[test]
+fn two_of_four_do_not_cover_for_a_silent_voter() {
+    let mut cluster = Cluster::form_with(5, &["a", "b", "c", "d", "e"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b"), ("a", "c")]);
+    cluster.run(3.0);
+    cluster.send_order(SHARD, ChangeKind::Drop(node("e")));
+    cluster.run_until("the drop", |it| it.status("a").route.unwrap().membership.on(node("e")).is_none());
+
+    cluster.link_only(&[("a", "c"), ("b", "d"), ("b", "e")]);
+    cluster.run_until("b to lead", |it| it.processes["b"].host.leads(SHARD));
+    cluster.at("b").take(Input::Write(SHARD, "apple".into()));
+    cluster.run(3.0);
+
+    cluster.start("b", backup);
+    cluster.link_only(&[("a", "b"), ("a", "c"), ("b", "c")]);
+    cluster.run(8.0);
+    if cluster.leader(SHARD).is_some() {
+        cluster.commit(SHARD, "berry");
+    }
+    cluster.links = None;
+    cluster.assert_serves("cherry");
+    let words = ["a", "b", "c", "d"].map(|name| &cluster.processes[name].host.machine(SHARD).unwrap().words);
+    assert!(words.iter().all(|it| *it == words[0]), "the replicas have applied different words: {words:?}");
+}
+
+/// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
+fn revive() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f", "g"]);
     let backups = ["a", "b", "c"].map(|name| (name, cluster.image(name)));
     for (from, to) in [("b", "d"), ("c", "e"), ("a", "f")] {
         cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
     }
     cluster.commit(SHARD, "apple");
     cluster.archive.clear();
-    cluster.link_only(&[("a", "b"), ("a", "c"), ("b", "c"), ("d", "e"), ("d", "f"), ("e", "f")]);
+    let revived = [("a", "b"), ("a", "c"), ("b", "c"), ("a", "g"), ("b", "g"), ("c", "g")];
+    cluster.link_only(&[&revived[..], &[("d", "e"), ("d", "f"), ("e", "f")]].concat());
     for (name, backup) in backups {
         cluster.start(name, backup);
         cluster.at(name).take(Input::NonMembers(["d", "e", "f"].map(node).into()));
@@ -141,10 +185,54 @@ fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_one
         ["a", "b", "c"].iter().any(|name| cluster.at(name).host.leads(SHARD)),
         "the script needs a revival"
     );
+    cluster
+}
 
+#[test]
+fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_ones() {
+    let mut cluster = revive();
     cluster.links = None;
     cluster.run(20.0);
     cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+/// The true shard has made three moves. The revived one makes this many before the two meet.
+fn meet_after_moves(moves: usize) -> Cluster {
+    let mut cluster = revive();
+    // Orders go to the first leader that is running.
+    ["d", "e", "f"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
+    for [from, to] in [["c", "g"], ["g", "c"]].into_iter().cycle().take(moves) {
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
+    }
+    assert_eq!(cluster.status("a").route.unwrap().membership.version as usize, 3 * moves);
+    cluster.processes.values_mut().for_each(|it| it.is_paused = false);
+    // `d` is the first to hear of it. Its serial is the lowest, so even a low version takes it for removed.
+    cluster.links.as_mut().unwrap().extend(["a", "b", "c"].into_iter().flat_map(|it| [(it, "d"), ("d", it)]));
+    cluster.run(10.0);
+    cluster.links = None;
+    cluster.run(20.0);
+    for name in ["d", "e", "f"] {
+        assert!(cluster.holds(name, SHARD, "apple"), "{name} has deleted its replica");
+    }
+    cluster
+}
+
+#[test]
+fn a_revived_shard_with_a_lower_version_does_not_disturb_the_true_one() {
+    let mut cluster = meet_after_moves(2);
+    cluster.assert_serves("berry");
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one() {
+    meet_after_moves(3);
+    meet_after_moves(4);
+}
+
+#[test]
+fn a_revived_shard_with_a_higher_version_stops_too() {
+    known_bug("revived-shard-wins", LOST, || meet_after_moves(4).assert_no_leader_lacks(SHARD, "apple"));
 }
 
 /// An operator gives up on `a`, the only one left with some words. Then it comes back after all.
@@ -168,4 +256,12 @@ fn a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them() {
     let (status, term) = (cluster.status("a"), cluster.status("b").route.unwrap().term);
     assert!(status.is_current && status.phase == Phase::Following && !status.is_dependable());
     assert_eq!(status.route.unwrap().term, term);
+
+    // The directory takes it for a silent replica, and repairs the shard.
+    cluster.order(SHARD, ChangeKind::Drop(node("a")));
+    let members = cluster.status("b").route.unwrap().membership;
+    assert!(members.on(node("a")).is_none(), "the script needs a to be dropped");
+    cluster.at("a").host.learn_membership(SHARD, &members);
+    cluster.order(SHARD, ChangeKind::Move { from: None, to: node("a") });
+    assert!(cluster.holds("a", SHARD, "cherry"), "the repair has deleted the only copy");
 }

@@ -1,0 +1,19 @@
+# Replicas were deleted on the word of another history
+
+- **Outcome:** Fixed.
+- **Test:** `a_revived_shard_with_a_lower_version_does_not_disturb_the_true_one`, `a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one` and `a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them`. Each failed without the fix.
+- **Cost:** A replica that has stopped stays on its node until an operator acts, and no new replica of that shard can be put there meanwhile.
+
+## How it showed
+
+An independent reviewer let former members revive a shard and make some moves. When [their leader compared memberships](bug-revived-shard-never-stops.md) with a true replica, that replica deleted itself, even if the revived version was the lower one.
+A replica that had [stopped to keep the only copy of some payments](bug-fork-panics.md) was likewise deleted as soon as its shard dropped it.
+
+## The cause
+
+Any membership that lacked a replica, and whose version had reached that replica's serial, counted as proof of its removal. That holds only within one history.
+
+## The fix
+
+A membership that is older than the applied one removes nothing. One that is no older, and has a member that the replica's own log has removed or never added, is of another history: the replica stops, and raises the alarm.
+A replica that has stopped is neither deleted nor replaced. [The revived shard may still win.](bug-revived-shard-wins.md)
