@@ -4,7 +4,7 @@
 - **Test:** `all_nodes_together_drop_nothing_into_complete_copies_of_both_stores`, which is expected to fail.
 - **Cost:** None.
 - **Still open:** If the five nodes of the archive's panel all mount up-to-date copies of every store, that counts as a move of the archive, and discarding the copies loses what was written to them.
-  With clones of whole file systems, a majority of them is enough.
+  With clones of whole file systems, or for a node that has never known the true stores, a majority of them is enough. If such a copy is a fork, accepted payments can be called `expired`.
 
 ## How it showed
 

@@ -20,6 +20,6 @@ or not yet checked, neither writes, witnesses nor answers from that store, but s
 
 ## Review
 
-An independent reviewer found that [a majority on a fork of one store](bug-fork-of-one-store.md) was believed, and that [one zone could hold half of the panel](bug-uneven-panel.md). Both are fixed.
-[A fork at the whole panel](bug-fork-as-a-new-store.md) is open. They read the code for a cycle after a power cut, and found none: marks are read from a store that is not confirmed yet,
+An independent reviewer found that [a fork of one store at most or all nodes](bug-fork-of-one-store.md) was believed, and that [one zone could hold half of the panel](bug-uneven-panel.md). Both are fixed.
+They read the code for a cycle after a power cut, and found none: marks are read from a store that is not confirmed yet,
 and the panel answers as soon as its stores are open, with no need for a leader.

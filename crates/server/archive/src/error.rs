@@ -36,6 +36,8 @@ pub enum Error {
         "every store is a copy of the one that this node knew, and {nodes} have not moved to those copies"
     )]
     NotAllMoved { nodes: String },
+    #[error("only a new store has {name}, so that store may be a fork and is not read")]
+    OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
     Untrusted,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tempfile::TempDir;
 use tollgate_admin::AlarmKind;
@@ -191,19 +191,9 @@ async fn a_node_on_a_fork_of_the_archive_calls_no_accepted_payment_expired() {
     eventually("an answer from the mirror", async || status_at(&cluster, 0).await).await;
 }
 
-struct ForkedStore {
-    cluster: TestCluster,
-    /// It was accepted, and the fork's sealed file denies that.
-    mint: SignedPayment,
-    /// Where the true store would have that file.
-    spoiled: PathBuf,
-    /// Where the fork would have one of the true store's.
-    true_file: PathBuf,
-}
-
 /// These nodes find a fork in place of the first store, beside the true second one. The fork has sealed a long span at
-/// once, as a cluster does that is started from a backup, so its file has a name that no true file has.
-async fn mount_a_fork_of_one_store(nodes: &[usize]) -> ForkedStore {
+/// once, as a cluster does that is started from a backup, so its file has a name that no true file has. Returns that file.
+async fn mount_a_fork_of_one_store(nodes: &[usize]) -> (TestCluster, PathBuf) {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     cluster.wait_until_stores_are_known().await;
     let ([_, mirror], [fork, _]) = (cluster.local.archive_dirs(), cluster.copy_stores());
@@ -221,13 +211,7 @@ async fn mount_a_fork_of_one_store(nodes: &[usize]) -> ForkedStore {
     assert!(!mirror.join(&denial).exists());
 
     cluster.mount(nodes, &[fork.clone(), mirror.clone()]).await;
-    ForkedStore { cluster, mint, spoiled: mirror.join(denial), true_file }
-}
-
-#[tokio::test]
-async fn a_fork_of_one_store_at_two_nodes_of_three_answers_nothing_and_spoils_no_other_store() {
-    let ForkedStore { cluster, mint, spoiled, true_file } = mount_a_fork_of_one_store(&[1, 2]).await;
-    for node in [1, 2] {
+    for &node in nodes {
         let status = async || match cluster.via(node).ask_once(ClientRequest::Status(mint.id())).await.ok()? {
             ClientResponse::Status(PaymentStatus::Unavailable(_)) => None,
             answer => Some(answer),
@@ -238,20 +222,32 @@ async fn a_fork_of_one_store_at_two_nodes_of_three_answers_nothing_and_spoils_no
     for _ in 0..4 {
         eventually("a comparison of the stores", async || fs::remove_file(&true_file).ok()).await;
     }
-    assert!(!spoiled.exists(), "the true store has been given the fork's sealed file");
+    assert!(!mirror.join(&denial).exists(), "the true store has been given the fork's sealed file");
+    (cluster, fork.join(denial))
 }
 
 #[tokio::test]
-async fn a_fork_of_one_store_at_every_node_spoils_no_other_store() {
-    let fork = mount_a_fork_of_one_store(&[0, 1, 2]).await;
-    known_bug_async("fork-as-a-new-store", "has been given the fork's sealed file", async {
-        let began = Instant::now();
-        while began.elapsed() < PATIENCE {
-            assert!(!fork.spoiled.exists(), "the true store has been given the fork's sealed file");
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    })
-    .await;
+async fn a_fork_of_one_store_at_two_nodes_of_three_answers_nothing_and_spoils_no_other_store() {
+    mount_a_fork_of_one_store(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_fork_of_one_store_at_every_node_is_believed_only_once_it_has_no_file_of_its_own() {
+    let (cluster, denial) = mount_a_fork_of_one_store(&[0, 1, 2]).await;
+    cluster.own_alarm(0, "may be a fork").await;
+
+    fs::remove_file(denial).unwrap();
+    let [_, mirror] = cluster.local.archive_dirs();
+    let identity =
+        cluster.open_store(&cluster.local.dir().join("first-of-0")).await.identity().await.unwrap();
+    for node in cluster.local.nodes() {
+        let checked = node.data_dir().join("archive-checked");
+        let knows_it = async || fs::read_to_string(&checked).ok()?.contains(&identity).then_some(());
+        eventually("the new store to be believed", knows_it).await;
+    }
+    let lost = tables(&mirror).remove(0);
+    fs::remove_file(&lost).unwrap();
+    eventually("a file from the new store", async || lost.exists().then_some(())).await;
 }
 
 #[tokio::test]

@@ -60,7 +60,7 @@ pub struct LeftProbe {
     pub probe: Probe,
     /// The store's [`Archive::identity`].
     pub identity: String,
-    /// Set this if the store may be a fork, which some node does not use. It then gets every write, but nothing is read
+    /// Set this if the store may be a fork. It then gets every write, but nothing is read
     /// from it or copied out of it.
     pub is_write_only: bool,
     /// A copy of the store that was taken since has the probe too, but with another stamp.

@@ -32,6 +32,15 @@ pub struct Comparison {
     pub restored: Vec<String>,
     /// Why some file could not be restored.
     pub fault: Option<Error>,
+    /// So many names differ that some were left for the next comparison.
+    pub is_partial: bool,
+}
+
+impl Comparison {
+    /// Whether the stores may be those of two clusters.
+    pub fn shows_a_fork(&self) -> bool {
+        matches!(self.fault, Some(Error::OnlyInNewStore { .. } | Error::Mismatch { .. }))
+    }
 }
 
 /// The outcome of reading one file back from every store.
@@ -76,6 +85,8 @@ impl Mirrors {
             if count < MAX_NAMES {
                 count += sums.iter().map(|sums| sums[number].0).sum::<usize>();
                 differing.insert(number);
+            } else {
+                comparison.is_partial = true;
             }
         }
         if differing.is_empty() {
@@ -98,6 +109,7 @@ impl Mirrors {
             match self.restore(name).await {
                 Ok(has_restored) => comparison.restored.extend(has_restored.then(|| name.to_string())),
                 Err(error) if error.is_transient() => return Err(error),
+                Err(_) if comparison.shows_a_fork() => {}
                 Err(error) => comparison.fault = Some(error),
             }
         }
@@ -169,7 +181,7 @@ impl Mirrors {
         let donors = self.stores.iter().zip(&copies).filter(|(store, _)| !store.is_write_only());
         let Some((file, content)) = donors.flat_map(|(_, copy)| copy).flatten().next() else {
             if sound().next().is_some() {
-                return Ok(false);
+                return Err(Error::OnlyInNewStore { name: name.into() });
             }
             return Err(copies.into_iter().find_map(Result::err).unwrap_or_else(|| Error::missing(name)));
         };

@@ -2,6 +2,9 @@
 //!
 //! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
 //! the first shard compare them all.
+//!
+//! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
+//! file that a known store lacks or contradicts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +37,7 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
         return Ok(None);
     }
     let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
-    let mut fault = None;
+    let mut fault = vet_new_stores(node).await?;
     health.note_restored(stores.restore_suspects().await);
     for replica in node.lanes.stats().await.replicas {
         let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
@@ -55,4 +58,23 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
         }
     }
     Ok(fault.map(|error| error.to_string()))
+}
+
+/// Returns why they cannot be believed, if there is a reason.
+async fn vet_new_stores(node: &Node) -> Result<Option<Error>, Error> {
+    let (stores, known) = (&node.archive.stores, &node.archive.known);
+    let candidates = known.candidates();
+    if candidates.is_empty() {
+        return Ok(None);
+    }
+    let comparison = stores.compare(names::EPOCHS).await?;
+    let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
+    node.archive.health.note_restored(comparison.restored);
+    if is_clean && known.candidates() == candidates {
+        candidates.into_iter().for_each(|(store, identity)| known.set_identity(store, identity));
+        stores.doubt();
+    } else {
+        sleep(pause_per_request(node) * comparison.requests as u32).await;
+    }
+    Ok(comparison.fault)
 }

@@ -2,6 +2,7 @@
 //!
 //! The locations let it start during an outage of the archive. The identities show when a path has come to lead to a copy.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ struct KnownState {
     /// By the store's number, and empty if none is known.
     identities: Vec<String>,
     saved: String,
+    /// The stores that have been replaced, and that the whole panel uses, until they have been compared with a known one.
+    candidates: BTreeMap<usize, String>,
 }
 
 impl KnownStores {
@@ -34,7 +37,7 @@ impl KnownStores {
         let fields = saved.lines().map(|line| line.split_once('\t').unwrap_or((line, "")));
         let (locations, identities) =
             fields.map(|(at, identity)| (at.to_owned(), identity.to_owned())).unzip();
-        Self { path, locations, state: Mutex::new(KnownState { identities, saved }) }
+        Self { path, locations, state: Mutex::new(KnownState { identities, saved, ..Default::default() }) }
     }
 
     pub fn has_location(&self, location: &ArchiveLocation) -> bool {
@@ -45,15 +48,30 @@ impl KnownStores {
         self.state.lock().identities.get(store).filter(|it| !it.is_empty()).cloned()
     }
 
+    /// Whether this store has replaced a known one, or has been added to the known ones.
+    pub fn is_new(&self, store: usize, identity: &str) -> bool {
+        self.identity(store).map_or(!self.locations.is_empty(), |known| known != identity)
+    }
+
     pub fn set_identity(&self, store: usize, identity: String) {
         let identities = &mut self.state.lock().identities;
         identities.resize(identities.len().max(store + 1), String::new());
         identities[store] = identity;
     }
 
+    pub fn set_candidate(&self, store: usize, identity: Option<String>) {
+        let candidates = &mut self.state.lock().candidates;
+        candidates.remove(&store);
+        candidates.extend(identity.map(|identity| (store, identity)));
+    }
+
+    pub fn candidates(&self) -> BTreeMap<usize, String> {
+        self.state.lock().candidates.clone()
+    }
+
     /// Call it when every store has been confirmed. It writes only what is new.
     pub fn save(&self, locations: &[ArchiveLocation]) {
-        let KnownState { identities, saved } = &mut *self.state.lock();
+        let KnownState { identities, saved, .. } = &mut *self.state.lock();
         let lines = locations.iter().zip(&*identities).map(|(at, identity)| format!("{at:?}\t{identity}\n"));
         let text = String::from_iter(lines);
         if std::mem::replace(saved, text) != *saved

@@ -7,7 +7,8 @@
 //!
 //! A majority is not enough for a node all of whose stores have been replaced by copies. Most nodes may have mounted
 //! those by mistake, and nothing that they wrote would reach the archive. Such a node waits for the whole panel, as is
-//! right if the archive is being moved. A single store that has been replaced is written to meanwhile, but not believed.
+//! right if the archive is being moved. A store that has been replaced beside a known one is written to at once, but is
+//! believed only when the whole panel uses it and it [has no file of its own](super::compare).
 //!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
-use tollgate_archive::{Error, LeftProbe, Probe};
+use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
 use tollgate_directory::{Genesis, NodeRecord};
 
 use super::NodeArchive;
@@ -76,8 +77,7 @@ async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Err
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
-    let known = node.archive.known.identity(number);
-    let is_replaced = probed.as_ref().is_ok_and(|left| known.is_some_and(|known| known != left.identity));
+    let is_replaced = probed.as_ref().is_ok_and(|left| node.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let answers = match node.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
@@ -110,29 +110,43 @@ async fn adopt(
     answers: &Answers,
 ) -> Result<(), Error> {
     let store = &archive.stores.stores()[number];
-    if !is_replaced || answers.seeing == answers.size {
-        archive.known.set_identity(number, left.identity.clone());
-    } else if has_a_known_store(archive).await {
-        left.is_write_only = true;
+    let (known, identity, is_unanimous) =
+        (&archive.known, left.identity.clone(), answers.seeing == answers.size);
+    if is_replaced {
+        let found = identities(archive).await;
+        // Every write goes to that one too.
+        let has_known =
+            found.iter().enumerate().any(|(store, it)| it.is_some() && *it == known.identity(store));
+        match Option::<Vec<String>>::from_iter(found) {
+            _ if has_known => left.is_write_only = true,
+            // The archive has been moved, and none of its new stores is more to be believed than another.
+            Some(all) if is_unanimous => {
+                all.into_iter().enumerate().for_each(|(store, it)| known.set_identity(store, it))
+            }
+            all => {
+                store.distrust();
+                let nodes = [&answers.blind[..], &answers.silent].concat().join(", ");
+                return Err(all.map_or(Error::Untrusted, |_| Error::NotAllMoved { nodes }));
+            }
+        }
     } else {
-        store.distrust();
-        return Err(Error::NotAllMoved { nodes: [&answers.blind[..], &answers.silent].concat().join(", ") });
+        known.set_identity(number, identity.clone());
     }
+    let candidate = (left.is_write_only && is_unanimous).then_some(identity);
     store.confirm(left).await;
+    known.set_candidate(number, candidate);
     Ok(())
 }
 
-/// Whether some path still leads to the store that this node knew. Every write goes there too.
-async fn has_a_known_store(archive: &NodeArchive) -> bool {
-    for (number, store) in archive.stores.stores().iter().enumerate() {
-        if let Some(store) = store.opened()
-            && let Ok(Ok(identity)) = timeout(OTHER_STORE_WITHIN, store.identity()).await
-            && archive.known.identity(number) == Some(identity)
-        {
-            return true;
-        }
+/// Where each path leads now, or `None` for a store that does not answer.
+async fn identities(archive: &NodeArchive) -> Vec<Option<String>> {
+    let identity =
+        async |store: &Mirror| timeout(OTHER_STORE_WITHIN, store.opened()?.identity()).await.ok()?.ok();
+    let mut found = Vec::new();
+    for store in archive.stores.stores() {
+        found.push(identity(store).await);
     }
-    false
+    found
 }
 
 /// What the panel's nodes have said.
