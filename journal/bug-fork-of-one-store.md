@@ -9,7 +9,7 @@
 ## How it showed
 
 An independent reviewer gave two nodes of three a fork as their first store, beside the true second one. The fork had sealed a long span without an accepted mint. Within seconds the true store had that file too, as it did with the fork at all three,
-and a look-up that chooses such a file answers `expired`.
+and the nodes on the fork called the mint `expired`.
 
 ## The cause
 

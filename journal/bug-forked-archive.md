@@ -23,3 +23,4 @@ or not yet checked, neither writes, witnesses nor answers from that store, but s
 An independent reviewer found that [a fork of one store at most or all nodes](bug-fork-of-one-store.md) was believed, and that [one zone could hold half of the panel](bug-uneven-panel.md). Both are fixed.
 They read the code for a cycle after a power cut, and found none: marks are read from a store that is not confirmed yet,
 and the panel answers as soon as its stores are open, with no need for a leader.
+With the panel's checks taken out, the test on real nodes failed with `expired`.

@@ -39,3 +39,4 @@ Each of these made its fault in the only store, and now makes it in both. What t
 An independent reviewer read the repair for a way to copy a wrong file, and found one: [a fork's](bug-fork-of-one-store.md). They gave [damage that nobody reads](bug-unread-damage.md) a test.
 By their reading, a node that lists more or fewer stores than the others trims nothing wrongly, but may lead shards that then cannot archive. Two paths to one store go unnoticed while it takes over 250 ms to answer.
 The changed tests make the same faults in both stores and assert what they did, so they are as strict.
+With the repair taken out, `either_store_may_lose_every_file_and_is_filled_again_from_the_other` failed.

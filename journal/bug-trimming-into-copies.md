@@ -38,3 +38,4 @@ We did not simply let any dissenting voter stop a trim, since one node on a copy
 
 An independent reviewer read the receipts, the check for gaps and `accept-loss`, and found no way to lose a record but [complete copies](bug-complete-copies.md). The check is each shard's own,
 so for a new shard, or one that has been idle, a copy is complete as long as it has the last sealed file. They corrected the guarantee, which had said "old copies".
+The test of old copies failed with the check for gaps taken out, and that of two nodes with the third rule taken out. Each failed at its wait for the alarm.
