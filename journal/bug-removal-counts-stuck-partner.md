@@ -19,3 +19,8 @@ another history than its group, and one that is cut off from its leader.
 
 A replica's report says whether it is dependable, which the first two are not. A follower must also name the leader. A hang shows only once a write has waited for 2 s,
 so a disk that hangs just before a removal is like one that fails just after it.
+
+## Review
+
+A second independent reviewer read the rule against every state in which a replica keeps its leader but does not serve. One was missing: [a shard that contradicts the archive](bug-removal-counts-rolled-back-shard.md), which is now fixed.
+The directory's model only gained a way to cut a node off, and the simulator's test only gained assertions.

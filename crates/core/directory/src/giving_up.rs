@@ -7,6 +7,7 @@
 //!   disk, or may lack entries that only this disk has.
 //! - Nor does one count whose log hangs, that has stopped, or that does not hear its leader. It keeps its leader's term,
 //!   but stores nothing.
+//! - Nor does one that contradicts the archive. This disk may have the payments that it has forgotten.
 //! - A report counts only if it was made after the request arrived. The reports of partners that stopped together with
 //!   the node look fresh for some seconds more.
 //!

@@ -61,7 +61,7 @@ pub struct ReplicaReport {
     pub route: Route,
     pub state: ReplicaState,
     /// It has rejoined, and its disk holds all that any earlier start of its node acknowledged. Its log does not
-    /// hang, and it has not stopped for having another history than its group.
+    /// hang, and it has not stopped for having another history than its group or the archive.
     pub is_dependable: bool,
     pub coins: u64,
     /// Roughly the memory that the replica takes.

@@ -144,6 +144,8 @@ impl Reporter {
             slow_voters: Vec::new(),
         };
         let Some(GroupMachine::Shard(shard)) = machine else { return report };
+        // Such a shard keeps its leader but refuses everything, and a disk that is away may hold what it has forgotten.
+        report.is_dependable &= !shard.has_diverged();
         report.coins = shard.state().coin_count();
         report.ledger_time = shard.state().ledger_time();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;

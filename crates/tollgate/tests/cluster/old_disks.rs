@@ -121,8 +121,8 @@ async fn founders_that_are_installed_again_do_not_found_the_ledger_twice() {
     cluster.assert_spent(&[coin]).await;
 }
 
-#[tokio::test]
-async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
+/// Every node is on an old disk that no mark exposes, and every replica has found the archive ahead of it.
+async fn contradict_the_archive() -> (TestCluster, [SignedPayment; 2]) {
     let (mut cluster, _, rivals) = spend_after_a_backup(&[]).await;
     for store in cluster.local.archive_dirs() {
         fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
@@ -136,7 +136,28 @@ async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
         (is_led && audit.replicas == 0).then_some(())
     };
     eventually("every replica to know", all_know).await;
+    (cluster, rivals)
+}
+
+#[tokio::test]
+async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
+    let (cluster, rivals) = contradict_the_archive().await;
     assert_refuses(&cluster, &rivals).await;
+}
+
+/// The stopped node may have the only disk with the payments that the others have forgotten.
+#[tokio::test]
+async fn a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archive() {
+    let (mut cluster, _) = contradict_the_archive().await;
+    cluster.local.node_mut(2).kill();
+    let is_led_without_it = async || {
+        let is_down = !cluster.admin(0).status().await.ok()?.nodes[2].up;
+        let problems = cluster.admin(0).audit().await.ok()?.problems;
+        (is_down && !problems.iter().any(|it| it.contains("has no leader"))).then_some(())
+    };
+    eventually("the others to lead every shard", is_led_without_it).await;
+    let refusal = cluster.admin(0).remove("node-3").await.expect_err("the node was removed");
+    assert!(refusal.to_string().contains("--accept-loss"), "{refusal}");
 }
 
 #[tokio::test]
