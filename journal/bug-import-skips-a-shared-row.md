@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set`.
-- **Cost:** A file from which an imported row has been removed, and which has new rows too, needs `--set default`.
+- **Cost:** A file from which an imported row has been removed needs `--set default`. So does the repeat of one of several files that had no name.
 
 ## How it showed
 
@@ -15,12 +15,19 @@ Since [a row's mint depends only on the row and its set](bug-import-mints-twice.
 
 ## The fix
 
-Without `--set`, an import stops before its first mint if some of its rows are minted, some are not, and the set has mints that are not in the file. Only the operator knows whether that is a new version of
+Without `--set`, an import stops before its first mint if some of its rows are minted, and the set has mints that are not in the file. Only the operator knows whether that is a new version of
 a file or another file, and the message gives the flag for each. A file that has grown, been reordered or been interrupted still needs no flag, unless another file has gone into its set.
 
-Three cases look exactly like a repeat, and so cannot be refused: a file whose rows are all minted, one that has every row of the earlier files, and two files that begin at the same time. In the first two, the
-command says how many rows had been minted.
+[Two cases look exactly like a repeat,](bug-import-takes-a-file-for-a-repeat.md) and are not refused.
 
 ## Changed tests
 
 `a_row_is_minted_once_whatever_its_place_and_its_neighbours` passes `--set default` for its third file, which lacks a row of the first. Its assertions are the same.
+
+## Review
+
+An independent reviewer found that a file whose rows were all in a larger, earlier file still minted nothing and reported success, though the feed shows the difference. It is now refused too, and the test's
+new last steps failed before. The message told everybody who repeats a file to add `--set default`, which would have minted again a file that first had another name. It now asks for that name.
+The deployment guide promised a refusal for every file that may need a name, and now says which are refused.
+
+The changed test is as strict: the flag names the set that the file had before, and the refusal without it has its own test.

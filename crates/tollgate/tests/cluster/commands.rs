@@ -7,6 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 use tollgate_client::CoinState;
+use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 
 use crate::support::{EXPIRY, TestCluster, eventually, to};
@@ -101,6 +102,26 @@ async fn a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of
     assert_eq!(import(&[1000], "").await, (true, 1111), "a file that shares no row");
     assert_eq!(import(&[10, 10_000], "").await, (false, 1111), "the row of 10 may be another coin");
     assert_eq!(import(&[10, 10_000], " --set second").await, (true, 11_121));
+    assert_eq!(import(&[100], "").await, (false, 11_121), "a file whose every row may be another coin");
+    assert_eq!(import(&[100], " --set default").await, (true, 11_121));
+}
+
+/// The feed shows the same as if the second file were the first one grown, or had been interrupted.
+#[tokio::test]
+async fn a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole() {
+    let cluster = TestCluster::start().await;
+    let import = |name: &str, amounts: &[u64]| {
+        let rows: String =
+            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
+        fs::write(cluster.local.dir().join(name), rows).unwrap();
+        tollgate(&cluster, &format!("import {name}")).output().unwrap().status.success()
+    };
+    assert!(import("north.csv", &[10]));
+    let owed = if import("south.csv", &[10, 100]) { 120 } else { 10 };
+    let minted = cluster.audit().await.minted;
+    known_bug("import-takes-a-file-for-a-repeat", "a row was left out", || {
+        assert_eq!(minted, owed, "a row was left out")
+    });
 }
 
 #[test]

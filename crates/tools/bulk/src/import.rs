@@ -34,7 +34,7 @@ pub struct Args {
     file: PathBuf,
     /// The name of this set of coins. Give each file of a set that comes in parts a name of its own, or a row that is
     /// in two of them is minted only once. Under another name, every row is minted again. Without this flag the name
-    /// is `default`, and a file that shares only some rows with earlier imports, and lacks others of theirs, is refused
+    /// is `default`, and a file that has some rows of earlier imports, and lacks others of theirs, is refused
     #[arg(long, value_name = "NAME")]
     set: Option<String>,
     /// Where to write the rows with their coin IDs [default: FILE with the extension .coins.csv]

@@ -123,9 +123,9 @@ impl ImportRows {
     fn minted_earlier(&self) -> Result<u64> {
         let earlier = self.rows.iter().filter(|row| row.expiry.is_some()).count();
         ensure!(
-            self.is_named || !self.set_has_other_rows || earlier == 0 || earlier == self.rows.len(),
+            self.is_named || !self.set_has_other_rows || earlier == 0,
             "nothing was imported. Earlier imports minted {earlier} of these rows, and also rows that this file lacks.
-  If this file has been imported before, in part or in another version, add `--set {DEFAULT_SET}`. Those rows are then not minted again.
+  If this file has been imported before, in part or in another version, give `--set` the name that it had then, or `{DEFAULT_SET}` if it had none. Its rows are then not minted again.
   Only if all its rows are new coins, give it a new name with `--set NAME`. Every row is then minted."
         );
         Ok(earlier as u64)
