@@ -36,3 +36,6 @@ An independent reviewer looked for right histories that the new rules accuse, an
 
 The rules for ancestors and for `input_held` with no rival accuse no right history that they could find. The rule for statuses knows only the faults that the harness made, so a machine that stalls
 for the 3 s of a request's deadline can still break it.
+
+A second independent reviewer compared both excuses with the checker as it was before these rules. That allowed every refusal of a status, and counted only `input_held` towards a run of refusals.
+So the excuses narrow only the new rules, and every history that was accused then still is. An endpoint that never serves anything is excused for the whole run.

@@ -34,3 +34,5 @@ An independent reviewer looked for a dead voter that now stays for ever. One sta
 The first change to the simulator was not. It left out every run in which a drop met the loss of a disk, and those had been checked for wrong answers. It also kept the operator from
 ordering a drop while another voter was dead, which the leader must refuse. The reviewer restored both, and so the guess at how long an order lasts is gone. A run is now excused if the voter
 that it lacks was dropped by the simulated operator, and not if the planner dropped it. The storms have no disk that comes back after a join, so that case rests on the attack.
+
+A second independent reviewer compared the simulator with its state before this fix. It injects the same faults, and its excuse has the old conditions and one more, so it excuses no run that it did not excuse then.

@@ -26,3 +26,5 @@ made after that sign could be skipped. And only the call knew that the first rea
 The second test showed the latter. By reading, so was a reader that met a split in a spool, or a new epoch.
 
 Now a place has no watermark until its first read has ended, which puts that state into the cursor, and a split does not count as the end of a stream. No test covers the split or the epoch.
+
+A second independent reviewer read the paths for a split, a new epoch and a reconnection. They found no payment that is left out once the complete time is above zero, and none that is given twice. They added no test.

@@ -21,3 +21,5 @@ show that they have run. The marks in the archive do, and those nodes wait as an
 
 An independent reviewer added `founders_that_are_installed_again_do_not_found_the_ledger_twice`, which puts unused founders' folders in place of all three disks.
 The nodes refuse to serve and the audit fails, and the ledger is whole once the true disks are back.
+
+A second independent reviewer read that test. It waits for the alarm that names the archive's marks, so it cannot pass on nodes that merely failed to start.

@@ -27,3 +27,5 @@ before its first entry was committed. In 10 simulated runs of 10 the shard accep
 
 Now a replica that has stepped down, or whose own vote took 1.5 s to sync, stays in office until its followers are a majority without it. Those runs take 12 to 18 s again, and the new test fails without this.
 If such a leader then hangs while it is cut off from one follower, it is replaced only when its node exits. With slower disks still, [the election itself does not end](bug-no-leader-beside-a-very-slow-disk.md).
+
+A second independent reviewer read that exception against a follower that returns, five replicas and a lost election, and found no other case in which a hung leader stays. No existing test was changed.

@@ -21,3 +21,5 @@ It saves the token first, and uses it again until it has opened its storage.
 An independent reviewer found that the token of a node that gave up a copy of its data was set aside with that data. If an operator put the data back and forgot
 `move-disk`, the node would have joined with it again, and an empty disk would have got an ID that had been used. The token is now deleted first.
 `a_copy_that_is_opened_elsewhere_joins_as_a_new_node` checks that, and failed before.
+
+A second independent reviewer read that change against a crash between its steps. One just after the token is deleted costs another node ID, which has never run. No ID is used twice.

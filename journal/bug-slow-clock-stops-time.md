@@ -26,3 +26,5 @@ had their clocks run on from their readings like the fastest monotonic clock tha
 
 An independent reviewer found the simulator's new rule far looser than it had to be. The fastest clock that it simulates runs at five times true speed, so a minute into any run, one fast clock could have taken
 ledger time four minutes ahead unnoticed. The rule now uses the highest pace that a clock has really had in that run so far. It is still looser than the first rule, as it must be, since that one forbade the fix.
+
+A second independent reviewer checked that the only fault that makes a clock fast also raises that pace. The rule is stricter than the one that it replaced, and accuses no pace that a run has had.

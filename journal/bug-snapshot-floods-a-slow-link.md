@@ -16,3 +16,8 @@ The receiver asked for a piece again every 500 ms, and the sender answered each 
 ## The fix
 
 The receiver waits twice as long as the last piece took, between 500 ms and 2.5 s. The same copy now takes 30 s. It still gives up after 5 s without a piece, so a link must carry each piece, and the copies of the first, within that time.
+
+## Review
+
+A second independent reviewer read the fix, and found nothing that touches what is copied. The time of a piece counts from its first request, so a lost request lengthens the wait as a slow link does, until the next quick piece.
+At the longest wait, two lost requests in a row end the transfer, and it begins again. The two changed tests of snapshots are stricter than before.

@@ -31,3 +31,5 @@ Two costs were found by reading, and remain. Queries for a shard that is down no
 The SDKs wait 4 s for one answer, so they ask again for a status that is later than that, while the node still works on the first query.
 
 The reviewer also checked, by reading, that a query which reaches the archive after its first 3 s is no longer refused at once: the archive's queue now has no deadline of its own.
+
+A second independent reviewer read the check for a follower that contradicts the archive. It only withholds answers. A follower that its leader has not yet told still gives them.

@@ -21,3 +21,5 @@ The umask is 0007, and the deployment guide creates the group with a fixed numbe
 An independent reviewer followed the deployment guide with two stores. It and the unit spoke of one path only, so the mirror stayed unwritable and no spool was ever emptied.
 Both now cover every store. With the group's rights on both, three nodes under three users and the unit's umask emptied their spools. The unit's paths now begin with `-`,
 since systemd otherwise does not start a node while a store's path is missing. That was not run under systemd.
+
+A second independent reviewer read the unit and the guide, and ran neither. Both name every store.
