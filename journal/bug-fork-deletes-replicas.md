@@ -2,7 +2,8 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_revived_shard_with_a_lower_version_does_not_disturb_the_true_one`, `a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one` and `a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them`. Each failed without the fix.
-- **Cost:** A replica that has stopped stays on its node until an operator acts, and no new replica of that shard can be put there meanwhile.
+  So did `a_replica_that_has_stopped_is_kept_through_restarts`.
+- **Cost:** A replica that has stopped stays on its node until an operator acts, and no new replica of that shard can be put there meanwhile. A replica's saved state has one more field.
 
 ## How it showed
 
@@ -16,4 +17,10 @@ Any membership that lacked a replica, and whose version had reached that replica
 ## The fix
 
 A membership that is older than the applied one removes nothing. One that is no older, and has a member that the replica's own log has removed or never added, is of another history: the replica stops, and raises the alarm.
-A replica that has stopped is neither deleted nor replaced. [The revived shard may still win.](bug-revived-shard-wins.md)
+A replica that has stopped is neither deleted nor replaced. It saves that fact, which holds until a later start has become current. [The revived shard may still win.](bug-revived-shard-wins.md)
+
+## Review
+
+A second independent reviewer found that the first fix lasted only until a restart: the node then deleted the only copy as soon as it heard of the removal. That is why the stop is now saved.
+The same flag refuses a snapshot, which has no test of its own. `true_replicas_that_have_stopped_serve_again_after_a_restart` shows that the flag does not keep true replicas from serving, or from moving afterwards.
+By reading, they found no membership of the same history that stops a sound replica, or keeps a removed one. [A replica that hears of its removal first](bug-lost-entries-deleted-unseen.md) is still deleted.

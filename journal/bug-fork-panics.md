@@ -23,4 +23,4 @@ The first version compared with the entries that had been handed to the disk. Se
 
 ## Review
 
-An independent reviewer read both conditions for a way to stop a sound replica, and found none. But a stopped replica [was deleted once its shard dropped it](bug-fork-deletes-replicas.md), which is now fixed until its node restarts.
+An independent reviewer read both conditions for a way to stop a sound replica, and found none. But a stopped replica [was deleted once its shard dropped it](bug-fork-deletes-replicas.md), which is now fixed.

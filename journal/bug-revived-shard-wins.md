@@ -3,12 +3,12 @@
 - **Outcome:** Not reached.
 - **Test:** `a_revived_shard_with_a_higher_version_stops_too`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If the marks are lost, and former members revive a shard and change its members more often than the true shard has, the revived one goes on when the two meet, and coins can be spent twice. The true replicas stop. They are deleted if they restart, or if the revived shard has replaced every member that they know to be gone.
+- **Still open:** If the marks are lost, and former members revive a shard and change its members more often than the true shard has, the revived one goes on when the two meet, and coins can be spent twice. The true replicas stop. They are deleted if the revived shard has replaced every member that they know to be gone.
 
 ## The cause
 
-The higher version wins, and a membership says nothing of the history that made it. The true replicas can [usually see that it is another one](bug-fork-deletes-replicas.md), but do not record that on disk.
+The higher version wins, and a membership says nothing of the history that made it. The true replicas can [usually see that it is another one](bug-fork-deletes-replicas.md).
 
 ## A fix to try
 
-Put a hash of all earlier changes in each membership, so that both sides can tell a fork from a delay, and have a replica save that it has stopped.
+Put a hash of all earlier changes in each membership, so that both sides can tell a fork from a delay.

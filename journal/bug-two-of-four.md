@@ -17,3 +17,11 @@ A group that has grown from three voters to four has the same gap.
 ## The fix
 
 The voters that cover for a silent one must be a majority themselves. A majority meets every majority of the membership before, since that differs by one voter or is joint. Nothing changes for an odd number of voters.
+
+## Review
+
+A second independent reviewer reasoned through groups that grow from three to five, shrink to four and grow again, joint memberships, learners, a rejoiner with a stale membership, splits and dropped replicas. They found no further hole.
+The argument needs two other rules: a leader proposes nothing while a change is pending, and a rejoin is fenced at the last change. So every payment that an earlier membership committed lies below the fence.
+
+Two settled voters of four still let a replica skip the marks. They tried two old disks just after a drop, in `two_old_disks_of_four_lose_nothing_that_the_dropped_voter_helped_to_commit` and
+`two_old_disks_of_four_that_forget_an_election_leave_one_history`, and nothing was lost. The first fails without the fence at the last change. No model has both this rule and changes of membership.

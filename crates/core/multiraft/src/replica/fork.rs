@@ -4,8 +4,11 @@
 //! accepted a loss or vouched falsely, and then a replica that holds the entry comes back. It must not acknowledge or apply
 //! the other history on top of its own. Nor may it be overwritten, since it may have the only copy of some payments.
 //!
-//! So it takes no more part in Raft, writes no checkpoint, and is not deleted if its group removes it. Nothing records
-//! that, so a later start must meet the evidence again. The node's other replicas go on.
+//! So it takes no more part in Raft, writes no checkpoint, and is not deleted if its group removes it. The node's other
+//! replicas go on.
+//!
+//! A later start tries to rejoin, since this may be the true history, and the other may be gone. But until it is current
+//! again, it stops where another replica would be deleted or take a snapshot.
 
 use raft::eraftpb::{Message, MessageType};
 use tollgate_topology::Membership;
@@ -16,8 +19,13 @@ use crate::disk::Disk;
 use crate::io::HostContext;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub fn has_forked(&self) -> bool {
+    pub(super) fn has_forked(&self) -> bool {
         self.is_stopped_by_fork || self.state().is_some_and(|state| state.machine.has_forked())
+    }
+
+    /// Whether it must be neither deleted nor replaced.
+    pub fn is_kept_for_fork(&self) -> bool {
+        self.has_met_fork || self.has_forked()
     }
 
     /// Whether a leader's log has another entry where this replica has a committed one. `raft` would acknowledge such a
@@ -44,6 +52,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());
             self.retire(io);
+            if !self.is_removed() {
+                self.has_met_fork = true;
+                self.save(io);
+            }
         }
     }
 }

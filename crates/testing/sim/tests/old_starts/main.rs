@@ -3,9 +3,11 @@
 //! A control leaves out the decisive step of the test before it.
 
 mod cluster;
+mod four_voters;
 mod old_disks;
 mod stalls;
 mod twins;
+mod two_histories;
 #[allow(dead_code)]
 #[path = "../replication/words.rs"]
 mod words;

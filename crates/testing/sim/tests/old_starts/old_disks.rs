@@ -137,34 +137,6 @@ fn disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed() {
     });
 }
 
-/// The shard has dropped `e`, but `b`, `d` and `e` do not know that, and elect `b` as three of five. Then `b` forgets its
-/// term. `a` and `c` are in every majority of four, but were not in that one.
-#[test]
-fn two_of_four_do_not_cover_for_a_silent_voter() {
-    let mut cluster = Cluster::form_with(5, &["a", "b", "c", "d", "e"]);
-    let backup = cluster.image("b");
-    cluster.link_only(&[("a", "b"), ("a", "c")]);
-    cluster.run(3.0);
-    cluster.send_order(SHARD, ChangeKind::Drop(node("e")));
-    cluster.run_until("the drop", |it| it.status("a").route.unwrap().membership.on(node("e")).is_none());
-
-    cluster.link_only(&[("a", "c"), ("b", "d"), ("b", "e")]);
-    cluster.run_until("b to lead", |it| it.processes["b"].host.leads(SHARD));
-    cluster.at("b").take(Input::Write(SHARD, "apple".into()));
-    cluster.run(3.0);
-
-    cluster.start("b", backup);
-    cluster.link_only(&[("a", "b"), ("a", "c"), ("b", "c")]);
-    cluster.run(8.0);
-    if cluster.leader(SHARD).is_some() {
-        cluster.commit(SHARD, "berry");
-    }
-    cluster.links = None;
-    cluster.assert_serves("cherry");
-    let words = ["a", "b", "c", "d"].map(|name| &cluster.processes[name].host.machine(SHARD).unwrap().words);
-    assert!(words.iter().all(|it| *it == words[0]), "the replicas have applied different words: {words:?}");
-}
-
 /// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
 fn revive() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f", "g"]);
@@ -230,38 +202,22 @@ fn a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one() {
     meet_after_moves(4);
 }
 
+/// The operator stops the former members, and restarts the true ones. Once those are current, they move like any others.
+#[test]
+fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
+    let mut cluster = meet_after_moves(4);
+    cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
+    cluster.in_flight.clear();
+    ["d", "e", "f"].into_iter().for_each(|name| cluster.restart(name));
+    cluster.assert_serves("berry");
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+    cluster.start("h", Default::default());
+    cluster.order(SHARD, ChangeKind::Move { from: Some(node("d")), to: node("h") });
+    cluster.run(10.0);
+    assert!(cluster.holds("h", SHARD, "apple") && !cluster.holds("d", SHARD, "apple"));
+}
+
 #[test]
 fn a_revived_shard_with_a_higher_version_stops_too() {
     known_bug("revived-shard-wins", LOST, || meet_after_moves(4).assert_no_leader_lacks(SHARD, "apple"));
-}
-
-/// An operator gives up on `a`, the only one left with some words. Then it comes back after all.
-#[test]
-fn a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them() {
-    let mut cluster = Cluster::form(&["a", "b", "c"]);
-    let backup = cluster.image("b");
-    cluster.link_only(&[("a", "b")]);
-    ["apple", "berry", "cherry"].into_iter().for_each(|word| cluster.commit(SHARD, word));
-    cluster.link_only(&[("b", "c")]);
-    cluster.start("b", backup);
-    cluster.run(1.0);
-    cluster.at("b").take(Input::AcceptLoss);
-    cluster.run(5.0);
-    cluster.commit(SHARD, "date");
-
-    cluster.links = None;
-    cluster.assert_serves("elder");
-    assert!(cluster.status("a").has_forked && cluster.holds("a", SHARD, "cherry"));
-    // Nothing else in its report would keep the directory from letting a partner be removed.
-    let (status, term) = (cluster.status("a"), cluster.status("b").route.unwrap().term);
-    assert!(status.is_current && status.phase == Phase::Following && !status.is_dependable());
-    assert_eq!(status.route.unwrap().term, term);
-
-    // The directory takes it for a silent replica, and repairs the shard.
-    cluster.order(SHARD, ChangeKind::Drop(node("a")));
-    let members = cluster.status("b").route.unwrap().membership;
-    assert!(members.on(node("a")).is_none(), "the script needs a to be dropped");
-    cluster.at("a").host.learn_membership(SHARD, &members);
-    cluster.order(SHARD, ChangeKind::Move { from: None, to: node("a") });
-    assert!(cluster.holds("a", SHARD, "cherry"), "the repair has deleted the only copy");
 }

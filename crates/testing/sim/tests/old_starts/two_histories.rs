@@ -1,0 +1,76 @@
+//! A replica comes back with entries that its group has gone on without. It may have their only copy.
+
+use tollgate_known_bug::known_bug;
+use tollgate_multiraft::Phase;
+use tollgate_topology::ChangeKind;
+
+use crate::cluster::*;
+
+const DELETED: &str = "the only copy has been deleted";
+
+/// An operator gives up on `a`, the only one left with some words. It is still cut off.
+fn accept_a_loss() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    ["apple", "berry", "cherry"].into_iter().for_each(|word| cluster.commit(SHARD, word));
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", backup);
+    cluster.run(1.0);
+    cluster.at("b").take(Input::AcceptLoss);
+    cluster.run(5.0);
+    cluster.commit(SHARD, "date");
+    cluster
+}
+
+/// The directory takes `a` for a silent replica.
+fn drop_a(cluster: &mut Cluster) {
+    cluster.order(SHARD, ChangeKind::Drop(node("a")));
+    let members = cluster.status("b").route.unwrap().membership;
+    assert!(members.on(node("a")).is_none(), "the script needs a to be dropped");
+    cluster.at("a").host.learn_membership(SHARD, &members);
+}
+
+#[test]
+fn a_replica_with_entries_that_its_group_has_lost_stops_and_keeps_them() {
+    let mut cluster = accept_a_loss();
+    cluster.links = None;
+    cluster.assert_serves("elder");
+    assert!(cluster.status("a").has_forked && cluster.holds("a", SHARD, "cherry"));
+    // Nothing else in its report would keep the directory from letting a partner be removed.
+    let (status, term) = (cluster.status("a"), cluster.status("b").route.unwrap().term);
+    assert!(status.is_current && status.phase == Phase::Following && !status.is_dependable());
+    assert_eq!(status.route.unwrap().term, term);
+
+    drop_a(&mut cluster);
+    cluster.order(SHARD, ChangeKind::Move { from: None, to: node("a") });
+    assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+}
+
+#[test]
+fn a_replica_that_has_stopped_is_kept_through_restarts() {
+    let mut cluster = accept_a_loss();
+    cluster.links = None;
+    cluster.assert_serves("elder");
+    drop_a(&mut cluster);
+    for _start in 0..2 {
+        cluster.restart("a");
+        cluster.run(5.0);
+        assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+        assert!(cluster.status("a").has_forked, "it raises no alarm");
+    }
+    cluster.order(SHARD, ChangeKind::Move { from: None, to: node("a") });
+    assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+}
+
+#[test]
+fn a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries() {
+    known_bug("lost-entries-deleted-unseen", DELETED, || {
+        let mut cluster = accept_a_loss();
+        cluster.at("a").is_paused = true;
+        drop_a(&mut cluster);
+        (cluster.at("a").is_paused, cluster.links) = (false, None);
+        cluster.run(5.0);
+        assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+    });
+}
