@@ -22,3 +22,9 @@ A node also kept the listings that it had read from a fork, if the true store wa
 Such a store is only written to, until the whole panel sees the node's probe in it and a comparison finds no file in it that a known store lacks or has in another size.
 A call that finds its directory exchanged clears that store's caches.
 A node that knows none of its stores has nothing to compare them with. That case belongs to [complete copies](bug-complete-copies.md).
+
+## Review
+
+A second independent reviewer read the fix, and found no way to have a replaced store read early. A store that is only written to still gives marks, so a fork's higher marks could delay a rejoin, but nothing worse.
+A fork whose files all have the names and sizes of true ones passes the comparison. They did not test either. A reboot does not make a store look replaced, but a remount with new inodes does, and
+[one dead node of the panel then makes the node wait](bug-dead-panel-nodes.md). The test that was expected to fail for the whole panel has been replaced by a stricter one, which passes.

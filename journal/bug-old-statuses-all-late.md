@@ -21,3 +21,8 @@ A client's requests for one ID share a read, so the queue is no longer than the 
 ## Changed tests
 
 `a_burst_of_old_statuses_is_delayed_and_none_is_refused` asked 8,000 times about ten IDs, which would now take few reads. It asks about 8,000 IDs, and checks each answer.
+
+## Review
+
+An independent reviewer read the fix. A request may be given the result of a read that began before it, which is safe: `accepted` and `expired` are final, and anything else is answered `unavailable`.
+A read leaves the table when it ends, whatever its outcome. The changed test is stricter than the old one, since it still makes 8,000 reads and now checks both kinds of answer.

@@ -16,3 +16,8 @@ The panel took five nodes, even when the smaller zones had no more to give.
 ## The fix
 
 With three zones or more, the panel leaves out its last nodes until no zone has half of it.
+
+## Review
+
+An independent reviewer read the rule. The loop ends with at least three nodes, since the first three are from different zones, and nodes with the same view choose the same panel.
+The panel outlives one zone, but [not deaths that add up](bug-dead-panel-nodes.md).

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tollgate_admin::AlarmKind;
@@ -267,6 +267,38 @@ async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     cluster.wait_until_archived().await;
     for store in &stores {
         assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+}
+
+/// Some file systems number their files anew at each mount.
+#[tokio::test]
+async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shard = cluster.shards().await.remove(0);
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.node_mut(2).kill();
+    cluster.in_every_store(|store| {
+        fs::copy(store.join(names::MANIFEST), store.join("renumbered")).unwrap();
+        fs::rename(store.join("renumbered"), store.join(names::MANIFEST)).unwrap();
+    });
+    known_bug_async("dead-panel-nodes", "node-3 have not moved", async {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            for alarm in cluster.admin(0).own_alarms().await.unwrap_or_default() {
+                assert!(!alarm.message.contains("node-3 have not moved"), "{}", alarm.message);
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
+
+    cluster.coin_on(&shard, &new_key()).await;
+    eventually("the removal", async || cluster.admin(0).remove("node-3").await.ok()).await;
+    for store in cluster.local.archive_dirs() {
+        eventually("the payment in the store", async || {
+            cluster.payments_in(&store).await.filter(|&it| it == 1)
+        })
+        .await;
     }
 }
 
