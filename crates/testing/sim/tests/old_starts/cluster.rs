@@ -35,7 +35,7 @@ pub enum Input {
     Vouch,
     AcceptLoss,
     NonMembers(Vec<NodeId>),
-    Marks(NodeId, Marks),
+    Marks(NodeId, Option<Marks>),
 }
 
 /// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
@@ -98,7 +98,7 @@ impl Process {
             Input::Vouch => self.host.vouch(self.now, VOUCH),
             Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
-            Input::Marks(of, marks) => self.host.take_marks(self.now, of, Some(marks)),
+            Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
             Input::Turn => {
                 self.now += STEP;
                 self.host.set_slowness(Some(Slowness(1_000)));
@@ -128,6 +128,8 @@ pub struct Cluster {
     pub archive: BTreeMap<NodeId, Marks>,
     /// While it is, no mark is written. Reads still succeed, as they do once an outage is over.
     pub is_archive_down: bool,
+    /// While they do, no mark can be read either.
+    pub do_reads_fail: bool,
 }
 
 impl Cluster {
@@ -178,7 +180,8 @@ impl Cluster {
                 }
                 let sent = process.take(Input::Turn);
                 for of in mem::take(&mut process.mark_reads) {
-                    process.take(Input::Marks(of, self.archive.get(&of).cloned().unwrap_or_default()));
+                    let marks = self.archive.get(&of).cloned().unwrap_or_default();
+                    process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
                 if process.now.subsec_millis() == 0 && !self.is_archive_down {
                     let marks = process.host.statuses().filter_map(|it| Some((it.group, it.mark?)));

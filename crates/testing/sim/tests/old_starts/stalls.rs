@@ -53,3 +53,26 @@ fn a_shard_serves_after_one_empty_disk_and_one_restart() {
         cluster.assert_serves("berry");
     });
 }
+
+/// Every machine reboots on its own sound disk while no store of the archive answers.
+fn reboot_in_an_outage() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    (cluster.is_archive_down, cluster.do_reads_fail) = (true, true);
+    cluster.commit(SHARD, "apple");
+    ["a", "b", "c"].into_iter().for_each(|name| cluster.restart(name));
+    cluster
+}
+
+#[test]
+fn a_shard_serves_after_a_power_cut_while_the_archive_is_down() {
+    known_bug("reboot-in-an-outage", STALLED, || reboot_in_an_outage().assert_serves("berry"));
+}
+
+#[test]
+fn control_the_archive_comes_back() {
+    let mut cluster = reboot_in_an_outage();
+    cluster.run(30.0);
+    (cluster.is_archive_down, cluster.do_reads_fail) = (false, false);
+    cluster.assert_serves("berry");
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
