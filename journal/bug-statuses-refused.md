@@ -27,7 +27,7 @@ has heard of the commit and the election takes over 3 s, or if the node has no m
 An independent reviewer read the new path against replicas that are rejoining, forked, split or behind, and against history that is ahead of the coins. One gap showed. A follower still said `accepted` after its
 leader had found the archive ahead of the shard, although that state may have spent coins twice and the leader refuses everything. It now says nothing, and the new test fails without that.
 
-Two costs were found by reading, and remain. Queries for a shard that is down now count for 3 s towards a stream's 16,384 unanswered look-ups, so over about 5,000 a second they delay that stream's other requests.
+Two costs were found by reading. Queries for a shard that is down now count for 3 s towards a stream's 16,384 unanswered look-ups, so over about 5,000 a second they delay that stream's other requests. That [has since been fixed](bug-statuses-fill-a-stream.md).
 The SDKs wait 4 s for one answer, so they ask again for a status that is later than that, while the node still works on the first query.
 
 The reviewer also checked, by reading, that a query which reaches the archive after its first 3 s is no longer refused at once: the archive's queue now has no deadline of its own.

@@ -25,6 +25,9 @@ use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect, LateGrant};
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
+/// If this many status queries wait in vain for a shard that is down, no more are let wait for it. They would use up
+/// their streams' room for look-ups, and so hold up payments on other shards.
+const MOST_FUTILE_STATUSES: usize = 256;
 
 #[derive(Debug, Clone)]
 pub struct ValidatorTuning {
@@ -56,6 +59,8 @@ pub struct Validator {
     refusals: Refusals,
     /// The slab index of the task that resolves each ticket.
     resolving: BTreeMap<(PaymentId, Ticket), usize>,
+    /// The shards that are down, and have had [`MOST_FUTILE_STATUSES`] since they went down.
+    swamped: BTreeSet<GroupId>,
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
@@ -75,6 +80,7 @@ impl Validator {
             started: 0,
             refusals: Refusals::default(),
             resolving,
+            swamped: BTreeSet::new(),
             shard_client,
             commit_order: CommitOrder::new(),
             tickets,
@@ -103,8 +109,9 @@ impl Validator {
         }
         let prefixes = self.map().prefixes_needed_by(client_request);
         let outcome = self.shard_client.admit(prefixes);
-        let is_status = matches!(client_request, ClientRequest::Status(_));
-        if is_status || (outcome == Err(RetryReason::Overloaded) && client_request.is_look_up()) {
+        let may_wait = matches!(client_request, ClientRequest::Status(payment)
+            if self.swamped.is_empty() || !self.swamped.contains(&self.map().route(payment.prefix()).group));
+        if may_wait || (outcome == Err(RetryReason::Overloaded) && client_request.is_look_up()) {
             // It is the shard's writes that are slow, and a look-up adds none. A status may need no leader either.
             return Ok(());
         }
@@ -341,10 +348,32 @@ impl Validator {
             let is_due = task.began + self.tuning.deadline <= now;
             late.extend((is_due && !is_finishing && !is_patient).then_some(place));
         }
+        if !self.swamped.is_empty() {
+            self.swamped = self.shard_client.down(now).filter(|group| self.swamped.contains(group)).collect();
+        }
         if !late.is_empty() {
+            self.find_swamped(now, &late);
             self.give_up(now, late);
         }
         self.shard_client.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
+    }
+
+    /// Looks at each shard that is down, and none of whose members has answered a status query by its deadline.
+    fn find_swamped(&mut self, now: Now, late: &[usize]) {
+        let home = |task: &Task| match task.work {
+            TaskKind::Status(payment) => Some(self.shard_client.map().route(payment.prefix()).group),
+            _ => None,
+        };
+        let futile: BTreeSet<_> = late.iter().filter_map(|&place| home(&self.tasks[place])).collect();
+        if futile.is_empty() {
+            return;
+        }
+        let mut waiting = BTreeMap::<GroupId, usize>::new();
+        for group in self.tasks.iter().filter_map(|(_, task)| home(task)).filter(|it| futile.contains(it)) {
+            *waiting.entry(group).or_default() += 1;
+        }
+        let is_swamped = |group: &GroupId| waiting.get(group).is_some_and(|&it| it >= MOST_FUTILE_STATUSES);
+        self.swamped.extend(self.shard_client.down(now).filter(is_swamped));
     }
 
     fn give_up(&mut self, now: Now, late: Vec<usize>) {

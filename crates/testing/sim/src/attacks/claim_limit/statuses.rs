@@ -56,6 +56,30 @@ fn an_acked_payment_is_reported_late_and_not_refused_as_overloaded() {
     });
 }
 
+/// A stream is not read while 16,384 of its look-ups are unanswered, so its payments on other shards would wait too.
+#[test]
+fn queries_for_a_dead_shard_do_not_pile_up() {
+    run(0, |script| {
+        let (members, [asked, ..]) = (script.members::<3>(), script.outsiders::<3>());
+        let payment = script.pay(members[0]);
+        members.into_iter().for_each(|node| script.world.crash(script.server(node)));
+        for _ in 0..700 {
+            (0..60).for_each(|_| script.ask(asked, ClientRequest::Status(payment)));
+            script.wait(TURN);
+        }
+        let unanswered = script.world.clients.calls.len();
+        assert!(unanswered < 1000, "after 7 s, {unanswered} queries are unanswered");
+
+        members.into_iter().for_each(|node| script.world.start(script.server(node)));
+        script.wait_for("a leader", |script| script.has_leader(SHARD));
+        script.wait(REQUEST_DEADLINE);
+        let refused = script.world.clients.told_to_retry;
+        script.ask(asked, ClientRequest::Status(payment));
+        script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
+        assert_eq!(script.world.clients.told_to_retry, refused, "the shard is back, and still refused");
+    });
+}
+
 /// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
 #[test]
 fn a_follower_that_is_behind_says_nothing_of_a_payment() {
