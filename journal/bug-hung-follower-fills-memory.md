@@ -23,3 +23,6 @@ With the same load, the hung node now exits, and the sound ones were at about 10
 
 An independent reviewer read the rule for exiting, and ran nothing. A pause of the process counts as one window, however long it is. A frozen file system or a stall of shared storage does count, and
 ends every node on it, as the cost above says. The exit status is 1, after which the systemd unit restarts the node without limit.
+
+We count that as a cost and not as a new bug. A node may stop if its own disk fails, and a disk that finishes no write for 30 s has failed, whoever shares it. No node on it could ack a payment meanwhile.
+The restart is an ordinary one, so with another replica down it can [stall a shard](bug-restart-stall.md).
