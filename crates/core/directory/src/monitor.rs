@@ -220,6 +220,17 @@ impl ClusterMonitor {
         clocks.get(clocks.len() / 2).copied()
     }
 
+    /// A time that every clock but one has reached, if that one is surely wrong should it be far behind. Two whole zones
+    /// can be wrong together, so another node of its own zone must outvote it. A silent node might agree with it.
+    pub fn second_slowest_clock(&self, now: Now, view: &View) -> Option<Timestamp> {
+        let nodes = view.nodes.iter().filter(|node| !node.lifecycle.is_retired());
+        let read = |node| Some((self.wall_clock(now, node)?, &view.node(node)?.profile.zone));
+        let mut clocks: Vec<_> = nodes.map(|node| read(node.id)).collect::<Option<_>>()?;
+        clocks.sort_unstable();
+        let ((_, zone), others) = clocks.split_first()?;
+        (others.len() >= 3 && others.iter().any(|(_, other)| other == zone)).then(|| others[0].0)
+    }
+
     pub fn is_steady(&self, now: Now, node: NodeId) -> bool {
         self.heard(now, node).is_some_and(|heard| !heard.stopping && now >= heard.up_since + STEADY_AFTER)
     }

@@ -79,6 +79,19 @@ pub(crate) fn limit_to_median(
     VoterClocks { earliest: clocks.earliest.min(median + now.saturating_sub(at) + CLOCK_TOLERANCE), ..clocks }
 }
 
+/// Disregards a voter's slow clock if no other in the cluster agrees with it. After an outage it could otherwise pass for
+/// the one right clock, and keep ledger time from catching up.
+pub(crate) fn outvote_lone_clock(
+    clocks: VoterClocks,
+    second_slowest: Option<(Timestamp, Now)>,
+    now: Now,
+) -> VoterClocks {
+    let Some((time, _)) = second_slowest.filter(|&(_, at)| now < at + MEDIAN_CLOCK_LIFE) else {
+        return clocks;
+    };
+    VoterClocks { slowest: clocks.slowest.max(time), ..clocks }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
