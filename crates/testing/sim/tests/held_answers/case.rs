@@ -1,0 +1,139 @@
+//! What one search varies: the rules, the faults, and the bounds.
+
+pub const A: usize = 0;
+pub const B: usize = 1;
+pub const C: usize = 2;
+
+/// When a leader may answer without the archive, given that every voter has the entry or has confirmed the read.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Shortcut {
+    Always,
+    /// Once it has made one round in its term, or if every voter elected it.
+    AfterRoundOrUnanimity,
+    /// Once it has made one round in its term, or if it took over from a leader that could use the shortcut. Every voter
+    /// must then have been in that leader's term, with a log that the successor's contains.
+    AfterRoundOrHandover,
+    Never,
+}
+
+/// What a leader does in the archive before it answers without every voter.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Round {
+    /// Nothing is held. This is the system as it is built.
+    None,
+    WriteOnly,
+    ReadThenWrite,
+    WriteThenRead,
+}
+
+/// A file of a node or of a start is read, raised and replaced, as `raise_marks` does.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Files {
+    PerNode,
+    PerStart,
+    NeverReplaced,
+}
+
+/// Whose answers a starting replica needs.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Rejoin {
+    EveryVoter,
+    /// Or one voter that has itself rejoined and reached its fence. All of its log counts towards the fence.
+    SettledPartner,
+    /// The same, but the replica then records its start in the archive, and every recovery round reads the marks and
+    /// the recorded starts.
+    RecordedPartner,
+    /// Or any one voter. This is a vouch that is always given, and that no doubt voids.
+    Vouched,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Rules {
+    pub round: Round,
+    pub shortcut: Shortcut,
+    pub files: Files,
+    pub hashes_marks: bool,
+    pub hashes_appends: bool,
+    /// A term's first entry names the leader's start, so two leaders of one term differ from there on.
+    pub names_leader: bool,
+    /// A read that lacks a voter's confirmation waits for the marks to be read.
+    pub holds_reads: bool,
+    /// A confirmation names the follower's last entry. If that is of the leader's term, the leader must have applied it.
+    pub confirms_last_entry: bool,
+    pub answers_in_outage: bool,
+    /// A round uses any one of this many stores.
+    pub stores: u8,
+}
+
+/// The rule of `journal/held-answers.md`.
+pub const HELD: Rules = Rules {
+    round: Round::WriteThenRead,
+    shortcut: Shortcut::AfterRoundOrHandover,
+    files: Files::NeverReplaced,
+    hashes_marks: true,
+    hashes_appends: true,
+    names_leader: true,
+    holds_reads: true,
+    confirms_last_entry: true,
+    answers_in_outage: false,
+    stores: 1,
+};
+
+/// The rule as it was first proposed.
+pub const FIRST_DRAFT: Rules = Rules {
+    shortcut: Shortcut::Always,
+    files: Files::PerStart,
+    hashes_appends: false,
+    names_leader: false,
+    confirms_last_entry: false,
+    ..HELD
+};
+
+/// It has hashes in its marks alone, and a file for each start.
+pub const FIRST_STAGE: Rules = Rules { shortcut: HELD.shortcut, names_leader: true, ..FIRST_DRAFT };
+
+pub const TODAY: Rules = Rules {
+    round: Round::None,
+    files: Files::PerNode,
+    hashes_marks: false,
+    holds_reads: false,
+    ..FIRST_DRAFT
+};
+
+/// Each happens once, with an image of the node that is taken at any moment.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Fault {
+    OldDisk,
+    /// The machine is reverted with its memory, and so does not rejoin.
+    OldMemory,
+    /// A second process starts on the image, and the first runs on.
+    Twin,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Case {
+    pub rules: Rules,
+    pub faults: [Option<Fault>; 3],
+    pub rejoin: Rejoin,
+    /// How many restarts on sound disks there may be.
+    pub restarts: u8,
+    pub last_term: u8,
+    /// The archive is down at first, and may return at any moment.
+    pub has_outage: bool,
+    /// An answer that was given by the shortcut may be contradicted later.
+    pub excuses_shortcut: bool,
+}
+
+impl Case {
+    pub fn new(rules: Rules, faults: &[(usize, Fault)], rejoin: Rejoin) -> Self {
+        Self {
+            rules,
+            faults: [A, B, C].map(|node| faults.iter().find(|it| it.0 == node).map(|it| it.1)),
+            rejoin,
+            restarts: 0,
+            last_term: if faults.len() > 1 { 2 } else { 3 },
+            has_outage: false,
+            excuses_shortcut: false,
+        }
+    }
+}

@@ -1,0 +1,379 @@
+//! One shard of three voters, its archive, and what its clients have been told.
+//!
+//! Any two processes may talk at any moment, or never, so the search covers every cut and every pause.
+
+use stateright::{Model, Property};
+
+use crate::case::*;
+use crate::log::Log;
+use crate::process::{Leader, Process, Role, Stage};
+
+pub const ONE_SPENDER: &str = "no two payments of the coin are answered `accepted`";
+pub const FRESH_READS: &str = "no read that begins after `accepted` finds the coin unspent";
+
+/// The first three processes are those of nodes A, B and C.
+const TWIN: usize = 3;
+const PROCESSES: usize = 4;
+const PAYMENTS: u8 = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Mark {
+    store: u8,
+    /// A node and a start, as far as the file's name has them.
+    file: (u8, u8),
+    log: Log,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct State {
+    processes: [Option<Process>; PROCESSES],
+    /// Each faulty node's image, until its fault has happened.
+    images: [Option<Process>; 3],
+    latest_starts: [u8; 3],
+    restarts: u8,
+    payments: u8,
+    marks: Vec<Mark>,
+    recorded_starts: [u8; 3],
+    is_archive_down: bool,
+    pub accepted: Option<u8>,
+    pub is_spent_twice: bool,
+    was_read_stale: bool,
+}
+
+/// Every `usize` is a process.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Step {
+    /// A candidate, a voter, and perhaps the other voter.
+    Elect(usize, usize, Option<usize>),
+    Propose(usize),
+    /// A leader sends a follower its log, and has the acknowledgement.
+    Append(usize, usize),
+    /// The next call of a leader's round, to this store.
+    CallArchive(usize, u8),
+    BeginRead(usize),
+    Confirm(usize, usize),
+    AnswerRead(usize),
+    /// A recovery round, and who answers it.
+    Rejoin(usize, usize, Option<usize>),
+    Restart(usize),
+    TakeImage(usize),
+    UseImage(usize),
+    ArchiveReturns,
+}
+
+impl State {
+    fn at(&mut self, process: usize) -> &mut Process {
+        self.processes[process].as_mut().expect("only running processes take steps")
+    }
+
+    fn accept(&mut self, log: Log, is_binding: bool) {
+        if let Some(payment) = log.payment() {
+            self.is_spent_twice |= self.accepted.is_some_and(|other| other != payment);
+            self.accepted = self.accepted.or(is_binding.then_some(payment));
+        }
+    }
+}
+
+impl Case {
+    fn node(&self, process: usize) -> usize {
+        let twin = || self.faults.iter().position(|&it| it == Some(Fault::Twin)).expect("a node has a twin");
+        if process == TWIN { twin() } else { process }
+    }
+
+    /// Exchanges tables of starts. It fails if either knows that the other has been replaced.
+    fn meet(&self, state: &mut State, one: usize, other: usize) -> Option<()> {
+        let (ours, theirs) = (state.at(one).starts, state.at(other).starts);
+        let (our_node, their_node) = (self.node(one), self.node(other));
+        state.at(one).learn_starts(theirs);
+        state.at(other).learn_starts(ours);
+        (theirs[our_node] <= ours[our_node] && ours[their_node] <= theirs[their_node]).then_some(())
+    }
+
+    fn image(&self, node: usize, process: Option<Process>) -> Option<Process> {
+        let has_memory = self.faults[node] == Some(Fault::OldMemory);
+        process.map(|it| if has_memory { it } else { Process { role: Role::Follower, ..it } })
+    }
+
+    fn start(&self, state: &mut State, process: usize, mut disk: Process, is_sound: bool) {
+        let node = self.node(process);
+        state.latest_starts[node] += 1;
+        disk.starts[node] = state.latest_starts[node];
+        state.processes[process] = Some(Process { role: Role::Rejoining { is_sound }, ..disk });
+    }
+
+    /// The rules of `rejoin.rs`, and the first of `marks.rs`. The others only refuse more.
+    fn rejoin(&self, state: &mut State, process: usize, asked: &[usize]) -> Option<()> {
+        for &other in asked {
+            self.meet(state, process, other)?;
+        }
+        let own = *state.at(process);
+        let answers = || asked.iter().filter_map(|&other| state.processes[other]);
+        let (has_all, are_settled) = (asked.len() == 2, answers().all(|it| it.is_settled()));
+        let reached = answers().map(|it| it.log.last()).fold(own.log.last(), Ord::max);
+        let term = answers().map(|it| it.term).max()?;
+        let mut fence = match self.rejoin {
+            _ if has_all => reached,
+            Rejoin::SettledPartner | Rejoin::RecordedPartner if are_settled => reached,
+            Rejoin::Vouched => own.log.last(),
+            _ => return None,
+        };
+        let is_proved = state.is_archive_down && own.role == Role::Rejoining { is_sound: true };
+        let records = self.rejoin == Rejoin::RecordedPartner;
+        let skips_archive = if records { has_all && is_proved } else { has_all && are_settled || is_proved };
+        if !skips_archive {
+            let highest = state.marks.iter().map(|mark| mark.log.last()).max().unwrap_or_default();
+            if state.is_archive_down || highest > reached {
+                return None;
+            }
+            fence = fence.max(highest);
+            let (node, recorded) = (self.node(process), state.recorded_starts);
+            (recorded[node] <= own.starts[node]).then_some(())?;
+            state.at(process).learn_starts(recorded);
+            if records && !has_all {
+                state.recorded_starts[node] = own.starts[node];
+            }
+        }
+        state.at(process).enter_term(term);
+        state.at(process).fence_at(fence);
+        Some(())
+    }
+
+    fn elect(&self, state: &mut State, candidate: usize, voters: &[usize]) -> Option<()> {
+        let own = *state.at(candidate);
+        let term = 1 + voters.iter().map(|&voter| state.at(voter).term).fold(own.term, Ord::max);
+        (term <= self.last_term).then_some(())?;
+        let all = || voters.iter().filter_map(|&voter| state.processes[voter]).chain([own]);
+        let is_handover = all().all(|it| it.term == own.term && own.log.contains(it.log, true))
+            && all().any(|it| matches!(it.role, Role::Leader(leader) if leader.is_term_checked));
+        let is_term_checked = match self.rules.shortcut {
+            Shortcut::AfterRoundOrUnanimity => voters.len() == 2,
+            Shortcut::AfterRoundOrHandover => voters.len() == 2 && is_handover,
+            Shortcut::Always | Shortcut::Never => true,
+        };
+        for &voter in voters {
+            self.meet(state, candidate, voter)?;
+            state.at(voter).would_vote_for(own.log).then_some(())?;
+            state.at(voter).enter_term(term);
+        }
+        let winner = state.at(candidate);
+        winner.term = term;
+        let name = (self.node(candidate) as u8) + 3 * own.starts[self.node(candidate)];
+        winner.log.begin_term(term, if self.rules.names_leader { name } else { 0 });
+        winner.role = Role::Leader(Leader { is_term_checked, ..Leader::default() });
+        Some(())
+    }
+
+    /// What an append and a heartbeat have in common. It fails if the follower refuses the leader.
+    fn reach(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
+        self.meet(state, leader, follower)?;
+        let (term, follower) = (state.at(leader).term, state.at(follower));
+        let is_rival = follower.term == term && follower.leader().is_some();
+        (follower.has_joined() && follower.term <= term && !is_rival).then_some(())?;
+        follower.enter_term(term);
+        Some(())
+    }
+
+    fn append(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
+        self.reach(state, leader, follower)?;
+        let (log, theirs) = (state.at(leader).log, state.at(follower));
+        theirs.log.follow(log);
+        (!self.rules.hashes_appends || theirs.log.contains(log, true)).then_some(())?;
+        if let Role::Fenced(fence) = theirs.role {
+            theirs.fence_at(fence);
+        }
+        let leader = state.at(leader).leader()?;
+        (leader.matched[self.node(follower)], leader.commit) = (Some(log.len()), Some(log.len()));
+        if log.payment().is_some() {
+            leader.read = None;
+        }
+        let everywhere = leader.matched.iter().flatten().filter(|&&it| it == log.len()).count() == 2;
+        let takes_shortcut = everywhere && self.allows_shortcut(leader);
+        if self.rules.round == Round::None || (self.rules.answers_in_outage && state.is_archive_down) {
+            state.accept(log, true);
+        } else if takes_shortcut {
+            state.accept(log, !self.excuses_shortcut);
+        }
+        Some(())
+    }
+
+    fn allows_shortcut(&self, leader: &Leader) -> bool {
+        leader.is_term_checked && self.rules.shortcut != Shortcut::Never
+    }
+
+    fn has_marks<'a>(&self, log: Log, mut marks: impl Iterator<Item = &'a Mark>) -> bool {
+        marks.all(|mark| log.contains(mark.log, self.rules.hashes_marks))
+    }
+
+    fn call_archive(&self, state: &mut State, process: usize, store: u8) -> Option<()> {
+        let (mut own, node) = (*state.at(process), self.node(process));
+        let (applied, stage) = (own.applied()?, own.leader()?.round);
+        (!state.is_archive_down && stage.is_none_or(|it| it.1 == store)).then_some(())?;
+        let is_replaced = self.rules.files != Files::NeverReplaced;
+        let file = match self.rules.files {
+            Files::PerNode => (node as u8, 0),
+            Files::PerStart => (node as u8, own.starts[node]),
+            Files::NeverReplaced => (0, 0),
+        };
+        let in_store = || state.marks.iter().filter(|mark| mark.store == store);
+        let reads_first = self.rules.round == Round::ReadThenWrite;
+        let (len, is_over) = match stage.map(|it| it.0) {
+            None if reads_first || is_replaced => {
+                let read = in_store().filter(|mark| reads_first || mark.file == file);
+                self.has_marks(applied, read).then_some(())?;
+                state.at(process).leader()?.round = Some((Stage::Writing(applied.len()), store));
+                return Some(());
+            }
+            Some(Stage::Reading(len)) => (self.has_marks(applied, in_store()).then_some(len)?, true),
+            stage => {
+                let len = if let Some(Stage::Writing(len)) = stage { len } else { applied.len() };
+                write(&mut state.marks, Mark { store, file, log: applied.prefix(len) }, is_replaced);
+                (len, self.rules.round != Round::WriteThenRead)
+            }
+        };
+        let leader = state.at(process).leader()?;
+        leader.round = (!is_over).then_some((Stage::Reading(len), store));
+        if is_over {
+            leader.is_term_checked = true;
+            state.accept(applied.prefix(len), true);
+        }
+        Some(())
+    }
+
+    fn confirm(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
+        self.reach(state, leader, follower)?;
+        let (theirs, leader) = (state.at(follower).log, state.at(leader));
+        let is_ahead = theirs.last().0 == leader.term && !leader.applied()?.contains(theirs, true);
+        leader.leader()?.read.as_mut()?[self.node(follower)] |= !(self.rules.confirms_last_entry && is_ahead);
+        Some(())
+    }
+
+    fn answer_read(&self, state: &mut State, process: usize) -> Option<()> {
+        let (applied, leader) = (state.at(process).applied()?, *state.at(process).leader()?);
+        let confirmations = leader.read?.into_iter().filter(|&it| it).count();
+        let passes_marks = !state.is_archive_down && self.has_marks(applied, state.marks.iter());
+        let takes_shortcut = confirmations == 2 && self.allows_shortcut(&leader);
+        state.was_read_stale =
+            confirmations > 0 && (!self.rules.holds_reads || passes_marks || takes_shortcut);
+        Some(())
+    }
+}
+
+/// A mark that a longer one contains says nothing more, and is left out to keep the search small.
+fn write(marks: &mut Vec<Mark>, new: Mark, is_replaced: bool) {
+    let is_beside = |mark: &Mark| (mark.store, mark.file) == (new.store, new.file);
+    if is_replaced || !marks.iter().any(|mark| is_beside(mark) && mark.log.contains(new.log, true)) {
+        marks.retain(|mark| !(is_beside(mark) && (is_replaced || new.log.contains(mark.log, true))));
+        marks.push(new);
+        marks.sort_unstable();
+    }
+}
+
+impl Model for Case {
+    type State = State;
+    type Action = Step;
+
+    /// A leads in term 1, and all three have voted for it.
+    fn init_states(&self) -> Vec<State> {
+        let follower = Process { term: 1, log: Log::default(), starts: [0; 3], role: Role::Follower };
+        let leader = Leader { commit: Some(0), is_term_checked: true, ..Leader::default() };
+        let processes =
+            [Some(Process { role: Role::Leader(leader), ..follower }), Some(follower), Some(follower), None];
+        vec![State {
+            processes,
+            images: [A, B, C].map(|node| self.faults[node].and(self.image(node, processes[node]))),
+            latest_starts: [0; 3],
+            restarts: 0,
+            payments: 0,
+            marks: vec![],
+            recorded_starts: [0; 3],
+            is_archive_down: self.has_outage,
+            accepted: None,
+            is_spent_twice: false,
+            was_read_stale: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.is_spent_twice || state.was_read_stale {
+            return;
+        }
+        let running = || (0..PROCESSES).filter(|&it| state.processes[it].is_some());
+        for process in running() {
+            let own = state.processes[process].expect("it runs");
+            let others = || running().filter(|&it| self.node(it) != self.node(process));
+            for one in others() {
+                let seconds = others().filter(|&it| it > one && self.node(it) != self.node(one));
+                for second in seconds.map(Some).chain([None]) {
+                    if !own.is_settled() {
+                        steps.push(Step::Rejoin(process, one, second));
+                    } else if own.term < self.last_term {
+                        steps.push(Step::Elect(process, one, second));
+                    }
+                }
+            }
+            if let Role::Leader(leader) = own.role {
+                steps.extend(others().map(|follower| Step::Append(process, follower)));
+                steps.extend((0..self.rules.stores).map(|store| Step::CallArchive(process, store)));
+                if own.log.payment().is_none() && state.payments < PAYMENTS {
+                    steps.push(Step::Propose(process));
+                }
+                // Only a read that would be stale is of interest.
+                if leader.read.is_some() {
+                    steps.extend(others().map(|follower| Step::Confirm(process, follower)));
+                    steps.push(Step::AnswerRead(process));
+                } else if state.accepted.is_some() && own.applied().is_some_and(|it| it.payment().is_none()) {
+                    steps.push(Step::BeginRead(process));
+                }
+            }
+            if state.restarts < self.restarts && own.has_joined() {
+                steps.push(Step::Restart(process));
+            }
+            if process != TWIN && state.images[process].is_some() {
+                steps.extend([Step::TakeImage(process), Step::UseImage(process)]);
+            }
+        }
+        steps.extend(state.is_archive_down.then_some(Step::ArchiveReturns));
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = before.clone();
+        match step {
+            Step::Elect(candidate, one, None) => self.elect(&mut state, candidate, &[one])?,
+            Step::Elect(candidate, one, Some(other)) => self.elect(&mut state, candidate, &[one, other])?,
+            Step::Rejoin(process, one, None) => self.rejoin(&mut state, process, &[one])?,
+            Step::Rejoin(process, one, Some(other)) => self.rejoin(&mut state, process, &[one, other])?,
+            Step::Propose(leader) => {
+                state.payments += 1;
+                let (payment, leader) = (state.payments, state.at(leader));
+                leader.log.push(leader.term, payment);
+            }
+            Step::Append(leader, follower) => self.append(&mut state, leader, follower)?,
+            Step::CallArchive(leader, store) => self.call_archive(&mut state, leader, store)?,
+            Step::BeginRead(leader) => state.at(leader).leader()?.read = Some([false; 3]),
+            Step::Confirm(leader, follower) => self.confirm(&mut state, leader, follower)?,
+            Step::AnswerRead(leader) => self.answer_read(&mut state, leader)?,
+            Step::Restart(process) => {
+                state.restarts += 1;
+                self.start(&mut state, process, before.processes[process]?, true);
+            }
+            Step::TakeImage(node) => state.images[node] = self.image(node, state.processes[node]),
+            Step::UseImage(node) => {
+                let image = state.images[node].take()?;
+                match self.faults[node]? {
+                    Fault::OldDisk => self.start(&mut state, node, image, false),
+                    Fault::OldMemory => state.processes[node] = Some(image),
+                    Fault::Twin => self.start(&mut state, TWIN, image, false),
+                }
+            }
+            Step::ArchiveReturns => state.is_archive_down = false,
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_SPENDER, |_, state: &State| !state.is_spent_twice),
+            Property::always(FRESH_READS, |_, state: &State| !state.was_read_stale),
+        ]
+    }
+}
