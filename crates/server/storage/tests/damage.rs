@@ -66,6 +66,7 @@ fn damage_is_reported_or_loses_nothing() {
             damage.apply(&copy.path().join(name));
             println!("{damage:?} in {}", name.display());
             sample.check(copy.path());
+            sample.check_others_are_spared(copy.path(), name);
         }
     }
 }

@@ -68,6 +68,22 @@ impl SampleData {
         true
     }
 
+    /// Call it after [`Self::check`]. Damage to a checkpoint or to history may cost only the replica that needs that file.
+    pub fn check_others_are_spared(&self, copy: &Path, damaged_file: &Path) {
+        let owner = if damaged_file.starts_with("history") {
+            WITH_HISTORY
+        } else if let Ok(name) = damaged_file.strip_prefix("checkpoints") {
+            let is_named = |group: &GroupId| name.to_string_lossy().contains(&group.to_string());
+            let Some(owner) = [CHECKPOINTED, WITH_HISTORY].into_iter().find(is_named) else { return };
+            owner
+        } else {
+            return;
+        };
+        let dropped =
+            on_new_thread(|| TestStorage::open(copy).map(|node| node.dropped())).unwrap_or_default();
+        assert!(dropped.iter().all(|&group| group == owner), "a sound replica is among {dropped:?}");
+    }
+
     /// Returns whether a replica has been dropped.
     fn read_all(&self, node: &TestStorage) -> Result<bool, Failure> {
         let (mut log, mut dropped) = (self.log.clone(), Vec::new());
