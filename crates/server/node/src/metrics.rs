@@ -80,6 +80,7 @@ impl Snapshot {
                 + disk.spool_disk_bytes,
             disk_written_bytes: disk.log_written_bytes
                 + disk.log_rewritten_bytes
+                + disk.log_copied_bytes
                 + disk.checkpoint_written_bytes
                 + disk.spool_written_bytes
                 + disk.history_written_bytes,
@@ -344,7 +345,7 @@ impl Snapshot {
             sizes.map(|(part, size)| (part, ConstGauge::new(size))),
         )?;
         let written = [
-            (log, disk.log_written_bytes + disk.log_rewritten_bytes),
+            (log, disk.log_written_bytes + disk.log_rewritten_bytes + disk.log_copied_bytes),
             (checkpoints, disk.checkpoint_written_bytes),
             (history, disk.history_written_bytes),
             ("spool", disk.spool_written_bytes),

@@ -92,6 +92,7 @@ fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
 
     let stats = node.storage.stats();
     assert!(stats.log_rewritten_bytes < stats.log_written_bytes / 100, "{stats:?}");
+    assert!(stats.log_copied_bytes > stats.log_written_bytes, "a write's copy is not counted: {stats:?}");
     assert_eq!(node.disk.entries(idle, 1, 2, 0), [entry(1, 1, 50)]);
 }
 

@@ -15,7 +15,10 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     thread,
 };
 
@@ -59,7 +62,9 @@ pub struct Copies {
     state: Mutex<State>,
     /// Only one write is under way at a time.
     to_write: Sender<WriteCopy>,
-    written: Receiver<Result<()>>,
+    /// The size of each copy, once it is synced.
+    written: Receiver<Result<u64>>,
+    pub written_bytes: AtomicU64,
 }
 
 #[derive(Default, PartialEq)]
@@ -98,10 +103,10 @@ impl Copies {
                 let (turn, mut bytes) = (copy.number as usize % files.len(), encode(&copy));
                 bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
                 let synced = files[turn].write_all_at(&bytes, 0).and_then(|()| files[turn].sync_data());
-                let _ = on_written.send(synced.at(&paths[turn]));
+                let _ = on_written.send(synced.map(|()| bytes.len() as u64).at(&paths[turn]));
             }
         })?;
-        let copies = Self { log_dir, state: Mutex::default(), to_write, written };
+        let copies = Self { log_dir, state: Mutex::default(), to_write, written, written_bytes: 0.into() };
         Ok((Arc::new(copies), newest.map_or(recorded, |copy| copy.number)))
     }
 
@@ -115,7 +120,9 @@ impl Copies {
         if std::mem::take(&mut *self.state.lock()) != State::Copying {
             return Ok(false);
         }
-        self.written.recv().expect("the thread runs until this is dropped").map(|()| true)
+        let bytes = self.written.recv().expect("the thread runs until this is dropped")?;
+        self.written_bytes.fetch_add(bytes, Relaxed);
+        Ok(true)
     }
 }
 
