@@ -3,7 +3,7 @@
 //! The leader decides, and the log carries only the facts that it decided on. Applying them cannot fail.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeBounds;
+use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::NodeId;
@@ -19,6 +19,8 @@ const RECEIPTS_KEPT: usize = 4096;
 const MAX_FACTS_PER_UPDATE: usize = 1024;
 /// An update ends with the fact that brings it to this size. A link drops a message of over 8 MiB, at every try.
 const FULL_UPDATE_BYTES: usize = 1 << 20;
+/// More changes than a directory can have lost. A node that is down may have seen more of them than any that reports.
+const VERSIONS_SKIPPED: u64 = 1 << 24;
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryEntry {
@@ -39,7 +41,8 @@ pub(crate) struct Receipt {
 pub(crate) struct DirectoryState {
     pub view: View,
     pub joined: BTreeMap<u64, NodeId>,
-    /// Each key that has ever changed, by the version of its last change. `changed_at` is the inverse map.
+    /// Each key that has ever changed, by the version of its last change, which `changed_at` also has. A revocation
+    /// keeps its place too, or a view that is between it and the name's next use would still hold the revoked token.
     changes: BTreeMap<u64, FactKey>,
     changed_at: BTreeMap<FactKey, u64>,
     receipts: VecDeque<Receipt>,
@@ -53,8 +56,15 @@ impl DirectoryState {
 
     pub fn apply(&mut self, entry: DirectoryEntry) {
         for fact in entry.facts {
+            if let Fact::VersionPassed(version) = fact {
+                self.pass(version);
+            }
             self.view.version += 1;
-            if let Some(earlier) = self.changed_at.insert(fact.subject(), self.view.version) {
+            let was_revoked =
+                matches!(&fact, Fact::Credential(name, _) if self.view.credential(name).is_none());
+            if let Some(earlier) =
+                self.changed_at.insert(fact.subject(), self.view.version).filter(|_| !was_revoked)
+            {
                 self.changes.remove(&earlier);
             }
             self.changes.insert(self.view.version, fact.subject());
@@ -67,41 +77,42 @@ impl DirectoryState {
         }
     }
 
+    /// Makes every fact news to a view at `version`.
+    ///
+    /// A directory that has lost the end of its log gives out the same versions a second time, and a node that had them the
+    /// first time would ignore those changes.
+    fn pass(&mut self, version: u64) {
+        let oldest = self.changes.keys().next().copied().unwrap_or(self.view.version);
+        let skipped = version.saturating_sub(oldest) + VERSIONS_SKIPPED;
+        self.view.version += skipped;
+        self.changed_at.values_mut().for_each(|at| *at += skipped);
+        self.changes =
+            mem::take(&mut self.changes).into_iter().map(|(at, key)| (at + skipped, key)).collect();
+    }
+
+    /// Whether a view at `version` would not be sent every fact.
+    pub fn has_fact_up_to(&self, version: u64) -> bool {
+        self.changes.keys().next().is_none_or(|&oldest| oldest <= version)
+    }
+
     pub fn receipt(&self, id: &RequestId) -> Option<&Receipt> {
         self.receipts.iter().rfind(|receipt| receipt.id == *id)
     }
 
     /// The first facts that a view at version `since` lacks, and the version to which they bring it.
     pub fn facts_since(&self, since: u64) -> (Vec<Fact>, u64) {
-        let (facts, version) = self.facts_within(since.saturating_add(1)..);
-        (facts, version.unwrap_or(since))
-    }
-
-    /// As many of the first facts of these versions as fit in a message, and the version of the last.
-    fn facts_within(&self, versions: impl RangeBounds<u64>) -> (Vec<Fact>, Option<u64>) {
-        let (mut facts, mut version, mut bytes) = (Vec::new(), None, 0);
-        for (&changed_at, subject) in self.changes.range(versions).take(MAX_FACTS_PER_UPDATE) {
+        let (mut facts, mut version, mut bytes) = (Vec::new(), since, 0);
+        for (&changed_at, subject) in self.changes.range(since.saturating_add(1)..).take(MAX_FACTS_PER_UPDATE)
+        {
             let fact = self.view.fact(subject);
             bytes += encoded_bytes(&fact);
             facts.extend(fact);
-            version = Some(changed_at);
+            version = changed_at;
             if bytes >= FULL_UPDATE_BYTES {
                 break;
             }
         }
         (facts, version)
-    }
-
-    /// The next facts to state again, so that in the end a view at `version` lacks them all. Empty once it does.
-    ///
-    /// A directory that has lost the end of its log gives out the same versions a second time, and a node that had them the
-    /// first time would ignore those changes. So the directory skips past that node's version, and repeats what it knows.
-    pub fn facts_to_repeat(&self, version: u64) -> Vec<Fact> {
-        if let Some(behind) = version.checked_sub(self.view.version) {
-            let count = behind.saturating_add(1).min(MAX_FACTS_PER_UPDATE as u64);
-            return vec![Fact::Settings(self.view.settings); count as usize];
-        }
-        self.facts_within(..=version).0
     }
 
     /// The view with which a node that has joined starts. It must fit in one message, so if the credentials are large, it

@@ -35,6 +35,8 @@ pub enum Fact {
     /// A credential's name, and the credential itself or `None` once it is revoked.
     Credential(String, Option<Credential>),
     Settings(Settings),
+    /// The directory has given all its facts new versions, far beyond this one. Only its own log holds this.
+    VersionPassed(u64),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -51,7 +53,7 @@ impl Fact {
             Self::Node(node) => FactKey::Node(node.id),
             Self::Route(route) => FactKey::Route(route.group),
             Self::Credential(name, _) => FactKey::Credential(name.clone()),
-            Self::Settings(_) => FactKey::Settings,
+            Self::Settings(_) | Self::VersionPassed(_) => FactKey::Settings,
         }
     }
 }
@@ -153,6 +155,7 @@ impl View {
                 self.credentials.extend(credential);
             }
             Fact::Settings(settings) => self.settings = settings,
+            Fact::VersionPassed(_) => {}
         }
     }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use tollgate_directory::{AgentEvent, CommandError, CommandReply, Credential, DirectoryCommand, LaneReport};
+use tollgate_directory::{
+    Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport,
+};
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
-use tollgate_topology::{NodeId, Scope};
+use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::model::{SimulatedCluster, profile};
 
@@ -101,31 +104,54 @@ fn all_credentials_together_have_a_bound() {
     issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
 }
 
-/// The sixth node has the newest view, and is down until after the revocation.
-#[test]
-fn a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back() {
+/// The sixth node has the newest view. It is down while the directory goes back, revokes a token, and makes so many more
+/// changes. The other nodes have seen `seen` of the 20 pairs of changes that were lost.
+fn go_back_and_revoke(seen: usize, changes_after: usize) {
     let mut model = SimulatedCluster::new(6);
     issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
     let backup = model.copy_directory();
-    let change_much = |model: &mut SimulatedCluster| {
-        for _ in 0..20 {
+    let change = |model: &mut SimulatedCluster, pairs| {
+        for _ in 0..pairs {
             issue(model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
             model.command(DirectoryCommand::Revoke("shop".into())).unwrap();
         }
         model.run(2);
     };
-    change_much(&mut model);
-    model.stop(6);
+    change(&mut model, seen);
+    (1..6).for_each(|node| model.stop(node));
+    let older_views = model.saved_views.clone();
+    (1..6).for_each(|node| model.start(node));
+    change(&mut model, 20 - seen);
+    (1..=6).for_each(|node| model.stop(node));
+    model.saved_views.extend(older_views);
     model.restore_directory(backup);
+    (1..6).for_each(|node| model.start(node));
 
     let Ok(CommandReply::Revoked { .. }) = model.command(DirectoryCommand::Revoke("leaked".into())) else {
         panic!("it is not revoked")
     };
+    change(&mut model, changes_after);
     model.start(6);
     model.run(10);
     for (node, lanes) in &model.agents {
         assert!(lanes.iter().all(|it| it.view().credential("leaked").is_none()), "{node} takes the token");
     }
+}
+
+#[test]
+fn a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back() {
+    go_back_and_revoke(20, 0);
+    go_back_and_revoke(0, 0);
+}
+
+#[test]
+fn a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_returns_late() {
+    go_back_and_revoke(1, 25);
+}
+
+#[test]
+fn a_revocation_reaches_a_node_that_alone_was_ahead_and_returns_late() {
+    known_bug("unnoticed-reuse-of-versions", "takes the token", || go_back_and_revoke(0, 25));
 }
 
 #[test]
@@ -143,18 +169,55 @@ fn a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back()
     assert!(agent.view().directory.membership.on(former).is_none());
     fork.lead(now, true);
     for _ in 0..10 {
-        now += Duration::from_secs(1);
-        agent.tick(now, LaneReport::default);
-        for event in agent.take_events() {
-            if let AgentEvent::Send((_, _, message)) = event {
-                fork.receive(now, node, message);
-            }
-        }
-        while fork.has_proposal() {
-            let entry = fork.take_proposal();
-            fork.apply(now, &entry, true);
-        }
-        fork.take_messages().into_iter().for_each(|(_, _, message)| agent.receive(now, former, message));
+        exchange(&mut now, (node, agent), (former, &mut fork));
         assert!(agent.view().credential("leaked").is_none(), "the token is back");
     }
+}
+
+/// A second passes, and the agent reports and gets its answer.
+fn exchange(
+    now: &mut Now,
+    (node, agent): (NodeId, &mut Agent),
+    (leader, directory): (NodeId, &mut Directory),
+) {
+    *now += Duration::from_secs(1);
+    agent.tick(*now, LaneReport::default);
+    for event in agent.take_events() {
+        if let AgentEvent::Send((_, _, message)) = event {
+            directory.receive(*now, node, message);
+        }
+    }
+    while directory.has_proposal() {
+        let entry = directory.take_proposal();
+        directory.apply(*now, &entry, true);
+    }
+    directory.take_messages().into_iter().for_each(|(_, _, message)| agent.receive(*now, leader, message));
+}
+
+#[test]
+fn a_view_that_has_passed_a_revocation_lacks_the_token_even_if_its_name_is_issued_again() {
+    let (mut model, node) = (SimulatedCluster::new(6), NodeId(6));
+    let leaked = Credential::new("shop", [Scope::Admin], "leaked");
+    issue(&mut model, leaked.clone()).unwrap();
+    model.run(2);
+    model.stop(node.0);
+    let Ok(CommandReply::Revoked { version }) = model.command(DirectoryCommand::Revoke("shop".into())) else {
+        panic!("it is not revoked")
+    };
+    (0..40).for_each(|number| _ = issue(&mut model, tenant(number)).unwrap());
+    issue(&mut model, Credential::new("shop", [Scope::Admin], "fresh")).unwrap();
+
+    model.start(node.0);
+    let (mut directory, mut now) = (model.copy_directory(), model.now);
+    let (leader, agent) =
+        (directory.view().directory.leader.unwrap(), &mut model.agents.get_mut(&node).unwrap()[0]);
+    directory.lead(now, true);
+    for _ in 0..10 {
+        exchange(&mut now, (node, agent), (leader, &mut directory));
+        assert!(
+            agent.view().version < version || !agent.view().credentials.contains(&leaked),
+            "it has the token"
+        );
+    }
+    assert_eq!(agent.view().version, directory.view().version);
 }

@@ -55,7 +55,7 @@ pub struct SimulatedCluster {
     pub directory_time: Duration,
     directory: Directory,
     directory_leader: Option<NodeId>,
-    saved_views: BTreeMap<NodeId, View>,
+    pub saved_views: BTreeMap<NodeId, View>,
     outcome: Option<CommandOutcome>,
     random: StdRng,
 }
