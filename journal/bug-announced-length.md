@@ -22,3 +22,5 @@ A gRPC call's `content-length` no longer counts, and an HTTP body's counts for 4
 An independent reviewer found that the fix could stop all of a client's streams for good. Streams are not read while half of the client's quota is held, and announced lengths now count
 towards that, though only reading frees them. On a small node, four batches of 4 MiB were enough. A stream that has begun a batch, and has nothing unanswered, is now read regardless.
 `a_stream_is_read_although_what_it_has_announced_is_half_of_the_clients_quota` failed before that change, and passes with it.
+
+A second independent reviewer read that change, and found no fault. The stream's own limits still apply, and it pauses again as soon as the batch is whole and unanswered.

@@ -15,3 +15,7 @@ All connections together could hold 1 GiB, whatever the node had.
 ## The fix
 
 The bound is an eighth of the node's memory, between 128 MiB and 1 GiB, and each client's quotas shrink with it. The floor leaves room for the largest batch.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. The scaled limits apply with and without credentials, and also while the node is starting.

@@ -15,3 +15,7 @@ It counted replicas that had not rejoined. They agreed with each other, on a sta
 ## The fix
 
 It counts only replicas that have caught up and are in their leader's term, and a shard without a leader is a problem that it names.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. They found no fault: a shard without a leader is always a problem, and a replica that has not caught up never counts towards its majority. The changed unit test keeps all its assertions.

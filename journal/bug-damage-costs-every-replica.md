@@ -56,3 +56,6 @@ The cluster tests were read and run, but not run without the fix.
 
 The simulator's twin fault asked one question of whether a node may lose data, and its rollback asked a stricter one. When they disagreed, the stand-in started on an empty disk, and seed 647 failed with "doubts a disk that was never torn
 or copied". Both now ask the stricter one, as every other loss does, and the simulator asserts that they agree. The reviewer saw that seed fail at its commit, and pass with only this change. The fault was in the simulator, and no check was weakened.
+
+A second independent reviewer read the last two of the three fixes, and the simulator's new assertion, and found no fault. Every read of an entry checks its hash, a purge keeps the hash valid, and history's files are replaced by renaming, so
+the links keep the old contents. `damage_is_reported_or_loses_nothing` now also demands that damage to a checkpoint or to history drops no other replica. It does not ask that of damage to the log, nor does the fuzz target.

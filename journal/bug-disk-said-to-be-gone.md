@@ -16,3 +16,7 @@ The directory took a join under the same name for proof that the earlier disk no
 
 The first alarm says to put the disk back. The second advises a removal only if [the rule](../docs/replication.md#giving-up-a-disk) allows it, and names the ID if the
 name has several. The runbook's remedies now say to keep a disk until its replicas are rebuilt.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. They found no fault. The advice may rest on old reports, but the removal itself applies the same rule to fresh ones.

@@ -15,3 +15,7 @@ It kept one connection, and took the last node whose name or ID matched.
 ## The fix
 
 It tries its endpoints in turn, for up to two minutes without an answer. A name comes before an ID, and it then follows that one ID.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. They found no fault. It waits without limit while nodes answer that the directory is unavailable, which is right, since the drain goes on.

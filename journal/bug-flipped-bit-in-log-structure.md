@@ -23,3 +23,12 @@ The checker's run now keeps every promise. Three of its four bits were corrected
 
 - The cluster test `a_flipped_bit_in_the_newest_log_file_is_damage` is now `a_changed_byte_in_the_newest_log_file_is_damage`. It inverts the whole byte, and demands the same.
 - The test of the open bug zeroes seven bytes, where it flipped one bit.
+
+## Review
+
+A second independent reviewer read the fix, and found no fault that loses data unreported. A torn write is the last in its file and is left alone. Entries are masked, so a client cannot steer a correction.
+A failed read ends the start, and a correction is one byte that the next start would make again after a power cut.
+
+They noted two limits. The last write of the rewrite queue is left alone too, and on a quiet node it stays the last for a long time. And a start now reads whole files, so an unreadable sector stops it even among entries that nobody needs.
+
+Both changed tests are as strict as before: each keeps its assertions, with damage that is too large to correct.

@@ -18,3 +18,8 @@ So the replica read no marks, and a dropped replica ignored the end of its own l
 
 A rejoining replica is fenced at least at the entry that made the newest membership that it knows. A leader proposes nothing while a change is pending, so that covers every payment
 that the removed voter helped to commit. The exception for dropped replicas in groups of two is gone, since it also trusted a partner that had itself been dropped or rolled back.
+
+## Review
+
+A second independent reviewer read both changes, and found no fault. They ran no attack of their own. The entry that made a membership is committed, so every rightful leader has it, and the fence cannot stall a sound group.
+A shard that is split off goes on from its source's position, so the entry that it inherits is below its own log. A vouch that accepts a loss lifts the fence in the next round. No existing test was weakened.

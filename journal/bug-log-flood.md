@@ -15,3 +15,7 @@ The HTTP/2 library logs a warning for each, and the node passed on every library
 ## The fix
 
 The node's filter leaves out `h2`, `hyper` and `rustls`, since what they log is up to the other end. The node's own warning that it has closed a connection, which a stranger can also cause, is written once a second at most.
+
+## Review
+
+An independent reviewer read the filter, and ran no attack of their own. A general `log_level` such as `debug` does not turn those libraries on again. They did not search for other lines that a stranger can cause.

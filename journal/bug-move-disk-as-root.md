@@ -15,3 +15,7 @@ The command replaces that file, with the caller's user and umask. It also took n
 ## The fix
 
 It gives the file to the owner of the node's identity, and refuses a directory that is in use.
+
+## Review
+
+An independent reviewer read the change of owner, but not the lock. If the command is killed between replacing the file and giving it away, it must be run again.

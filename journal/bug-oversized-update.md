@@ -23,4 +23,7 @@ has only the founding ones and the version zero, so that the new node fetches ev
 ## Review
 
 An independent reviewer read the fix. Updates go in the order of versions and end between two facts, so no revocation is lost between them.
-A view that is partway through may still hold a token whose name was revoked and later issued again, until the last update or a member's answer arrives.
+But a view that was partway through could still hold a token whose name was revoked and later issued again.
+
+A second independent reviewer fixed that: a revocation now keeps its place in the order of changes, which costs the directory one small record for each.
+`a_view_that_has_passed_a_revocation_lacks_the_token_even_if_its_name_is_issued_again` failed before that change.

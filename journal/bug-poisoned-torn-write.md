@@ -25,3 +25,5 @@ now have checksums with a random key for each file. Last, a shard's leader decod
 
 An independent reviewer read the code. The log's secret and the files' keys are random, and no reply or message carries them. Each is under a checksum itself, so damage to one is reported. They found no bytes of a client's that are left under a plain CRC.
 `an_entry_that_is_cut_short_is_stopped` tests the check alone: no test fails if the leader stops calling it.
+
+A second reviewer left that test as it is. The leader is the check's only caller, and its module is private, so CI's lint for dead code refuses the removal of the call.

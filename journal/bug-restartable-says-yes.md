@@ -15,3 +15,7 @@ It never looked at zones. And it took a lag of under 64 entries for health, whic
 ## The fix
 
 Every group must keep a majority without each of its zones. Each leader waits up to 2 s until all its voters have stored what it had applied when it was asked.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. They found no fault: a group whose voters have not stored the entry in time is left out of its leader's answer, which makes the answer no.

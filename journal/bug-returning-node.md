@@ -31,3 +31,5 @@ An independent reviewer read the fix, and found that [a view from a lost history
 
 `departed-directory` is weaker than it was, but its old form relied on a message that no real node could send. Only `old-view` and `old-tombstone` now test a search without seeds.
 A node that knows no live member, has no live seed and is dialled by nobody stays unready until its `seeds` are corrected. The mesh's test only gained an assertion.
+
+A second independent reviewer does not count that as a bug, and added no test. Such a node has no address that works, and it rightly says that it is not ready.

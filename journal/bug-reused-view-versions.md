@@ -1,8 +1,8 @@
 # After the directory had gone back, nodes ignored its revocations
 
-- **Outcome:** Fixed.
-- **Test:** `a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back`, in the directory's tests.
-- **Cost:** A report is eight bytes longer. When a node is ahead of the directory, commands wait while the directory sends all its facts once more.
+- **Outcome:** Fixed, if a node that is ahead reports in time. [The other case](bug-unnoticed-reuse-of-versions.md) is still open.
+- **Test:** `a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back` and `a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_returns_late`, in the directory's tests.
+- **Cost:** A report is eight bytes longer. When a node is ahead of the directory, every lane is sent all the facts once more.
 
 ## How it showed
 
@@ -15,9 +15,19 @@ That was an old fault. But nodes now [take each other's newer views](bug-returni
 
 ## The fix
 
-When a node reports a version beyond the directory's own, the leader skips past that version, and then states every fact again. It decides no command meanwhile.
+When a node reports a version beyond the directory's own, the leader logs one entry that moves the version of every fact 2^24 beyond it.
 A node also reports the version of a view that it has from another node, since that one may be gone by the time that the directory starts.
 It tells only members of the directory, or a former member that leads on an old disk could overtake the true directory, and bring revoked tokens back. The first form of the fix
 allowed that, as `a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back` showed.
 
 What the directory has forgotten stays lost, as `--accept-loss` warns. The runbook says how to repeat the changes of credentials.
+
+## Review
+
+A second independent reviewer found that the fix skipped only just past the version that was reported. A node that was further ahead, and returned after the directory had passed its version too, kept a revoked token for good.
+They saw the second test above fail. By reading, a change of leader between the skip and the repeated facts had the same result. One entry now does both, and skips far. [One case remains.](bug-unnoticed-reuse-of-versions.md)
+
+By reading, the skip cannot loop, and deletes no replica, since a route is merged by its own membership and term. It does bring back a token whose revocation was among the lost changes, which the runbook says to repeat.
+A former member that leads on old disks can still overtake the true directory, if a node that takes it for a member is ahead of it. The true directory then passes that version in turn. No test shows this.
+
+The first test now also runs with only the absent node ahead, and its nodes restart when the directory goes back. Its assertion is unchanged.

@@ -42,4 +42,6 @@ No token can be trusted to override this, so the override is a setting of the no
 
 By reading, a vouch that can bring the directory back is not refused, with three or five members and whatever their disks hold, since it needs a majority of them running anyway.
 The exception is the second or so after a change of members, while saved views still name the old ones. The setting covers that too.
-The two majorities share a voter only if it still has what it saved: a member on an old disk and one that missed a revocation confirm each other until the third answers.
+The two majorities share a voter only if it still has what it saved: a member on an old disk and one that missed a revocation [confirm each other until the third answers](bug-old-voter-confirms-revoked-token.md).
+
+A second independent reviewer read `trust_saved_credentials`. It is off by default, only the node's own settings can turn it on, and a node with it still takes newer credentials from any member that answers. It does not make a revocation count as saved.

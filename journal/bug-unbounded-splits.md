@@ -15,3 +15,7 @@ A split for size looked only at the shard's coins.
 ## The fix
 
 No split is ordered while one of the shard's nodes has 2,048 replicas, counting the splits under way. We have not run a real node with that many.
+
+## Review
+
+An independent reviewer read the fix, and ran no attack of their own. The count includes splits that are ordered in the same round. It bounds only splits: moves and repairs can still put more replicas on a node.

@@ -12,6 +12,7 @@ use tollgate_topology::NodeId;
 use tonic::Code;
 
 use crate::access::code;
+use crate::archive::copy;
 use crate::support::{PATIENCE, TestCluster, eventually, to, with_home, with_token};
 
 /// Issues an admin's token, and returns once it is on the node's disk.
@@ -128,6 +129,35 @@ async fn nodes_that_all_missed_a_revocation_take_no_payment_with_that_token() {
         assert!(answer.is_err(), "the revoked token's payment was accepted");
     };
     known_bug_async("revoked-token-pays", "the revoked token's payment was accepted", test).await;
+}
+
+/// The second node saves a revocation, and then comes back on an earlier copy of its disk. The third has missed it.
+#[tokio::test]
+async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
+    let test = async {
+        let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+        let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
+        let (disk, backup) = (cluster.local.node(1).data_dir(), cluster.local.node(1).dir().join("backup"));
+        cluster.local.stop().await;
+        copy(&disk, &backup);
+        cluster.local.start().await.unwrap();
+        cluster.local.node_mut(2).kill();
+        // A revocation that was refused for want of a leader may have taken effect, which is as good.
+        let is_revoked = |code: &String| code == "ok" || code == "not_found";
+        let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_revoked);
+        eventually("the revocation", revoke).await;
+        cluster.local.kill_all();
+        fs::remove_dir_all(&disk).unwrap();
+        fs::rename(backup, disk).unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+
+        let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+        let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
+        let is_decided =
+            async || Some(vouch().await).filter(|code| code == "ok" || code == "credential_revoked");
+        assert_ne!(eventually("an answer", is_decided).await, "ok", "the revoked admin has vouched");
+    };
+    known_bug_async("old-voter-confirms-revoked-token", "the revoked admin has vouched", test).await;
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
