@@ -1,0 +1,58 @@
+//! Holds the README, the journal and the tests to one list of open bugs.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+fn project(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
+}
+
+/// Each piece of `text` that lies between `before` and the next `after`.
+fn between(text: &str, before: &str, after: &str) -> BTreeSet<String> {
+    text.split(before).skip(1).filter_map(|rest| Some(rest.split_once(after)?.0.to_owned())).collect()
+}
+
+/// The bugs that have an entry in the journal for which `is_wanted` holds.
+fn journal(is_wanted: impl Fn(&str) -> bool) -> BTreeSet<String> {
+    let paths = fs::read_dir(project("journal")).unwrap().map(|entry| entry.unwrap().path());
+    let bug = |path: PathBuf| {
+        let name = path.file_stem()?.to_str()?.strip_prefix("bug-")?;
+        is_wanted(&fs::read_to_string(&path).unwrap()).then(|| name.to_owned())
+    };
+    paths.filter_map(bug).collect()
+}
+
+fn open_bugs() -> BTreeSet<String> {
+    journal(|entry| entry.contains("- **Still open:**"))
+}
+
+/// The bugs that the tests at or below `path` are marked with.
+fn marked(path: &Path) -> BTreeSet<String> {
+    if path.is_dir() && !path.ends_with("known-bug") && !path.ends_with("target") {
+        return fs::read_dir(path).unwrap().flat_map(|entry| marked(&entry.unwrap().path())).collect();
+    }
+    if !path.extension().is_some_and(|it| it == "rs" || it == "py") {
+        return BTreeSet::new();
+    }
+    let code: String = fs::read_to_string(path).unwrap().split_whitespace().collect();
+    &between(&code, "known_bug(\"", "\"") | &between(&code, "known_bug_async(\"", "\"")
+}
+
+#[test]
+fn each_open_bug_has_a_test_that_is_expected_to_fail() {
+    assert_eq!(&marked(&project("crates")) | &marked(&project("sdk/python/tests")), open_bugs());
+}
+
+#[test]
+fn the_readme_lists_exactly_the_open_bugs() {
+    let readme = fs::read_to_string(project("README.md")).unwrap();
+    let section = between(&readme, "\n## Known bugs\n", "\n## ").pop_first().unwrap();
+    assert_eq!(between(&section, "(journal/bug-", ".md)"), open_bugs());
+}
+
+#[test]
+fn the_index_of_bugs_lists_every_entry() {
+    let index = fs::read_to_string(project("journal/outcomes.md")).unwrap();
+    assert_eq!(between(&index, "(bug-", ".md)"), journal(|_| true));
+}
