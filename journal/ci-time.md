@@ -37,5 +37,5 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 Most of the rest is waiting, and more clusters at once would shorten it. But these tests hold nodes to limits such as 10 s for a claim, which [starved nodes have missed](bugs.md#tests-that-were-themselves-wrong).
 A runner that overlaps test binaries would put the simulator's threads beside them in the same way. Two cluster tests watch for 120 s that no node stops, and shortening that would ease them.
 
-We also read the scenarios, and the cluster tests that sleep or set a deadline, for races that a busy machine could lose. Three remain, and none has been seen to fail, so we did not change them. Two cluster tests need
-a mint to be accepted before an expiry of 3 s and 5 s, and `validator-crash` needs one claim within half a second. A machine that stalled for that long would fail them with no wrong answer.
+We also read the scenarios, and the cluster tests that sleep or set a deadline, for races that a busy machine could lose. Three remained, and have [since been removed](bug-flaky-tests.md). Two cluster tests needed
+a mint to be accepted before an expiry of 3 s and 5 s, and `validator-crash` needed one claim within half a second. A machine that stalled for that long would have failed them with no wrong answer.

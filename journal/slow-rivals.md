@@ -50,3 +50,5 @@ against an aim of 99, since each such attempt needs an Abort. Now only one payme
 ## What is still open
 
 - One stall of 100 ms makes a log count as slow for 5 s. If the validator of a slowed ticket dies, or its Release is lost without a change of leader, a rival waits for 3 s.
+
+- At f27bd9e, seed 386 of `rivals-amid-handovers` took 1.56 s, against the attack's own limit of 1.5 s. That breaks no promise, and we have not traced it.

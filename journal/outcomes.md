@@ -1,0 +1,128 @@
+# The bugs of f27bd9e, and what became of them
+
+Each bug that was found at or after f27bd9e has an entry: how it showed, its cause, its fix, its test and what the fix cost.
+Older bugs are in [bugs.md](bugs.md).
+
+## Not reached
+
+- [A hung process and its stand-in can both exit](bug-both-twins-exit.md)
+- [What ends a claim queues behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
+- [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
+- [Late answers make a replica say that it is current](bug-false-current.md)
+- [A fork that the whole panel mounts as one of the stores is believed](bug-fork-as-a-new-store.md)
+- [Disks that go back by less than a second can still spend a coin twice](bug-last-second.md)
+- [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
+- [A client with about 31,000 old statuses waiting at one lane is refused more](bug-many-old-statuses-at-one-lane.md)
+- [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
+- [Disks that go back to a moment in an outage of the archive can spend coins twice](bug-old-disks-in-an-outage.md)
+- [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
+- [A cluster that is restored from a backup cannot be brought back](bug-restore-has-no-way-out.md)
+- [A machine that is reverted with its memory votes as if it had forgotten nothing](bug-reverted-memory.md)
+- [A revived shard that has made more moves than the true one goes on serving](bug-revived-shard-wins.md)
+- [Clients that share a proxy's connection are evicted together](bug-shared-proxy-connection.md)
+- [A shard that is hours behind, with a silent voter and a slow clock, refuses every payment](bug-slow-clock-after-outage.md)
+- [A snapshot can use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
+- [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
+- [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
+- [Damaged rows that nobody reads stay damaged for long](bug-unread-damage.md)
+- [A vouch for a clone forks the shard when the first process wakes](bug-vouched-twin.md)
+
+## Tried and failed
+
+- [Valid rivals have no winner for over 10 s on slow disks](bug-rivals-on-slow-disks.md)
+
+## Partly fixed
+
+- [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
+- [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
+- [Damage to the structure of the log still costs a node all its replicas](bug-shared-files-cost-every-replica.md)
+- [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
+
+## Shown impossible
+
+- [After all clocks were ahead, payments expire at once](bug-all-clocks-ahead.md)
+- [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
+- [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
+- [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
+- [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
+
+## Fixed
+
+- [A few tokens kept every admin out of a node](bug-admin-locked-out.md)
+- [One token filled a node's memory by announcing long messages](bug-announced-length.md)
+- [Strangers filled a small node's memory](bug-anonymous-memory.md)
+- [The audit passed with wrong totals while shards were stalled](bug-audit-of-stalled-shards.md)
+- [A benchmark minted into the operator's ledger, to keys that a stranger could find](bug-bench-mints-real-money.md)
+- [The scenarios' checker passed five broken histories](bug-checker-gaps.md)
+- [A checkpoint restarted the snapshot that its shard was waiting for](bug-checkpoint-restarts-snapshot.md)
+- [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
+- [A cursor that had been cut short was taken for a whole one](bug-cut-cursor.md)
+- [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](bug-damage-costs-every-replica.md)
+- [Alarms advised giving up a disk that was still needed](bug-disk-said-to-be-gone.md)
+- [Doomed rivals passed their dry runs, and kept a coin from its owner](bug-doomed-rivals-pass-dry-runs.md)
+- [`node drain` gave up when one endpoint died, and could watch another node](bug-drain-watch.md)
+- [A sound voter was dropped before its successor was whole](bug-dropped-before-successor.md)
+- [One read or `stat` that failed during a start cut or erased a sound log](bug-failed-read-taken-for-damage.md)
+- [`archive_unusable` rose when a replica was merely behind](bug-false-archive-alarm.md)
+- [`feed --since now` skipped payments that were made after it began](bug-feed-since-now.md)
+- [Five tests could fail by chance](bug-flaky-tests.md)
+- [One flipped bit in the structure of the log cost a node all its replicas](bug-flipped-bit-in-log-structure.md)
+- [After a voter was removed, one damaged or old disk could lose an acked payment](bug-forgotten-after-shrinking.md)
+- [Replicas were deleted on the word of another history](bug-fork-deletes-replicas.md)
+- [A fork in place of one store was believed, and its files were copied into the true store](bug-fork-of-one-store.md)
+- [Nodes panicked when two histories of a shard met](bug-fork-panics.md)
+- [A node on a fork of the archive called acked payments expired](bug-forked-archive.md)
+- [Empty disks founded the same ledger again from a read-only folder](bug-founder-starts-twice.md)
+- [A stalled shard, or a repair, filled the disks of sound nodes until they exited](bug-full-disks.md)
+- [The sound nodes ran out of memory when a follower's disk hung](bug-hung-follower-fills-memory.md)
+- [A leader whose disk hung stayed leader for good](bug-hung-leader.md)
+- [A hung mount of the archive silently stopped the feed](bug-hung-mount.md)
+- [`import` minted rows twice if the file changed or was reordered](bug-import-mints-twice.md)
+- [`import` left out a row that another file also had, and reported success](bug-import-skips-a-shared-row.md)
+- [A node that could not write its data directory took a new ID at every start](bug-join-loop.md)
+- [A join replaced a node that was up, or that a shard needed](bug-join-replaces-live-node.md)
+- [The last working admin's token could be revoked](bug-last-admin.md)
+- [A vouch that was carried out late covered a process that nobody had vouched for](bug-late-vouch.md)
+- [A stranger flooded a node's log](bug-log-flood.md)
+- [A load that ran out of coins dropped its open requests from the record](bug-lost-requests-in-the-harness.md)
+- [With many shards and a slow store, no old record could be read](bug-many-streams.md)
+- [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
+- [A token that had just been issued got a final 401](bug-new-token-refused.md)
+- [A majority on old disks spent coins twice](bug-old-majority.md)
+- [Behind a backlog of old statuses, every answer came after its client had given up](bug-old-statuses-all-late.md)
+- [Statuses of old payments were refused above 2,000 a second](bug-old-statuses-refused.md)
+- [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](bug-oldest-claim-without-a-leader.md)
+- [One lost file of the archive lost acked payments](bug-one-store.md)
+- [A shard had no leader for 17 s, since its majority included one very slow follower](bug-one-very-slow-follower.md)
+- [A claim never ended if its shard's leader could not reach the home](bug-only-leaders-resolve-claims.md)
+- [A node that had missed 8 MiB of credentials never heard from the directory again](bug-oversized-update.md)
+- [Spool pages waited for the disk in a queue with no bound](bug-page-backlog.md)
+- [A stranger at the peer port stopped the cluster](bug-peer-port-stranger.md)
+- [A client could make a torn write pass the log's checksum, and every node then panicked at every start](bug-poisoned-torn-write.md)
+- [After a fork, the Python client called accepted payments rejected](bug-python-fork.md)
+- [A read that raced with two purges marked a sound disk as damaged](bug-read-during-purges.md)
+- [A removal counted on a partner that stored nothing](bug-removal-counts-stuck-partner.md)
+- [`node remove` destroyed shards whose disks were intact](bug-remove-destroys-shards.md)
+- [With five replicas and one down, restarts stalled a shard](bug-restart-stall-of-five.md)
+- [`status --restartable` allowed restarts that stalled shards](bug-restartable-says-yes.md)
+- [A node that came back after the directory had moved never found it](bug-returning-node.md)
+- [After the directory had gone back, nodes ignored its revocations](bug-reused-view-versions.md)
+- [Former members that had revived a shard went on after the network had healed](bug-revived-shard-never-stops.md)
+- [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
+- [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
+- [A shop's feed was complete, and lacked the payments of its orders](bug-shop-feed.md)
+- [One silent node and one slow clock stopped ledger time](bug-slow-clock-stops-time.md)
+- [A flood of small HTTP batches was not recognised as a flood](bug-small-http-batches.md)
+- [A snapshot never arrived if each of its pieces took over 500 ms](bug-snapshot-floods-a-slow-link.md)
+- [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
+- [Copies of one payment piled tickets on its claim, and deposed leaders](bug-tickets-pile-up.md)
+- [A payment was accepted with a timestamp past its expiry](bug-timestamp-past-expiry.md)
+- [`TOLLGATE_TOKEN_FILE` overrode `--token`](bug-token-flag.md)
+- [Shards dropped their records into copies of the archive](bug-trimming-into-copies.md)
+- [Two wrong clocks took ledger time ahead, and payments expired at once](bug-two-clocks-ahead.md)
+- [In a group of four, one old disk could give a term two leaders](bug-two-of-four.md)
+- [Nothing bounded the number of splits](bug-unbounded-splits.md)
+- [One zone could hold half of the archive's panel](bug-uneven-panel.md)
+- [Under the systemd unit, nothing was archived to a shared directory](bug-unit-umask.md)
+- [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](bug-unseen-end-of-log.md)
+- [`up` overwrote a plan, disturbed a running cluster, and named only one node](bug-up.md)
