@@ -13,3 +13,5 @@ The answers must arrive within one tick, but a paused process counts no ticks, a
 
 [Marks](bug-old-majority.md) refuse the vouch once the other process has written one. They also cover two ways in which a peer failed to tell an old disk of a start that it had forgotten:
 `a_peer_tells_of_a_forgotten_start_though_its_first_answer_was_lost` and `a_peer_tells_of_a_forgotten_start_that_skipped_rejoining` now pass for that reason alone. Within [the last second](bug-last-second.md), those two ways are still open.
+
+[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.

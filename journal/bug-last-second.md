@@ -12,4 +12,4 @@ A payment is acked before any [mark](bug-old-majority.md) covers it. If its only
 ## A fix to try
 
 Hold the answer, and not the commit: a leader gives a final answer only once every voter has the entry, or a mark that covers it is in the archive. That only delays answers, so a stale archive cannot make one wrong. Its price is that a shard which lacks a voter
-needs the archive for every batch. It has been neither modelled nor built.
+needs the archive for every batch. [A model](held-answers.md) shows that it closes this case. It has not been built.

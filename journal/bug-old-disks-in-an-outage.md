@@ -21,3 +21,5 @@ This is [the last second](bug-last-second.md), stretched to the length of the ou
 - Holding each answer until every voter has the entry, or a mark covers it, would close this as it would the last second. A shard that lacks a voter would then answer nothing while the archive is down.
 
 None of these has been built.
+
+[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.

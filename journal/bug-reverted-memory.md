@@ -8,3 +8,5 @@
 ## The cause
 
 Rejoining and the [marks](bug-old-majority.md) are checked only when a process starts, and this one has not started again. The fix that is proposed for [a vouched clone](bug-vouched-twin.md) would cover it too.
+
+[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.

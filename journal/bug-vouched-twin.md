@@ -11,4 +11,4 @@ The clone of A serves with B, and C never hears of it. The first A wakes and ser
 
 ## A fix to try
 
-A leader that lacks a voter writes its own mark, and then reads every member's, before it answers. It stops if any mark is not in its log. Of two such leaders, at least one sees the other. That needs a file for each start, and a hash of the log in each mark. It has been neither modelled nor built.
+A leader that lacks a voter writes its own mark, and then reads every member's, before it answers. It stops if any mark is not in its log. Of two such leaders, at least one sees the other. That needs a file for each start, and a hash of the log in each mark. [A model](held-answers.md) shows that this is not enough, and what else is needed. None of it has been built.

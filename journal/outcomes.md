@@ -7,14 +7,16 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [A hung process and its stand-in can both exit](bug-both-twins-exit.md)
 - [What ends a claim queues behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
+- [Dead nodes stay on the archive's panel until an operator removes them](bug-dead-panel-nodes.md)
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
 - [Late answers make a replica say that it is current](bug-false-current.md)
-- [A fork that the whole panel mounts as one of the stores is believed](bug-fork-as-a-new-store.md)
+- [`import` takes another file for a repeat if it has every row that has been imported](bug-import-takes-a-file-for-a-repeat.md)
 - [Disks that go back by less than a second can still spend a coin twice](bug-last-second.md)
-- [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
+- [After a loss has been accepted, a holder that comes back late deletes the lost entries](bug-lost-entries-deleted-unseen.md)
 - [A client with about 31,000 old statuses waiting at one lane is refused more](bug-many-old-statuses-at-one-lane.md)
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
 - [Disks that go back to a moment in an outage of the archive can spend coins twice](bug-old-disks-in-an-outage.md)
+- [A member of the directory on an old disk can confirm a revoked token](bug-old-voter-confirms-revoked-token.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [A cluster that is restored from a backup cannot be brought back](bug-restore-has-no-way-out.md)
 - [A machine that is reverted with its memory votes as if it had forgotten nothing](bug-reverted-memory.md)
@@ -24,11 +26,14 @@ Older bugs are in [bugs.md](bugs.md).
 - [A snapshot can use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
+- [A node that alone was ahead of a directory that went back can miss a revocation](bug-unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody reads stay damaged for long](bug-unread-damage.md)
 - [A vouch for a clone forks the shard when the first process wakes](bug-vouched-twin.md)
 
 ## Tried and failed
 
+- [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
+- [A clock that no other node can outvote keeps a shard from catching up](bug-one-clock-of-three.md)
 - [Valid rivals have no winner for over 10 s on slow disks](bug-rivals-on-slow-disks.md)
 
 ## Partly fixed
@@ -44,6 +49,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
 - [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
+- [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
 
 ## Fixed
@@ -92,6 +98,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Behind a backlog of old statuses, every answer came after its client had given up](bug-old-statuses-all-late.md)
 - [Statuses of old payments were refused above 2,000 a second](bug-old-statuses-refused.md)
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](bug-oldest-claim-without-a-leader.md)
+- [After an outage, one wrong clock kept a shard from catching up](bug-one-clock-holds-time-back.md)
 - [One lost file of the archive lost acked payments](bug-one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](bug-one-very-slow-follower.md)
 - [A claim never ended if its shard's leader could not reach the home](bug-only-leaders-resolve-claims.md)
@@ -101,12 +108,12 @@ Older bugs are in [bugs.md](bugs.md).
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](bug-poisoned-torn-write.md)
 - [After a fork, the Python client called accepted payments rejected](bug-python-fork.md)
 - [A read that raced with two purges marked a sound disk as damaged](bug-read-during-purges.md)
+- [A removal counted on a shard that contradicted the archive](bug-removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](bug-removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](bug-remove-destroys-shards.md)
 - [With five replicas and one down, restarts stalled a shard](bug-restart-stall-of-five.md)
 - [`status --restartable` allowed restarts that stalled shards](bug-restartable-says-yes.md)
 - [A node that came back after the directory had moved never found it](bug-returning-node.md)
-- [After the directory had gone back, nodes ignored its revocations](bug-reused-view-versions.md)
 - [Former members that had revived a shard went on after the network had healed](bug-revived-shard-never-stops.md)
 - [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
 - [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
@@ -114,6 +121,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [One silent node and one slow clock stopped ledger time](bug-slow-clock-stops-time.md)
 - [A flood of small HTTP batches was not recognised as a flood](bug-small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](bug-snapshot-floods-a-slow-link.md)
+- [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](bug-tickets-pile-up.md)
 - [A payment was accepted with a timestamp past its expiry](bug-timestamp-past-expiry.md)
