@@ -114,6 +114,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [With five replicas and one down, restarts stalled a shard](bug-restart-stall-of-five.md)
 - [`status --restartable` allowed restarts that stalled shards](bug-restartable-says-yes.md)
 - [A node that came back after the directory had moved never found it](bug-returning-node.md)
+- [After the directory had gone back, nodes ignored its revocations](bug-reused-view-versions.md)
 - [Former members that had revived a shard went on after the network had healed](bug-revived-shard-never-stops.md)
 - [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
 - [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
