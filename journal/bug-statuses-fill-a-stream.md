@@ -1,8 +1,8 @@
 # Status queries for a dead shard held up a stream's other requests
 
 - **Outcome:** Fixed.
-- **Test:** `queries_for_a_dead_shard_do_not_pile_up` in the simulator.
-- **Cost:** Once a lane has had 256 queries waiting for a shard that is down, and one has reached its deadline, it refuses that shard's statuses at once until a leader answers. That includes those which a surviving follower could have given. The first 3 s of an outage can still fill a stream, once.
+- **Test:** `queries_for_a_dead_shard_do_not_pile_up` and `a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer`, in the simulator.
+- **Cost:** Once a lane has had 256 queries waiting for a shard that is down, and one has reached its deadline, it refuses that shard's statuses at once whenever 256 are waiting, until a leader answers. That includes those which a surviving follower could have given. The first 3 s of an outage can still fill a stream, once.
 
 ## How it showed
 
@@ -15,4 +15,9 @@ That fix let every status query wait for 3 s, in case a follower could answer it
 
 ## The fix
 
-A validator goes back to refusing at once for a shard that is down, when many queries wait for it and no member has answered one of them by its deadline. An election of under 3 s never gets that far, and nor does a light load.
+A validator limits the queries that wait for a shard that is down, once many queries wait for it and no member has answered one of them by its deadline. An election of under 3 s never gets that far, and nor does a light load.
+
+## Review
+
+An independent reviewer found that the first fix refused every status until a leader answered. With one node dead and another restarted, two of three are connected and none leads. One burst of queries that the follower
+could not answer then had acked payments refused for as long as that lasted. Now 256 queries may always wait. The second test failed without that.

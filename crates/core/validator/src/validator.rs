@@ -59,8 +59,9 @@ pub struct Validator {
     refusals: Refusals,
     /// The slab index of the task that resolves each ticket.
     resolving: BTreeMap<(PaymentId, Ticket), usize>,
-    /// The shards that are down, and have had [`MOST_FUTILE_STATUSES`] since they went down.
-    swamped: BTreeSet<GroupId>,
+    /// The shards that are down, and have had [`MOST_FUTILE_STATUSES`] since they went down. Each has the number of
+    /// queries that may still wait for it, since a follower may be able to answer those.
+    swamped: BTreeMap<GroupId, usize>,
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
@@ -80,7 +81,7 @@ impl Validator {
             started: 0,
             refusals: Refusals::default(),
             resolving,
-            swamped: BTreeSet::new(),
+            swamped: BTreeMap::new(),
             shard_client,
             commit_order: CommitOrder::new(),
             tickets,
@@ -109,14 +110,19 @@ impl Validator {
         }
         let prefixes = self.map().prefixes_needed_by(client_request);
         let outcome = self.shard_client.admit(prefixes);
-        let may_wait = matches!(client_request, ClientRequest::Status(payment)
-            if self.swamped.is_empty() || !self.swamped.contains(&self.map().route(payment.prefix()).group));
+        let may_wait = matches!(client_request, ClientRequest::Status(payment) if self.take_room(payment));
         if may_wait || (outcome == Err(RetryReason::Overloaded) && client_request.is_look_up()) {
             // It is the shard's writes that are slow, and a look-up adds none. A status may need no leader either.
             return Ok(());
         }
         self.refusals.count(Cause::SlowShard, usize::from(outcome == Err(RetryReason::Overloaded)));
         outcome
+    }
+
+    /// Returns whether a status query may wait for the payment's home, and if so counts it.
+    fn take_room(&mut self, payment: &PaymentId) -> bool {
+        let home = self.map().route(payment.prefix()).group;
+        self.swamped.get_mut(&home).is_none_or(|room| std::mem::replace(room, room.saturating_sub(1)) > 0)
     }
 
     /// Asks the home to abort the ticket, then settles or releases according to its reply. A timer only starts
@@ -348,11 +354,8 @@ impl Validator {
             let is_due = task.began + self.tuning.deadline <= now;
             late.extend((is_due && !is_finishing && !is_patient).then_some(place));
         }
-        if !self.swamped.is_empty() {
-            self.swamped = self.shard_client.down(now).filter(|group| self.swamped.contains(group)).collect();
-        }
+        self.find_swamped(now, &late);
         if !late.is_empty() {
-            self.find_swamped(now, &late);
             self.give_up(now, late);
         }
         self.shard_client.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
@@ -365,15 +368,19 @@ impl Validator {
             _ => None,
         };
         let futile: BTreeSet<_> = late.iter().filter_map(|&place| home(&self.tasks[place])).collect();
-        if futile.is_empty() {
+        if futile.is_empty() && self.swamped.is_empty() {
             return;
         }
         let mut waiting = BTreeMap::<GroupId, usize>::new();
-        for group in self.tasks.iter().filter_map(|(_, task)| home(task)).filter(|it| futile.contains(it)) {
+        for group in self.tasks.iter().filter_map(|(_, task)| home(task)) {
             *waiting.entry(group).or_default() += 1;
         }
-        let is_swamped = |group: &GroupId| waiting.get(group).is_some_and(|&it| it >= MOST_FUTILE_STATUSES);
-        self.swamped.extend(self.shard_client.down(now).filter(is_swamped));
+        let with_room = |group: GroupId| {
+            let room = MOST_FUTILE_STATUSES.saturating_sub(waiting.get(&group).copied().unwrap_or(0));
+            (self.swamped.contains_key(&group) || (futile.contains(&group) && room == 0))
+                .then_some((group, room))
+        };
+        self.swamped = self.shard_client.down(now).filter_map(with_room).collect();
     }
 
     fn give_up(&mut self, now: Now, late: Vec<usize>) {

@@ -80,6 +80,30 @@ fn queries_for_a_dead_shard_do_not_pile_up() {
     });
 }
 
+/// The leader is dead, and a follower that has restarted waits for it. So two of three are connected, and none leads.
+#[test]
+fn a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer() {
+    run(0, |script| {
+        let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
+        let applied = script.pay(leader);
+        script.wait(REQUEST_DEADLINE);
+        script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
+        let unknown = script.pay(leader);
+        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+        script.wait(REQUEST_DEADLINE);
+        (0..2000).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
+        script.wait_for("the refusals", |script| script.world.clients.calls.is_empty());
+        script.world.start(script.server(other));
+        script.wait(4 * REQUEST_DEADLINE);
+        assert!(!script.has_leader(SHARD), "the script needs a shard without a leader");
+
+        let refused = script.world.clients.told_to_retry;
+        script.ask(asked, ClientRequest::Status(applied));
+        script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
+        assert_eq!(script.world.clients.told_to_retry, refused, "an acked payment's status was refused");
+    });
+}
+
 /// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
 #[test]
 fn a_follower_that_is_behind_says_nothing_of_a_payment() {
