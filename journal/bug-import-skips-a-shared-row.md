@@ -31,3 +31,5 @@ new last steps failed before. The message told everybody who repeats a file to a
 The deployment guide promised a refusal for every file that may need a name, and now says which are refused.
 
 The changed test is as strict: the flag names the set that the file had before, and the refusal without it has its own test.
+
+A second reviewer read the stricter rule. A rerun after a crash, or of a file that has grown, is refused only if the set has a mint that the file lacks, as when two files were imported without names. Nothing is minted then, and `--set default` goes on.

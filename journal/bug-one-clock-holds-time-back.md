@@ -21,3 +21,7 @@ The directory also sends the second slowest of all nodes' clocks, and a leader t
 
 The directory sends it only if there are at least four nodes, all are up, and the slowest shares its zone with another. Otherwise the slow clock might be the only right one that two wrong zones have left.
 The median cannot break the tie, since two wrong zones of three take it with them.
+
+## Review
+
+An independent reviewer read the rule, and found no fault. The second slowest clock is ahead only if every clock but one is, a late copy of it can only be too early, and both majority limits on ledger time still apply.

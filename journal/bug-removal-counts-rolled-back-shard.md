@@ -16,3 +16,7 @@ Such a shard keeps its leader and its replicas stay current, so [the rule for gi
 ## The fix
 
 A replica that knows that it contradicts the archive reports that it is not dependable. Until its first upload has shown that, it still counts.
+
+## Review
+
+An independent reviewer read the change, and found no fault. Only the rule for giving up a disk reads the flag, so the change can only make a removal wait or be refused.
