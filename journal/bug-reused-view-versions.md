@@ -31,3 +31,6 @@ By reading, the skip cannot loop, and deletes no replica, since a route is merge
 A former member that leads on old disks can still overtake the true directory, if a node that takes it for a member is ahead of it. The true directory then passes that version in turn. No test shows this.
 
 The first test now also runs with only the absent node ahead, and its nodes restart when the directory goes back. Its assertion is unchanged.
+
+A further reviewer read the single entry and the revocation that keeps its place. Every fact moves beyond the node's version, so one entry is enough and none follows it. By reading, they found one narrow gap. If the directory skips while
+a revocation is being awaited, and its facts fill more than one update, a node can pass the revocation's version one update before it drops the token. The rewritten test's first case is the old one, with the other nodes restarted.
