@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_known_bug::known_bug;
 use tollgate_ledger::UploadOutcome;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
@@ -80,28 +81,40 @@ fn queries_for_a_dead_shard_do_not_pile_up() {
     });
 }
 
-/// The leader is dead, and a follower that has restarted waits for it. So two of three are connected, and none leads.
+/// The leader is dead, and a follower that has restarted waits for it. So two of three are connected, and none leads. The
+/// other follower lacks the last payment, and a node is asked for that in a burst, and then at this rate. Returns whether
+/// it refuses the status of an earlier payment.
+fn is_refused_among_futile_queries(script: &mut AttackScript, per_turn: usize) -> bool {
+    let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
+    let applied = script.pay(leader);
+    script.wait(REQUEST_DEADLINE);
+    script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
+    let unknown = script.pay(leader);
+    [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+    script.wait(REQUEST_DEADLINE);
+    let before = script.world.clients.told_to_retry;
+    (0..2000).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
+    script.wait_for("the refusals", |script| script.world.clients.calls.is_empty());
+    script.world.start(script.server(other));
+    for _ in 0..1200 {
+        script.wait(TURN);
+        (0..per_turn).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
+    }
+    script.ask(asked, ClientRequest::Status(applied));
+    script.wait_for("the answers", |script| script.world.clients.calls.is_empty());
+    assert!(!script.has_leader(SHARD), "the script needs a shard without a leader");
+    script.world.clients.told_to_retry - before != 2000 + 1200 * per_turn as u64
+}
+
 #[test]
 fn a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer() {
-    run(0, |script| {
-        let ([leader, other, laggard], [asked, ..]) = (script.members(), script.outsiders::<3>());
-        let applied = script.pay(leader);
-        script.wait(REQUEST_DEADLINE);
-        script.world.cuts.push(Cut { from: vec![leader], to: vec![laggard], only: Some(SHARD) });
-        let unknown = script.pay(leader);
-        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
-        script.wait(REQUEST_DEADLINE);
-        (0..2000).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
-        script.wait_for("the refusals", |script| script.world.clients.calls.is_empty());
-        script.world.start(script.server(other));
-        script.wait(4 * REQUEST_DEADLINE);
-        assert!(!script.has_leader(SHARD), "the script needs a shard without a leader");
+    assert!(!run(0, |script| is_refused_among_futile_queries(script, 0)), "an acked payment was refused");
+}
 
-        let refused = script.world.clients.told_to_retry;
-        script.ask(asked, ClientRequest::Status(applied));
-        script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
-        assert_eq!(script.world.clients.told_to_retry, refused, "an acked payment's status was refused");
-    });
+#[test]
+fn a_follower_answers_among_many_queries_that_it_cannot_answer() {
+    let is_refused = run(0, |script| is_refused_among_futile_queries(script, 20));
+    known_bug("statuses-crowded-out", "was refused", || assert!(!is_refused, "an acked payment was refused"));
 }
 
 /// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
