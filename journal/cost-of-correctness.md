@@ -22,3 +22,9 @@ Six nodes and the load shared one 32-core EPYC that ran nothing else. These are 
 `disk_bytes_per_payment` counts neither the copies of the log's writes nor the archive. Each of those doubles what it copies, but we have not measured the sum.
 
 The host was busier during the first and third runs of 2639f35, so the second is the fairest. So 200,000 a second no longer holds within 100 ms on this machine.
+
+## Under overload
+
+In the independent checker's schedule `overload`, six nodes share one core, and clients resend without a budget. In one run of each version, 5bd5ce6 had acked
+95,000 payments after 75 s, and f27bd9e 153,000. Its backlog was gone about a minute later than f27bd9e's, which was past the checker's limit for recovery. No answer was
+wrong, and every request was answered in the end. We have not found which fix costs so much more here than above.

@@ -17,6 +17,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
 - [Disks that go back to a moment in an outage of the archive can spend coins twice](bug-old-disks-in-an-outage.md)
 - [A member of the directory on an old disk can confirm a revoked token](bug-old-voter-confirms-revoked-token.md)
+- [A payment that waited for a held coin is told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [A cluster that is restored from a backup cannot be brought back](bug-restore-has-no-way-out.md)
 - [A machine that is reverted with its memory votes as if it had forgotten nothing](bug-reverted-memory.md)
@@ -25,6 +26,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A shard that is hours behind, with a silent voter and a slow clock, refuses every payment](bug-slow-clock-after-outage.md)
 - [A snapshot can use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
+- [Queries that no follower can answer crowd out those that one can](bug-statuses-crowded-out.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [A node that alone was ahead of a directory that went back can miss a revocation](bug-unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody reads stay damaged for long](bug-unread-damage.md)

@@ -415,35 +415,57 @@ impl Validator {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_payment::PaymentStatus;
+    use tollgate_known_bug::known_bug;
+    use tollgate_payment::{Amount, Draft, Output, PaymentStatus, SecretKey};
     use tollgate_topology::Membership;
 
     use super::*;
 
-    /// Asks for a status that the home has forgotten, and returns the tag of the query that goes to the archive.
-    fn ask_about_an_old_payment(validator: &mut Validator, now: Now, tag: u8) -> u64 {
-        validator.ask(now, tag.into(), ClientId(1), ClientRequest::Status(PaymentId([tag; 32])));
+    fn beside_one_shard() -> Validator {
+        let (group, leader, membership) =
+            (GroupId::shard(0, 0), Some(NodeId(1)), Membership::founding([NodeId(1)]));
+        let map = RangeMap::new([Route { group, range: IdRange::ALL, membership, term: 1, leader }]);
+        Validator::new(Now::ZERO, Timestamp::default(), 1, map, ValidatorTuning::default())
+    }
+
+    /// Gives this reply to every request that is waiting to be sent.
+    fn reply_to_all(validator: &mut Validator, now: Now, reply: ShardReply) {
         let mut sent = Vec::new();
         validator.dispatch(now, None, |_, dispatch| sent.push(dispatch));
         for dispatch in sent {
             if let Dispatch::Requests { group, requests, .. } = dispatch {
-                validator.take_replies(
-                    now,
-                    group,
-                    requests.iter().map(|it| (it.call, ShardReply::TooOld)).collect(),
-                );
+                validator.take_replies(now, group, requests.iter().map(|it| (it.call, reply)).collect());
             }
         }
+    }
+
+    /// Asks for a status that the home has forgotten, and returns the tag of the query that goes to the archive.
+    fn ask_about_an_old_payment(validator: &mut Validator, now: Now, tag: u8) -> u64 {
+        validator.ask(now, tag.into(), ClientId(1), ClientRequest::Status(PaymentId([tag; 32])));
+        reply_to_all(validator, now, ShardReply::TooOld);
         validator.take_archive_queries().pop().expect("the archive is asked").0
     }
 
     #[test]
+    fn a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held() {
+        let output =
+            Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
+        let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
+        let payment = Draft::transfer(vec![coin], vec![output]).seal().unwrap();
+        let mut validator = beside_one_shard();
+        validator.ask(Now::ZERO, 1, ClientId(1), ClientRequest::Submit(payment));
+        let parked = ShardReply::Parked { for_parent: false };
+        reply_to_all(&mut validator, REQUEST_DEADLINE - Duration::from_millis(100), parked);
+        validator.tick(REQUEST_DEADLINE);
+        let reason = validator.output.responses[0].1.retry().map(|retry| retry.reason);
+        known_bug("overloaded-for-a-held-coin", "Overloaded", || {
+            assert_eq!(reason, Some(RetryReason::InputHeld))
+        });
+    }
+
+    #[test]
     fn a_late_answer_from_the_archive_does_not_go_to_another_payment() {
-        let (group, leader, membership) =
-            (GroupId::shard(0, 0), Some(NodeId(1)), Membership::founding([NodeId(1)]));
-        let map = RangeMap::new([Route { group, range: IdRange::ALL, membership, term: 1, leader }]);
-        let mut validator =
-            Validator::new(Now::ZERO, Timestamp::default(), 1, map, ValidatorTuning::default());
+        let mut validator = beside_one_shard();
         let first = ask_about_an_old_payment(&mut validator, Now::ZERO, 1);
         let later = Duration::from_secs(3600);
         validator.tick(later);
