@@ -218,3 +218,115 @@ Both claims began just as one of their shards lost its leader for 2.8 s. Both we
 The logs do not show which write was late. Neither shard handed over for slowness meanwhile, so we do not blame the trial fix.
 
 The new judgement has one blind spot. `old_claims` omits a claim while its live holder is given extra time, and no figure shows such a claim apart from the waits. In the runs of c55f958, no claim was first listed later than at 7.4 s.
+
+## The check against the list of promises
+
+Somebody who wrote none of the code listed [the promises](../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 27
+while the bugs were being fixed. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
+every request and answer, ends with an audit of payments, coins, the feed and the archive, and judges the record against P1 to P15. **It does not check P16 to P21.**
+
+**At f27bd9e, 26 of the 56 schedules that ran broke a promise. In their latest runs, 9 of 65 do.** Seven of those show bugs that were already known, and [two are new](#two-schedules-that-passed-at-f27bd9e-now-fail).
+Two still spend coins twice: `old-in-outage` did so 14,814 times, and `vouched-twin` 93 times before its audit was cut short. Only 20 schedules ran on the last commit that was checked.
+
+Each verdict is that of one run, and no run was repeated on the same code to make it pass. A link leads to the bug that the schedule aims at; we did not trace every failure at f27bd9e to it.
+
+- **Kept by refusing** means that most of some shard's disks went back in time, and the cluster gave no wrong answer but served nothing more. The list allows that.
+- **Audit cut short** means that shards did not answer, so the closing spends were skipped. More may have been broken.
+- **†** marks a starved host: other programs took over a quarter of the run's cores. That can explain a broken P3b, P4b, P10, P13 or P15, and no other.
+- **Not run** appears only at f27bd9e, for schedules that were written later. The commits, oldest first, are 06356b8, 3be80f1, 15de2d9, 8ee86f1, 5bd5ce6 and 79912c2. No later one was checked.
+
+| schedule | fault | at f27bd9e | latest verdict | at |
+| --- | --- | --- | --- | --- |
+| `alarm-dead-ids` | Two holders of a shard start once without their disks, and the operator does what the alarms say. | broke P3b, P4b, P7, P8, P10, P12, P13 † ([bug](bug-disk-said-to-be-gone.md)) | kept † | 3be80f1 |
+| `alarm-dead-ids-long` | The same, with 9 s without each disk. | not run | kept † | 3be80f1 |
+| `archive-copy-each` | Each node writes to its own copy of the archive, and the copies are thrown away. | broke P7, P12 ([bug](bug-trimming-into-copies.md)) | kept | 5bd5ce6 |
+| `archive-copy-one` | One zone writes to a copy of the archive, which is thrown away. | kept | kept | 5bd5ce6 |
+| `archive-copy-staggered` | Two zones share a copy of the first store, and later one of the second. | not run | kept | 5bd5ce6 |
+| `archive-copy-two` | Two zones share a copy of the whole archive, which is thrown away. | broke P4b, P7, P12, P13 ([bug](bug-trimming-into-copies.md)) | kept | 79912c2 |
+| `archive-lost-file` | One store loses a segment and a sealed file. | broke P4b, P7, P12, P13 ([bug](bug-one-store.md)) | kept | 5bd5ce6 |
+| `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | kept † | 15de2d9 |
+| `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | 5bd5ce6 |
+| `clock-one` | One node's clock, or one zone's, is far off while other zones fail. | kept | kept † | 5bd5ce6 |
+| `clock-skew` | Two clocks of some shards are off by seconds. | kept | kept | 5bd5ce6 |
+| `clock-two-ahead` | Two zones' clocks are an hour ahead for 40 s. | broke P11 ([bug](bug-two-clocks-ahead.md)) | kept | 79912c2 |
+| `crashes` | A node, a zone, two zones and then all nodes are killed. | kept | kept | 79912c2 |
+| `damage-log` | Bits flip in the logs of one zone, and later of another, which alone hold some acks. | kept | kept | 5bd5ce6 |
+| `damage-running` | Checkpoints rot on running nodes while a zone needs snapshots. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-damage-costs-every-replica.md)) | kept | 79912c2 |
+| `damage-spool` | Bits flip in the spool pages of two zones while the archive is down. | broke P5, P6, P7, P8, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | kept † | 8ee86f1 |
+| `damage-stopped` | Every node starts with a damaged or missing checkpoint, each of a different shard. | broke P7, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | kept | 5bd5ce6 |
+| `damage-two-logs` | Every node of two zones starts with one flipped bit in its log. | not run | kept | 79912c2 |
+| `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-empty-disk-and-restart.md)) | broke P7, P8, P12, P13, audit cut short ([bug](bug-empty-disk-and-restart.md)) | 79912c2 |
+| `empty-disk` | As `old-disk`, with empty disks. Then a zone loses its disks during splits. | kept | kept | 5bd5ce6 |
+| `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | kept † | 8ee86f1 |
+| `false-vouch` | An operator vouches for an old disk while the only other holder of some acks is down. | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([bug](bug-old-majority.md)) | kept | 79912c2 |
+| `five` | Of five replicas, two die, two are cut off, and two come back on old disks. | kept | kept | 79912c2 |
+| `hung-follower` | One node's syncs hang for long under a heavy load. | kept † | kept | 5bd5ce6 |
+| `hung-leader` | A node's syncs hang just as its shards are split. | broke P3b, P10 † ([bug](bug-hung-leader.md)) | kept | 79912c2 |
+| `leader-cut` | A node reaches its partners, but not the homes of the claims that it must resolve. | broke P3b, P10 † ([bug](bug-only-leaders-resolve-claims.md)) | kept | 79912c2 |
+| `machine-id` | One holder has missed acks, one has an old disk, and one has a new machine ID. | broke P7, P8, P12, P13 † ([bug](bug-copy-discarded-too-soon.md)) | kept † | 8ee86f1 |
+| `moves` | Nodes join and leave while others are killed or go back in time. | kept | kept | 79912c2 |
+| `namesakes` | Two empty machines start under the names of running nodes. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | kept † | 3be80f1 |
+| `old-after-move` | Three drained nodes come back on disks from before the drain, cut off from the rest. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-revived-shard-never-stops.md)) | kept | 79912c2 |
+| `old-all` | Every node comes back on an old disk. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | kept by refusing † | 5bd5ce6 |
+| `old-disk` | One of two zones that hold some acks comes back on old disks while the other is paused. | kept | kept | 5bd5ce6 |
+| `old-in-outage` | As `old-majority`, with disks that go back to a moment in an outage of the archive. | not run | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-disks-in-an-outage.md)) | 5bd5ce6 |
+| `old-majority` | Two zones come back on old disks, and the third had been cut off. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | kept by refusing | 79912c2 |
+| `old-statuses` | A client asks for 20,000 statuses of old payments a second. Nothing fails. | broke P4b ([bug](bug-old-statuses-refused.md)) | kept | 79912c2 |
+| `old-two` | Two zones come back on old disks, and the third was up throughout. | kept | kept by refusing | 5bd5ce6 |
+| `old-window` | As `old-majority`, with disks that go back by about half a second. | broke P1, P2, P4a, P6, P7, P9, P12 † ([bug](bug-last-second.md)) | kept by refusing | 5bd5ce6 |
+| `old-with-store` | As `old-majority`, and the first store goes back too. | not run | kept by refusing | 5bd5ce6 |
+| `overload` | All nodes share one core, get twice what it can take, and one dies. | kept | broke P3b, P10, P12, P13 ([cost](cost-of-correctness.md#under-overload)) | 79912c2 |
+| `overload-links` | As `overload`, but it is the links between zones that are too small. | broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | 5bd5ce6 |
+| `partitions` | Cuts that lose packets silently, and pauses. Twice, no shard has a majority. | kept | kept | 5bd5ce6 |
+| `partner-down` | A zone restarts while another is down. The second time, an operator vouches truthfully. | kept | kept | 5bd5ce6 |
+| `power` | Power cuts lose the unsynced writes of a zone, and then of all nodes. | kept | kept | 79912c2 |
+| `quiet` | No fault, and every kind of request. | kept | kept | 79912c2 |
+| `reboot-in-outage` | Every machine loses power while the archive is down. | not run | broke P13 † ([bug](bug-reboot-in-an-outage.md)) | 15de2d9 |
+| `reboot-store-lost` | Every machine loses power after the first store is lost. | not run | kept † | 15de2d9 |
+| `remove-in-repair` | A holder is removed, a second reboots during the repair, and the operator tries to remove it too. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-remove-destroys-shards.md)) | kept † | 3be80f1 |
+| `remove-needed` | The operator tries to remove two holders of a shard that are down with sound disks. | kept † | broke P10 ([bug](bug-overloaded-for-a-held-coin.md)) | 5bd5ce6 |
+| `restart-in-outage` | Every process restarts on a sound disk while the archive is down. | kept † | kept | 5bd5ce6 |
+| `routine` | A rolling restart, growing and shrinking, as the documents describe them. | kept | kept | 5bd5ce6 |
+| `slow-250` | Every sync takes 250 ms, and nodes die in turn. | kept | kept | 5bd5ce6 |
+| `slow-400` | Every sync takes 400 ms, and nodes die in turn. | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | 5bd5ce6 |
+| `slow-survivor` | A node dies, and a partner gets too little processor time. | kept | kept | 5bd5ce6 |
+| `snapshot` | A zone dies just as another returns that needs snapshots. | kept | kept | 5bd5ce6 |
+| `splits` | Shards split again and again while zones lose power, freeze and are killed. | kept | kept | 5bd5ce6 |
+| `stalled-disk` | The syncs of one node hang, and later those of a zone. | kept | kept | 5bd5ce6 |
+| `stand-in` | A copy of a hung node starts in its place. Then the copy hangs, and the first wakes. | kept | kept | 5bd5ce6 |
+| `starved` | Twelve busy programs share the nodes' one core, and a node dies. | kept | kept | 79912c2 |
+| `store-copy` | Two zones share a copy of the first store, and then each node has its own copy of the second. | not run | kept † | 8ee86f1 |
+| `store-hung` | The mount of each store hangs in turn, and then both hang in one zone. | kept | kept † | 06356b8 |
+| `store-lost` | Each store in turn is lost whole, and is copied back from the other. | broke P4b, P7, P12, P13 † ([bug](bug-one-store.md)) | kept | 79912c2 |
+| `store-rot` | Files are damaged in the first store, and others are lost from the second. | not run | kept † | 8ee86f1 |
+| `twins` | Clones of a hung zone take payments, and the first processes then wake beside a zone that missed them. | kept | kept | 79912c2 |
+| `unmounted-two` | Two holders of a shard start together without their disks, and then get them back. | broke P3b, P4b, P7, P8, P10, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | kept † | 3be80f1 |
+| `vouched-twin` | Clones of a hung zone are vouched for, and the first processes wake beside a zone that was cut off. | broke P2, P4a, P5, P6, P7, P8, P9, P12, P13 ([bug](bug-vouched-twin.md)) | broke P1, P2, P3b, P4a, P4b, P5, P6, P7, P8, P9, P10, P12, P13, audit cut short ([bug](bug-vouched-twin.md)) | 5bd5ce6 |
+
+### Two schedules that passed at f27bd9e now fail
+
+Neither gave a wrong answer or lost data, and both first failed on a host that was not starved. Neither is fixed.
+
+**`overload` accepts fewer payments, and [recovers later](cost-of-correctness.md#under-overload).** On 5bd5ce6 it broke P13: the backlog of resent payments lasted until about 100 s after the load had ended, and the audit's first look-ups timed out behind it.
+All later requests were answered. We did not find the change that caused this. The nodes' one core now also writes marks and a second store, but that is a guess.
+
+| code | acks in the first 75 s | requests open at 70 s | verdict |
+| --- | --- | --- | --- |
+| f27bd9e, run again for comparison | 152,789 | 669,200 | kept |
+| 5bd5ce6 | 95,460 | 1,579,478 | broke P13 |
+| 79912c2 | 80,755 | 1,265,627 | broke P3b, P10, P12, P13 |
+
+In the last run a claim lasted 18.4 s, and the cluster was slow until the end. The nodes' core also served the machine's disk interrupts in that run, so it does not show that the code had become worse again.
+
+**`remove-needed` broke P10, with [one answer](bug-overloaded-for-a-held-coin.md).** A valid spend waited for a coin whose holder's home had no majority, which is excused. Six tries were told `input_held`, but one was told `overloaded` by a cluster
+that was not. The spend was accepted as soon as the majority was back. `machine-id` showed the same once on 3be80f1. Nothing is known to have fixed that, so its later pass is probably chance.
+
+### What the table does not show
+
+- `old-window` passed because a mark happened to be later than the old disks. [The window](bug-last-second.md) is still open.
+- `old-two` went on serving at f27bd9e, since the third zone happened to hold every ack. The shards cannot know that, and now wait for an operator.
+- From 06356b8 on, each node has two stores of the archive, where f27bd9e had one. A fault of the archive hits both, unless its line names one. The loss of the same file from both stores was not run.
+- The P5 and P6 of `damage-spool` at f27bd9e came from a fault of the checker, which has been corrected. That run also had an earlier form of the schedule, with half the load.
+- `store-rot` broke P7 on 06356b8, since a flipped bit was still in one store after about 70 s, although every answer was right. The schedule now reads only the other store, so it no longer shows [that bug](bug-unread-damage.md).
+- `archive-copy-two` still lost records on 06356b8, and `damage-two-logs` [stalled 12 shards](bug-flipped-bit-in-log-structure.md) on 3be80f1. Both passed after later fixes. `store-lost` broke P10 on 06356b8, on a starved host.
+- `damage-log`, `hung-follower`, `restart-in-outage` and `store-hung` also passed at f27bd9e, so they prove no fix.
