@@ -23,6 +23,8 @@ A load and a batch of the scenario's clients record their open requests however 
 `overload` stops when the cluster could not finish the surge, and says that the capacity may be wrong. The first violations are printed as
 they are recorded, so their text cannot be lost again.
 
+The same command on one shared core now reports only what is true there: that the cluster could not finish the surge, and that requests were still open a minute after the load.
+
 ## Review
 
 An independent reviewer read the change. A batch is recorded exactly once, when it is dropped, and the new condition in `overload` only adds a way to fail. No test was eased.
