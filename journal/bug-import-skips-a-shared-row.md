@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set`.
-- **Cost:** A file from which an imported row has been removed needs `--set default`. So does the repeat of one of several files that had no name.
+- **Cost:** Every import needs `--set`.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Since [a row's mint depends only on the row and its set](bug-import-mints-twice.
 Without `--set`, an import stops before its first mint if some of its rows are minted, and the set has mints that are not in the file. Only the operator knows whether that is a new version of
 a file or another file, and the message gives the flag for each. A file that has grown, been reordered or been interrupted still needs no flag, unless another file has gone into its set.
 
-[Two cases look exactly like a repeat,](bug-import-takes-a-file-for-a-repeat.md) and are not refused.
+[Two cases look exactly like a repeat,](bug-import-takes-a-file-for-a-repeat.md) so this rule has since given way to a simpler one: every import needs `--set`.
 
 ## Changed tests
 

@@ -1,9 +1,8 @@
 # `import` takes another file for a repeat if it has every row that has been imported
 
-- **Outcome:** Not reached.
-- **Test:** `a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole`, expected to fail.
-- **Cost:** None.
-- **Still open:** If two files of different coins are imported without the names in `--set` that the deployment guide asks for, a row that is in both is minted only once, and `import` reports success. That happens if the second file has every row of the first, or if both begin at the same time.
+- **Outcome:** Fixed.
+- **Test:** `a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole`.
+- **Cost:** Every import needs `--set NAME`, so a command line without it now fails, and says what to add.
 
 ## How it showed
 
@@ -14,4 +13,15 @@ The command does say how many rows had been minted before. Files that begin at t
 
 [A row's mint depends only on the row and its set.](bug-import-mints-twice.md) So the feed shows the same as if the first file had grown, or the second had been interrupted, and both of those must mint the row once.
 
-No rule can tell these apart from the feed and the rows. The fix that is left is to make `--set` compulsory, so that the operator always says which is meant. That would break every command line that imports a single file, and was not done.
+No rule can tell these apart from the feed and the rows.
+
+## The fix
+
+`--set` has no default, and may not be empty. The operator therefore always says whether a file is a repeat or holds other coins. The rule that refused some files without a name is deleted.
+
+We considered naming the set after the file. Two files called `coins.csv` would still have lost a row, and two copies of one file, imported at once, would have been minted twice.
+
+## Changed tests
+
+The tests of `import` in `commands.rs` and `late_clients.rs` now name their set, with the same assertions. This bug's own test names the first file's set, since it could not be imported otherwise.
+It now demands the refusal of the second, where it used to allow either a refusal or a whole import.

@@ -7,7 +7,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
 use tollgate_client::CoinState;
-use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 
 use crate::support::{EXPIRY, TestCluster, eventually, to};
@@ -19,6 +18,14 @@ fn tollgate(cluster: &TestCluster, args: &str) -> Command {
     let mut command = cluster.local.command();
     command.current_dir(cluster.local.dir()).args(args.split(' '));
     command
+}
+
+/// Writes a file with a coin of Alice's for each amount, and returns the command that imports it.
+fn import_rows(cluster: &TestCluster, file: &str, amounts: &[u64], flags: &str) -> Command {
+    let rows: String =
+        amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
+    fs::write(cluster.local.dir().join(file), rows).unwrap();
+    tollgate(cluster, &format!("import {file}{flags}"))
 }
 
 fn json_of(mut command: Command) -> Value {
@@ -35,13 +42,13 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
     fs::write(path("good.csv"), &rows).unwrap();
     fs::write(path("bad.csv"), rows + "nobody,5\n").unwrap();
 
-    let refusal = tollgate(&cluster, "import bad.csv").output().unwrap();
+    let refusal = tollgate(&cluster, "import bad.csv --set all").output().unwrap();
     assert!(!refusal.status.success());
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("line 1002: that is not an address"));
     assert_eq!(cluster.audit().await.minted, 0);
 
     let import = || {
-        assert_eq!(json_of(tollgate(&cluster, "import good.csv --json"))["total"], "1501");
+        assert_eq!(json_of(tollgate(&cluster, "import good.csv --set all --json"))["total"], "1501");
         fs::read_to_string(path("good.coins.csv")).unwrap()
     };
     let ids = std::thread::scope(|scope| {
@@ -70,58 +77,50 @@ async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
 #[tokio::test]
 async fn a_row_is_minted_once_whatever_its_place_and_its_neighbours() {
     let cluster = TestCluster::start().await;
-    let import = async |amounts: &[u64], flags: &str| {
-        let rows: String =
-            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
-        fs::write(cluster.local.dir().join("rows.csv"), rows).unwrap();
-        json_of(tollgate(&cluster, &format!("import rows.csv --json{flags}")));
+    let import = async |amounts: &[u64], set: &str| {
+        json_of(import_rows(&cluster, "rows.csv", amounts, &format!(" --json --set {set}")));
         let ids = fs::read_to_string(cluster.local.dir().join("rows.coins.csv")).unwrap();
         (cluster.audit().await.minted, BTreeSet::from_iter(ids.lines().skip(1).map(String::from)))
     };
-    let first = import(&[1, 10, 10, 100], "").await;
+    let first = import(&[1, 10, 10, 100], "one").await;
     assert_eq!((first.0, first.1.len()), (121, 4));
-    assert_eq!(import(&[10, 100, 1, 10], "").await, first);
+    assert_eq!(import(&[10, 100, 1, 10], "one").await, first);
 
-    let (minted, ids) = import(&[1000, 10, 10, 10, 1], " --set default").await;
+    let (minted, ids) = import(&[1000, 10, 10, 10, 1], "one").await;
     assert_eq!((minted, ids.intersection(&first.1).count()), (1131, 3));
-    assert_eq!(import(&[10], " --set another").await.0, 1141);
+    assert_eq!(import(&[10], "another").await.0, 1141);
 }
 
 #[tokio::test]
 async fn a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set() {
     let cluster = TestCluster::start().await;
     let import = async |amounts: &[u64], flags: &str| {
-        let rows: String =
-            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
-        fs::write(cluster.local.dir().join("rows.csv"), rows).unwrap();
-        let output = tollgate(&cluster, &format!("import rows.csv{flags}")).output().unwrap();
+        let output = import_rows(&cluster, "rows.csv", amounts, flags).output().unwrap();
         (output.status.success(), cluster.audit().await.minted)
     };
-    assert_eq!(import(&[1, 10], "").await, (true, 11));
-    assert_eq!(import(&[1, 10, 100], "").await, (true, 111), "a file that has grown");
-    assert_eq!(import(&[1000], "").await, (true, 1111), "a file that shares no row");
+    assert_eq!(import(&[1, 10], " --set first").await, (true, 11));
+    assert_eq!(import(&[1, 10, 100], " --set first").await, (true, 111), "a file that has grown");
+    assert_eq!(import(&[1000], " --set first").await, (true, 1111), "a file that shares no row");
     assert_eq!(import(&[10, 10_000], "").await, (false, 1111), "the row of 10 may be another coin");
     assert_eq!(import(&[10, 10_000], " --set second").await, (true, 11_121));
     assert_eq!(import(&[100], "").await, (false, 11_121), "a file whose every row may be another coin");
-    assert_eq!(import(&[100], " --set default").await, (true, 11_121));
+    assert_eq!(import(&[100], " --set first").await, (true, 11_121));
 }
 
 /// The feed shows the same as if the second file were the first one grown, or had been interrupted.
 #[tokio::test]
 async fn a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole() {
     let cluster = TestCluster::start().await;
-    let import = |name: &str, amounts: &[u64]| {
-        let rows: String =
-            amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
-        fs::write(cluster.local.dir().join(name), rows).unwrap();
-        tollgate(&cluster, &format!("import {name}")).output().unwrap().status.success()
-    };
-    assert!(import("north.csv", &[10]));
-    let owed = if import("south.csv", &[10, 100]) { 120 } else { 10 };
-    let minted = cluster.audit().await.minted;
-    known_bug("import-takes-a-file-for-a-repeat", "a row was left out", || {
-        assert_eq!(minted, owed, "a row was left out")
-    });
+    json_of(import_rows(&cluster, "north.csv", &[10], " --json --set default"));
+    for flags in ["", " --set="] {
+        let refusal = import_rows(&cluster, "south.csv", &[10, 100], flags).output().unwrap();
+        assert!(!refusal.status.success(), "a row was left out");
+        assert!(String::from_utf8_lossy(&refusal.stderr).contains("--set"));
+        assert_eq!(cluster.audit().await.minted, 10);
+    }
+    json_of(import_rows(&cluster, "south.csv", &[10, 100], " --json --check"));
+    json_of(import_rows(&cluster, "south.csv", &[10, 100], " --json --set south"));
+    assert_eq!(cluster.audit().await.minted, 120);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use csv::{ByteRecord, ReaderBuilder, Trim};
 use indicatif::HumanCount;
 use serde_json::json;
@@ -19,10 +20,14 @@ use crate::once::{ImportRows, Ladder};
 use crate::progress::bar;
 
 const MOST_ERRORS_SHOWN: usize = 20;
+/// There is no default, because a repeat and a file of other coins can have the same rows.
+const NEEDS_A_SET: &str = "nothing was imported, because these coins need a name: add `--set NAME`.
+  If this file has been imported before, in part or in another version, give the name that it had then. Its rows are then not minted again.
+  If all its rows are new coins, give a name that no import has had.";
 
 /// Load an existing set of coins in bulk
 ///
-/// Nothing is minted unless every row is good. A row that has been imported is never minted again, whatever its place
+/// Nothing is minted unless every row is good. A row of a set is minted once, whatever its place
 /// in the file and whatever other rows are there. So an import that was interrupted, or whose file has grown, is simply
 /// repeated: at any later time, from any machine, even while the first is running. Identical rows of one file are
 /// different coins. A row whose owner or amount has been changed is a new row, and its old coin remains.
@@ -32,10 +37,10 @@ const MOST_ERRORS_SHOWN: usize = 20;
 pub struct Args {
     /// A CSV file with a row for each coin: the owner's address or public key, and the amount. It may have a header
     file: PathBuf,
-    /// The name of this set of coins. Give each file of a set that comes in parts a name of its own, or a row that is
-    /// in two of them is minted only once. Under another name, every row is minted again. Without this flag the name
-    /// is `default`, and a file that has some rows of earlier imports, and lacks others of theirs, is refused
-    #[arg(long, value_name = "NAME")]
+    /// The name of this set of coins, which every import needs. Repeat an import under the name that it had: under
+    /// another, every row is minted again. Give files of different coins different names: under one, a row that is in
+    /// both is minted only once
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
     set: Option<String>,
     /// Where to write the rows with their coin IDs [default: FILE with the extension .coins.csv]
     #[arg(long, value_name = "FILE")]
@@ -65,10 +70,11 @@ pub async fn run(args: Args) -> Result<()> {
     let (coins, mut earlier) = (outputs.len() as u64, None);
     let coins_out = args.coins_out.clone().unwrap_or_else(|| args.file.with_extension("coins.csv"));
     if !args.check {
+        let set = args.set.as_deref().context(NEEDS_A_SET)?;
         let same_file = coins_out.canonicalize().ok() == Some(args.file.canonicalize()?);
         ensure!(!same_file, "the coin IDs would overwrite the file that is being imported");
         let (issuer, ledger) = (args.issuer.key()?, args.connect.client()?.ledger().await?);
-        let (mut rows, progress) = (ImportRows::new(args.set.as_deref(), outputs)?, bar("Importing", coins));
+        let (mut rows, progress) = (ImportRows::new(set, outputs)?, bar("Importing", coins));
         let mut minter = Minter::connect(&args.connect.endpoints()?, ledger, &issuer, &progress).await?;
         // The last row of a file that is still being written may have lost some digits of its amount.
         ensure!(

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tollgate_payment::{CoinId, Draft, Expiry, Output, Payment, PaymentKind};
@@ -21,8 +21,6 @@ use tollgate_payment::{CoinId, Draft, Expiry, Output, Payment, PaymentKind};
 /// Changing this constant or the next would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
 const SET_DOMAIN: &[u8] = b"tollgate/import/v2";
-/// The set of rows that are given none.
-const DEFAULT_SET: &str = "default";
 /// The rest of a group is signed in vain when its rung passes. So groups begin small at each rung, and double.
 const SMALLEST_GROUP: usize = 1 << 10;
 const LARGEST_GROUP: usize = 1 << 18;
@@ -49,10 +47,6 @@ pub struct ImportRows {
     rows: Vec<Row>,
     /// The reference of all the set's mints.
     set: [u8; 32],
-    /// Whether the caller named the set, and so has said which earlier imports were of the same coins.
-    is_named: bool,
-    /// Whether the set has a mint that is none of these rows.
-    set_has_other_rows: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -77,7 +71,7 @@ impl Row {
 }
 
 impl ImportRows {
-    pub fn new(set: Option<&str>, outputs: impl IntoIterator<Item = Output>) -> Result<Self> {
+    pub fn new(set: &str, outputs: impl IntoIterator<Item = Output>) -> Result<Self> {
         let row = |(position, output): (usize, _)| {
             Ok(Row { output, copy: 0, position: position.try_into().context("too many rows")?, expiry: None })
         };
@@ -86,13 +80,7 @@ impl ImportRows {
         for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
             identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
         }
-        let reference = Sha256::new().chain_update(SET_DOMAIN).chain_update(set.unwrap_or(DEFAULT_SET));
-        Ok(Self {
-            rows,
-            set: reference.finalize().into(),
-            is_named: set.is_some(),
-            set_has_other_rows: false,
-        })
+        Ok(Self { rows, set: Sha256::new().chain_update(SET_DOMAIN).chain_update(set).finalize().into() })
     }
 
     /// Each row with its coin, in the order in which they were given. Every row must have been minted.
@@ -111,24 +99,10 @@ impl ImportRows {
             && payment.output_count() == 1
         {
             let wanted = key(payment.output(0), payment.nonce());
-            match self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())) {
-                Ok(at) => self.rows[at].expiry = Some(payment.expiry()),
-                Err(_) => self.set_has_other_rows = true,
+            if let Ok(at) = self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())) {
+                self.rows[at].expiry = Some(payment.expiry());
             }
         }
-    }
-
-    /// How many rows have been minted. It fails if they may be other coins that look the same. That must come before any
-    /// mint, since afterwards no name is right: the old one leaves those rows out, and a new one mints the rest again.
-    fn minted_earlier(&self) -> Result<u64> {
-        let earlier = self.rows.iter().filter(|row| row.expiry.is_some()).count();
-        ensure!(
-            self.is_named || !self.set_has_other_rows || earlier == 0,
-            "nothing was imported. Earlier imports minted {earlier} of these rows, and also rows that this file lacks.
-  If this file has been imported before, in part or in another version, give `--set` the name that it had then, or `{DEFAULT_SET}` if it had none. Its rows are then not minted again.
-  Only if all its rows are new coins, give it a new name with `--set NAME`. Every row is then minted."
-        );
-        Ok(earlier as u64)
     }
 }
 
@@ -154,7 +128,7 @@ impl Ladder {
     /// `service` must not have read any of the feed yet.
     pub async fn mint_once(self, service: &mut impl MintService, rows: &mut ImportRows) -> Result<u64> {
         let mut complete = catch_up(service, rows, 0).await?;
-        let earlier = rows.minted_earlier()?;
+        let earlier = rows.rows.iter().filter(|row| row.expiry.is_some()).count() as u64;
 
         let (mut next, mut size) = (0, SMALLEST_GROUP);
         loop {
@@ -263,7 +237,7 @@ mod tests {
 
     impl ModelRun<'_> {
         async fn step(&mut self) -> Result<()> {
-            ensure!(self.steps > 0, "killed");
+            anyhow::ensure!(self.steps > 0, "killed");
             self.steps -= 1;
             tokio::task::yield_now().await;
             self.model.borrow_mut().let_time_pass();
@@ -276,7 +250,7 @@ mod tests {
             let mut outputs = Vec::from_iter((0..ROWS).map(row));
             outputs.shuffle(&mut self.model.borrow_mut().random);
             outputs.truncate(count);
-            let mut rows = ImportRows::new(Some("model"), outputs.clone())?;
+            let mut rows = ImportRows::new("model", outputs.clone())?;
             Ladder::new(5).mint_once(&mut self, &mut rows).await?;
             let (listed, coins): (Vec<_>, Vec<_>) = rows.into_coins().map(Result::unwrap).unzip();
             assert_eq!(listed, outputs);
