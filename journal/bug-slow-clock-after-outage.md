@@ -1,9 +1,10 @@
-# A shard that is hours behind, with a silent voter and a slow clock, refuses every payment
+# A shard that is hours behind, with a silent voter and a slow clock, refused every payment
 
-- **Outcome:** Not reached.
-- **Test:** `a_shard_that_is_hours_behind_accepts_payments_with_a_voter_silent_and_a_clock_as_slow`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A shard that has been off for two hours or more, and comes back with one voter missing and one clock as slow, answers `expiry_too_far` until the voter returns or the clock is set.
+- **Outcome:** Fixed.
+- **Test:** `a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow`, in the simulator.
+- **Cost:** The directory's updates are up to nine bytes longer (wire version 20).
+
+It [remains where no other node can say which clock is right](bug-two-clocks-after-outage.md).
 
 ## How it showed
 
@@ -11,13 +12,14 @@ Ledger time and one clock were three hours back, one clock was right, and the th
 
 ## The cause
 
-The shard sees just what it would if its ledger time and the first clock were right, and the second were three hours fast. Following the second would then expire every payment for three hours.
-Admitting the later expiries would let one fast clock make nodes keep payments for as long as it is wrong, which [once used up their files](scattered-expiries.md). Any bound on that leaves this case beyond it.
-So the shard refuses.
+The shard sees just what it would if its ledger time and the first clock were right, and the second were three hours fast. So it believed the second only for an hour.
+We first took this to have no fix. An independent reviewer pointed out that in a larger cluster the other nodes' clocks show which is right.
+
+## The fix
+
+The directory also sends a time that more than half of the running nodes' clocks have reached, and a leader believes the later of its two clocks for an hour past that.
+This only admits expiries. It does not move ledger time, and it admits nothing that the later voter's own clock would refuse.
+
+The median that the directory already sent would not do. In a tie it is the later clock, so with two nodes up, one fast clock would have been believed without limit.
 
 A running shard [no longer drifts into this state](bug-slow-clock-stops-time.md).
-
-## Review
-
-An independent reviewer agrees that no fix is possible in a cluster of three nodes. In a larger one the argument fails, since the other nodes' clocks show which of the two is right, and the directory
-already sends their median. It is used only as an upper limit. Using it to admit expiries has not been tried, so the outcome is no longer "Shown impossible".

@@ -215,9 +215,20 @@ impl ClusterMonitor {
 
     /// The median of the wall clocks of the nodes that are up.
     pub fn median_clock(&self, now: Now) -> Option<Timestamp> {
+        let clocks = self.clocks_in_order(now);
+        clocks.get(clocks.len() / 2).copied()
+    }
+
+    /// A time that more than half of those clocks have reached. In a tie, this is the earlier and the median the later.
+    pub fn majority_clock(&self, now: Now) -> Option<Timestamp> {
+        let clocks = self.clocks_in_order(now);
+        clocks.get(clocks.len().checked_sub(1)? / 2).copied()
+    }
+
+    fn clocks_in_order(&self, now: Now) -> Vec<Timestamp> {
         let mut clocks: Vec<_> = self.nodes.keys().filter_map(|&node| self.wall_clock(now, node)).collect();
         clocks.sort_unstable();
-        clocks.get(clocks.len() / 2).copied()
+        clocks
     }
 
     /// A time that every clock but one has reached, if that one is surely wrong should it be far behind. Two whole zones

@@ -34,7 +34,12 @@ impl WallClocks {
     /// The median of the voters' clocks, or the two bounds on it if some voters are silent.
     pub fn of_voters(&self, now: Now, membership: &Membership) -> VoterClocks {
         if planted(Bug::LeadersClock) {
-            return VoterClocks { slowest: self.own, earliest: self.own, latest: self.own };
+            return VoterClocks {
+                slowest: self.own,
+                earliest: self.own,
+                latest: self.own,
+                ..VoterClocks::default()
+            };
         }
         let readings = || membership.voters().filter_map(|voter| self.reading(now, voter.node));
         let majority_reads = |test: &dyn Fn(Timestamp) -> bool| {
@@ -50,6 +55,7 @@ impl WallClocks {
                 .unwrap_or_default(),
             earliest: earliest.unwrap_or_default(),
             latest: latest.unwrap_or(self.own),
+            of_cluster: Timestamp::ZERO,
         }
     }
 
@@ -118,7 +124,7 @@ mod tests {
     #[test]
     fn a_shard_whose_clocks_are_all_ahead_stays_near_the_median_of_the_cluster() {
         let (right, wrong) = (Timestamp(1 << 50), Timestamp(1 << 51));
-        let clocks = VoterClocks { slowest: wrong, earliest: wrong, latest: wrong };
+        let clocks = VoterClocks { slowest: wrong, earliest: wrong, latest: wrong, of_cluster: right };
         let earliest = |now| limit_to_median(clocks, Some((right, Now::ZERO)), now).earliest;
         assert_eq!(earliest(Now::from_secs(2)), right + Now::from_secs(2) + CLOCK_TOLERANCE);
         assert_eq!(earliest(MEDIAN_CLOCK_LIFE), wrong, "a shard does not depend on the directory");
@@ -132,7 +138,10 @@ mod tests {
         clocks.hear(now, NodeId(2), wrong);
         clocks.forget_silent_nodes(now);
         let read = clocks.of_voters(now, &Membership::founding((0..3).map(NodeId)));
-        assert_eq!(read, VoterClocks { slowest: right + now, earliest: wrong, latest: wrong });
+        assert_eq!(
+            read,
+            VoterClocks { slowest: right + now, earliest: wrong, latest: wrong, of_cluster: Timestamp::ZERO }
+        );
     }
 
     #[test]

@@ -3,22 +3,28 @@
 use std::time::Duration;
 
 use super::Attack;
-use super::script::AttackScript;
+use super::script::{AttackScript, SHARD};
 use crate::mix::Mix;
 use crate::network::NetworkConditions;
+use crate::rng::SimRng;
+use crate::workload::MAX_LIFETIME;
 use crate::world::World;
 
 const HOUR_S: i64 = 3600;
 
-/// All nodes are off for this long by true time, and start with these clocks wrong. Returns how far ledger time is ahead of
-/// true time a minute later.
-fn lead_after_a_restart(outage_s: i64, wrong: &[usize], error_s: i64) -> i64 {
-    let mut world = World::new(0, |rng| Mix {
+fn three_zones(rng: &mut SimRng) -> Mix {
+    Mix {
         conditions: NetworkConditions::steady(),
         zones: 3,
         skew: Duration::ZERO,
         ..Attack::SlowRivals.mix(rng)
-    });
+    }
+}
+
+/// All nodes are off for this long by true time, and start with these clocks wrong. Returns how far ledger time is ahead of
+/// true time a minute later.
+fn lead_after_a_restart(outage_s: i64, wrong: &[usize], error_s: i64) -> i64 {
+    let mut world = World::new(0, three_zones);
     let mut script = AttackScript::set(&mut world);
     script.world.clients.paused = true;
     script.wait_for("a ledger time", |script| script.world.time_checker.is_time_set());
@@ -41,4 +47,35 @@ fn a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage() {
 fn two_zones_that_start_with_their_clocks_ahead_are_not_followed() {
     let lead = lead_after_a_restart(0, &[0, 1, 3, 4], HOUR_S);
     assert!(lead.abs() < 15, "ledger time is ahead by {lead} s");
+}
+
+/// The shard's two voters cannot tell which of their clocks is wrong, but the other three nodes can.
+#[test]
+fn a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow() {
+    const OUTAGE: Duration = MAX_LIFETIME.saturating_mul(3);
+    for [down, slow, right] in [[0, 1, 2], [2, 0, 1]] {
+        let mut world = World::new(0, |rng| {
+            let mut mix = three_zones(rng);
+            mix.settings.max_lifetime_s = MAX_LIFETIME.as_secs() as u32;
+            // A replacement for the voter would bring a third clock.
+            mix.settings.grace_s = 3600;
+            mix
+        });
+        let mut script = AttackScript::set(&mut world);
+        script.world.clients.paused = true;
+        script.wait_for("a ledger time", |script| script.world.time_checker.is_time_set());
+        let voters: [_; 3] = script.members();
+        let [down, slow] = [down, slow].map(|voter| script.server(voters[voter]));
+        (0..6).for_each(|server| script.world.crash(server));
+        script.world.time_switched_off += OUTAGE;
+        script.world.servers[slow].clock_error.jump_s = -(OUTAGE.as_secs() as i64);
+        (0..6).for_each(|server| script.world.start(server));
+        script.wait_for("a leader", |script| script.has_leader(SHARD));
+        script.wait(Duration::from_secs(2));
+        script.world.crash(down);
+        script.wait(Duration::from_secs(15));
+        let now = script.world.true_time();
+        script.world.workload.set_time(now, None);
+        script.pay(voters[right]);
+    }
 }
