@@ -1,9 +1,8 @@
-# A payment that waited for a held coin is told `overloaded`
+# A payment that waited for a held coin was told `overloaded`
 
-- **Outcome:** Not reached.
-- **Test:** `a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A payment that spends its whole deadline waiting for another's claim can be told `overloaded` on an idle cluster, where `input_held` is due. Both mean that it should be sent again.
+- **Outcome:** Fixed.
+- **Test:** `a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held`. `a_payment_that_waits_only_for_its_own_copy_blames_no_rival` and `a_parked_write_is_told_whether_it_waits_for_a_rival_or_for_its_own_copy` guard against the opposite mistake.
+- **Cost:** One more reply between nodes (wire version 20).
 
 ## How it showed
 
@@ -12,5 +11,14 @@ and it was accepted as soon as that majority was back.
 
 ## The cause
 
-We inferred this from the code, and the test shows that it can happen. At the deadline, `Attempt::cause_of_delay` says `input_held` only if a shard has already
-refused the attempt as `Held`. A shard that has only parked the request, or has called the coin contested, does not count.
+We inferred this from the code, and the test shows that it can happen. At the deadline, `Attempt::cause_of_delay` said `input_held` only if a shard had already
+refused the attempt as `Held`. A shard that had only parked the request did not count.
+
+## The fix
+
+`Parked` for a coin now counts too. A leader also parks a write behind a copy of the same payment, where `input_held` would blame a rival that does not exist. It now says `ParkedBehindCopy` of that.
+`Contested` still does not count, since it says only that somebody wanted the coin in the last 20 s. If the coin is held, the dry run that follows is parked.
+
+## Changed tests
+
+The first test's set-up moved into a function that it shares with the second. Its steps and its assertion are the same.

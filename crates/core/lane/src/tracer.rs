@@ -141,7 +141,8 @@ impl Tracer {
     fn close_calls(&mut self, now: Now, is_served_here: bool, to: &Requester, replies: &[(u64, ShardReply)]) {
         for &(call, ref reply) in replies {
             // After `Elsewhere` the caller goes on waiting, for the next leader.
-            let goes_on = matches!(reply, ShardReply::Parked { .. } | ShardReply::NoOffer)
+            let goes_on = reply.is_parked()
+                || *reply == ShardReply::NoOffer
                 || !is_served_here && matches!(reply, ShardReply::Elsewhere);
             let key = CallKey { is_served_here, validator: to.validator, call };
             if !goes_on && let Some(span) = self.calls.remove(&key) {

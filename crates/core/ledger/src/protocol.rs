@@ -251,8 +251,8 @@ pub enum ShardReply {
     Present { output: Output, holder: Option<PaymentId> },
     /// A reply to the read of a coin: it is spent, or never had that owner and amount.
     Spent,
-    /// The write is waiting for a coin or a parent, so its delay does not mean that the shard is slow. Another reply
-    /// follows.
+    /// The write is waiting for a parent, or for a coin that another payment has. So its delay does not mean that the
+    /// shard is slow. Another reply follows.
     Parked { for_parent: bool },
     /// The request should be retried later. An earlier copy of it may still take effect.
     Busy(RetryReason),
@@ -260,6 +260,15 @@ pub enum ShardReply {
     Elsewhere,
     /// The home does not have the Offer, so the whole Commit must be sent. A copy of the Offer may still take effect.
     NoOffer,
+    /// Like `Parked`, but the coin is taken by a copy of the same payment, so no rival is to blame.
+    ParkedBehindCopy,
+}
+
+impl ShardReply {
+    /// Whether it only says that the write is waiting, and another reply follows.
+    pub fn is_parked(&self) -> bool {
+        matches!(self, Self::Parked { .. } | Self::ParkedBehindCopy)
+    }
 }
 
 /// Why an input cannot be taken.

@@ -327,6 +327,11 @@ impl Attempt {
         claims.into_iter().flatten().map(renew)
     }
 
+    /// A shard has parked one of the attempt's writes behind another payment, and may not answer before the deadline.
+    pub(crate) fn note_wait_for_rival(&mut self) {
+        self.met_holder = true;
+    }
+
     /// What to tell the client of an attempt that has run out of time.
     pub(crate) fn cause_of_delay(&self, reason: RetryReason) -> RetryReason {
         match reason {

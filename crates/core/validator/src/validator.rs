@@ -197,6 +197,9 @@ impl Validator {
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, ShardReply)>) {
         let from_leader = replies.iter().any(|(_, reply)| *reply != ShardReply::Elsewhere);
         for (call, reply) in replies {
+            if reply == (ShardReply::Parked { for_parent: false }) {
+                self.note_wait_for_rival(call);
+            }
             let Some((purpose, op)) = self.shard_client.take_reply(now, call, &reply) else { continue };
             if let ShardReply::Dead { floor } = reply {
                 self.tickets.pass(now, floor);
@@ -221,6 +224,13 @@ impl Validator {
         }
         if from_leader {
             self.shard_client.heard(now, group);
+        }
+    }
+
+    fn note_wait_for_rival(&mut self, call: u64) {
+        let purpose = self.shard_client.purpose(call).filter(|it| is_wanted(&self.tasks, it));
+        if let Some(TaskKind::Submit(attempt)) = purpose.map(|it| &mut self.tasks[it.place].work) {
+            attempt.note_wait_for_rival();
         }
     }
 
@@ -415,7 +425,6 @@ impl Validator {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_known_bug::known_bug;
     use tollgate_payment::{Amount, Draft, Output, PaymentStatus, SecretKey};
     use tollgate_topology::Membership;
 
@@ -446,21 +455,28 @@ mod tests {
         validator.take_archive_queries().pop().expect("the archive is asked").0
     }
 
-    #[test]
-    fn a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held() {
+    /// What a client is told if its payment's shard gives this reply just before the deadline, and no other.
+    fn reason_at_the_deadline(parked: ShardReply) -> Option<RetryReason> {
         let output =
             Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
         let payment = Draft::transfer(vec![coin], vec![output]).seal().unwrap();
         let mut validator = beside_one_shard();
         validator.ask(Now::ZERO, 1, ClientId(1), ClientRequest::Submit(payment));
-        let parked = ShardReply::Parked { for_parent: false };
         reply_to_all(&mut validator, REQUEST_DEADLINE - Duration::from_millis(100), parked);
         validator.tick(REQUEST_DEADLINE);
-        let reason = validator.output.responses[0].1.retry().map(|retry| retry.reason);
-        known_bug("overloaded-for-a-held-coin", "Overloaded", || {
-            assert_eq!(reason, Some(RetryReason::InputHeld))
-        });
+        validator.output.responses[0].1.retry().map(|retry| retry.reason)
+    }
+
+    #[test]
+    fn a_payment_that_waits_for_a_claim_until_its_deadline_is_told_input_held() {
+        let reason = reason_at_the_deadline(ShardReply::Parked { for_parent: false });
+        assert_eq!(reason, Some(RetryReason::InputHeld));
+    }
+
+    #[test]
+    fn a_payment_that_waits_only_for_its_own_copy_blames_no_rival() {
+        assert_eq!(reason_at_the_deadline(ShardReply::ParkedBehindCopy), Some(RetryReason::Overloaded));
     }
 
     #[test]

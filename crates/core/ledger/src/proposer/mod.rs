@@ -337,8 +337,16 @@ impl Proposer {
             Err(reply) => return pending.caller.reply(&mut self.replies, reply),
         };
         if is_new {
-            let for_parent = matches!(awaited, Awaited::Parent(_));
-            pending.caller.reply(&mut self.replies, ShardReply::Parked { for_parent });
+            let notice = match reply {
+                ShardReply::Busy(RetryReason::Overloaded) => ShardReply::ParkedBehindCopy,
+                ShardReply::Refused { obstacle: Obstacle::Held { holder }, .. }
+                    if payment_of(&pending.write) == Some(holder) =>
+                {
+                    ShardReply::ParkedBehindCopy
+                }
+                _ => ShardReply::Parked { for_parent: matches!(awaited, Awaited::Parent(_)) },
+            };
+            pending.caller.reply(&mut self.replies, notice);
         }
         self.park(pending, awaited, wait, reply);
     }

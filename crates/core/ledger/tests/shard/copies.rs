@@ -3,7 +3,7 @@
 use tollgate_ledger::{Op, ShardReply, Ticket, Write};
 use tollgate_payment::RetryReason;
 
-use crate::support::{TestLeader, claim, is_claimed, pay, release};
+use crate::support::{TestLeader, claim, commit, is_claimed, pay, release};
 
 #[test]
 fn a_crowded_claim_takes_no_more_tickets_but_the_oldest() {
@@ -37,4 +37,15 @@ fn a_release_is_logged_only_if_its_ticket_is_on_the_claim_or_on_its_way() {
     leader.call(release(coin, 6));
     assert_eq!(leader.shard.stats().writes, before + 2);
     assert_eq!(leader.shard.state().claim_count(), 0);
+}
+
+/// The validator tells its client `input_held` only for the first of these.
+#[test]
+fn a_parked_write_is_told_whether_it_waits_for_a_rival_or_for_its_own_copy() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(1);
+    let (payment, rival) = (pay(coin, 1), pay(coin, 2));
+    assert_eq!(leader.first_reply(commit(&payment, 1)), None);
+    assert_eq!(leader.first_reply(commit(&rival, 2)), Some(ShardReply::Parked { for_parent: false }));
+    assert_eq!(leader.first_reply(commit(&payment, 3)), Some(ShardReply::ParkedBehindCopy));
 }

@@ -82,10 +82,17 @@ impl TestLeader {
 
     pub fn reply(&mut self, call: usize) -> Option<ShardReply> {
         let replies = self.shard.take_replies().flat_map(|(_, replies)| replies);
-        for (call, reply) in replies.filter(|(_, reply)| !matches!(reply, ShardReply::Parked { .. })) {
+        for (call, reply) in replies.filter(|(_, reply)| !reply.is_parked()) {
             assert_eq!(self.replies[call as usize].replace(reply), None, "a request is answered once");
         }
         self.replies[call]
+    }
+
+    /// What the shard says at once of this request, even if only that it is parked. Replies to others are dropped.
+    pub fn first_reply(&mut self, op: Op) -> Option<ShardReply> {
+        let call = self.send(op, true) as u64;
+        let mut replies = self.shard.take_replies().flat_map(|(_, replies)| replies);
+        replies.find(|(to, _)| *to == call).map(|(_, reply)| reply)
     }
 
     /// One turn of the lane and one round of Raft: an entry is committed, and a batch of reads confirmed.

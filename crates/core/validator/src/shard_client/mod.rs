@@ -242,8 +242,8 @@ impl<T: Copy> ShardClient<T> {
             self.resend(now, place);
             return None;
         }
-        if let ShardReply::Parked { for_parent } = *reply {
-            if for_parent {
+        if reply.is_parked() {
+            if *reply == (ShardReply::Parked { for_parent: true }) {
                 outstanding.resend_at = outstanding.owed_since.unwrap_or(now) + RESEND_ORPHAN_AFTER;
             }
             outstanding.parked = true;
