@@ -7,7 +7,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 
-use crate::disk::{Cursor, Piece, Position};
+use crate::disk::{Cursor, Lineage, Piece, Position};
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
@@ -59,6 +59,16 @@ pub(crate) enum MessageBody {
         asker: Incarnation,
         membership: Membership,
     },
+    /// A replica shows its history to a node that may have another, and asks the same.
+    LineageQuery(Box<Ancestry>),
+    LineageReply(Box<Ancestry>),
+}
+
+/// The membership that a replica has applied, and the outline of the log that led to it.
+#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ancestry {
+    pub membership: Membership,
+    pub lineage: Lineage,
 }
 
 /// From one replica to another, between one start of each of their nodes.

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
 use procfs::{CurrentSI, KernelStats};
-use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskDone, DiskJob, Entry, LogWrite, Piece, Position};
+use tollgate_multiraft::disk::{
+    CheckpointHeader, Disk, DiskDone, DiskJob, Entry, Lineage, LogWrite, Piece, Position,
+};
 use tollgate_storage::{Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
@@ -96,6 +98,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
                 position,
                 range: IdRange::ALL,
                 membership: Membership::default(),
+                lineage: Lineage::starting_at(Position::default()),
                 open_split: None,
                 horizon: Default::default(),
                 pages: 0..0,

@@ -50,6 +50,7 @@ impl<M: StateMachine> AppliedState<M> {
     pub fn advance_to(&mut self, entry: &Entry) {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         self.applied = Position { term: entry.term, index: entry.index };
+        self.lineage.note_entry(entry);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
@@ -123,7 +124,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
+        state.lineage.note_change(&membership);
         self.learn_membership(io, &membership);
+        self.kin.is_dispensable = self.is_removed();
         if !self.is_removed() {
             self.raft.apply_conf_change(&conf_change);
             // Save now. Otherwise a restart would bring back the old members, who may no longer have a majority.

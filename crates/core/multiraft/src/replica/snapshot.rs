@@ -331,6 +331,7 @@ mod tests {
             position: Position { term: 1, index: 9 },
             range: IdRange::ALL,
             membership: Membership::default(),
+            lineage: crate::disk::Lineage::starting_at(Position::default()),
             open_split: None,
             horizon: Expiry(0),
             pages: 0..0,

@@ -139,8 +139,14 @@ fn disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed() {
 
 /// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
 fn revive() -> Cluster {
+    revive_after(|_| {})
+}
+
+/// `prelude` is the first thing that the former members forget.
+fn revive_after(prelude: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f", "g"]);
     let backups = ["a", "b", "c"].map(|name| (name, cluster.image(name)));
+    prelude(&mut cluster);
     for (from, to) in [("b", "d"), ("c", "e"), ("a", "f")] {
         cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
     }
@@ -170,7 +176,10 @@ fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_one
 
 /// The true shard has made three moves. The revived one makes this many before the two meet.
 fn meet_after_moves(moves: usize) -> Cluster {
-    let mut cluster = revive();
+    meet(revive(), moves)
+}
+
+fn meet(mut cluster: Cluster, moves: usize) -> Cluster {
     // Orders go to the first leader that is running.
     ["d", "e", "f"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
     for [from, to] in [["c", "g"], ["g", "c"]].into_iter().cycle().take(moves) {
@@ -219,5 +228,63 @@ fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
 
 #[test]
 fn a_revived_shard_with_a_higher_version_stops_too() {
-    known_bug("revived-shard-wins", LOST, || meet_after_moves(4).assert_no_leader_lacks(SHARD, "apple"));
+    meet_after_moves(4).assert_no_leader_lacks(SHARD, "apple");
+}
+
+/// Each side's directory has told its nodes of their own members, so neither takes an equal version for news.
+#[test]
+fn a_revived_shard_with_the_same_version_stops_too() {
+    let mut cluster = revive();
+    ["d", "e", "f"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
+    for [from, to] in [["c", "g"], ["g", "c"], ["c", "g"]] {
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
+    }
+    for name in ["a", "b", "g", "d", "e", "f"] {
+        let members = cluster.status(name).route.unwrap().membership;
+        assert_eq!(members.version, 9);
+        cluster.at(name).host.learn_membership(SHARD, &members);
+        cluster.at(name).is_paused = false;
+    }
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+/// Both histories begin with an election, so nothing shows which one has forgotten.
+#[test]
+fn a_revived_shard_stops_even_if_nothing_shows_that_it_is_the_revived_one() {
+    for moves in [2, 4] {
+        let revived = revive_after(|cluster| cluster.order(SHARD, ChangeKind::Lead(node("b"))));
+        meet(revived, moves).assert_no_leader_lacks(SHARD, "apple");
+    }
+}
+
+/// Its members are all newer than any that the true replicas know of, so its membership could be a later one of theirs.
+#[test]
+fn a_revived_shard_that_has_replaced_all_its_members_deletes_no_true_replica() {
+    let mut cluster = revive();
+    ["d", "e", "f"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
+    for [from, to] in [["c", "g"], ["b", "c"], ["a", "b"], ["g", "a"], ["c", "g"], ["b", "c"]] {
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
+    }
+    assert!(cluster.status("a").route.unwrap().membership.members.iter().all(|it| it.id.serial > 9));
+    cluster.processes.values_mut().for_each(|it| it.is_paused = false);
+    cluster.links = None;
+    cluster.run(20.0);
+    for name in ["d", "e", "f"] {
+        assert!(cluster.holds(name, SHARD, "apple"), "{name} has deleted its replica");
+    }
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn former_members_keep_what_they_accepted_before_they_stopped() {
+    let mut cluster = revive();
+    cluster.commit(SHARD, "berry");
+    cluster.links = None;
+    cluster.run(20.0);
+    for name in ["a", "b", "c"] {
+        assert!(cluster.holds(name, SHARD, "berry"), "{name} has deleted its replica");
+        assert!(cluster.status(name).has_forked, "{name} raises no alarm");
+    }
+    cluster.assert_serves("cherry");
 }

@@ -1,19 +1,25 @@
 //! A replica comes back with entries that its group has gone on without. It may have their only copy.
 
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::Phase;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
+use crate::words::prefix;
 
 const DELETED: &str = "the only copy has been deleted";
 
 /// An operator gives up on `a`, the only one left with some words. It is still cut off.
 fn accept_a_loss() -> Cluster {
+    accept_a_loss_after(|_| {})
+}
+
+/// What `a` and `b` do in `last_step` is lost too.
+fn accept_a_loss_after(last_step: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let backup = cluster.image("b");
     cluster.link_only(&[("a", "b")]);
     ["apple", "berry", "cherry"].into_iter().for_each(|word| cluster.commit(SHARD, word));
+    last_step(&mut cluster);
     cluster.link_only(&[("b", "c")]);
     cluster.start("b", backup);
     cluster.run(1.0);
@@ -65,12 +71,65 @@ fn a_replica_that_has_stopped_is_kept_through_restarts() {
 
 #[test]
 fn a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries() {
-    known_bug("lost-entries-deleted-unseen", DELETED, || {
-        let mut cluster = accept_a_loss();
-        cluster.at("a").is_paused = true;
-        drop_a(&mut cluster);
-        (cluster.at("a").is_paused, cluster.links) = (false, None);
-        cluster.run(5.0);
-        assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+    let mut cluster = accept_a_loss();
+    cluster.at("a").is_paused = true;
+    drop_a(&mut cluster);
+    (cluster.at("a").is_paused, cluster.links) = (false, None);
+    cluster.run(5.0);
+    assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+}
+
+/// The group's log grows longer than the one that it has lost, so no position gives the loss away.
+fn go_on_for_long(cluster: &mut Cluster) {
+    cluster.at("a").is_paused = true;
+    (0..20).for_each(|number| cluster.commit(SHARD, &format!("elder-{number}")));
+}
+
+fn assert_a_is_kept(mut cluster: Cluster) {
+    (cluster.at("a").is_paused, cluster.links) = (false, None);
+    cluster.run(10.0);
+    assert!(cluster.holds("a", SHARD, "cherry"), "{DELETED}");
+    assert!(cluster.status("a").has_forked, "it raises no alarm");
+    cluster.assert_serves("fig");
+}
+
+#[test]
+fn a_replica_that_was_dropped_long_after_the_loss_keeps_the_lost_entries() {
+    let mut cluster = accept_a_loss();
+    go_on_for_long(&mut cluster);
+    drop_a(&mut cluster);
+    assert_a_is_kept(cluster);
+}
+
+#[test]
+fn a_snapshot_does_not_replace_the_lost_entries() {
+    let mut cluster = accept_a_loss();
+    go_on_for_long(&mut cluster);
+    // A split is followed by a checkpoint, and the log is no longer kept for `a`.
+    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
+    assert_a_is_kept(cluster);
+}
+
+#[test]
+fn a_new_replica_on_the_same_node_does_not_replace_the_lost_entries() {
+    let mut cluster = accept_a_loss();
+    go_on_for_long(&mut cluster);
+    cluster.order(SHARD, ChangeKind::Drop(node("a")));
+    cluster.send_order(SHARD, ChangeKind::Move { from: None, to: node("a") });
+    assert_a_is_kept(cluster);
+}
+
+/// The lost entries began a move, which leaves their holder no majority of its own.
+#[test]
+fn a_lost_change_of_members_does_not_stop_the_group() {
+    let mut cluster = accept_a_loss_after(|cluster| {
+        cluster.start("d", Default::default());
+        cluster.link_only(&[("a", "b"), ("a", "d")]);
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node("b")), to: node("d") });
+        assert_eq!(cluster.status("a").route.unwrap().membership.version, 1);
+        cluster.processes.remove("d");
     });
+    go_on_for_long(&mut cluster);
+    drop_a(&mut cluster);
+    assert_a_is_kept(cluster);
 }

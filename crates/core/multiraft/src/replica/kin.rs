@@ -1,0 +1,119 @@
+//! Comparing [lineages](crate::lineage) before a replica gives up its state, and when two sets of members claim one group.
+//!
+//! 1. A replica that hears of its removal stops at once, but is deleted only when a member that has applied the removal
+//!    shows a lineage that contains its own. If that lineage does not, the replica [stops for a fork](super::fork).
+//! 2. The same goes for a replica that is offered a snapshot, which carries the lineage.
+//! 3. A replica that a membership has stopped keeps showing its lineage to those members, so that they can stop too.
+//!
+//! A group goes on beside the holder of entries that an operator has given up. But another history is a *rival* if it has changed
+//! its members since the two parted, and could have a majority of its own. A replica that meets one goes on only if its own history is
+//! provably the original, and has the higher version, which is what range maps follow. So between two rivals, one stops or both do.
+
+use std::collections::BTreeMap;
+
+use tollgate_probe::reached;
+use tollgate_topology::{Membership, NodeId, Now};
+
+use super::{Lifecycle, Replica};
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+use crate::lineage::{Kinship, Lineage};
+use crate::message::{Ancestry, MessageBody};
+use crate::timeouts::SHOW_LINEAGE_EVERY;
+
+#[derive(Default)]
+pub(super) struct Kin {
+    /// The group has removed this replica, and has every entry that it has applied.
+    pub is_dispensable: bool,
+    /// The members of the other history, if this replica has stopped for one.
+    rivals: Vec<NodeId>,
+    /// The nodes that have lately been asked for their lineages, and when.
+    asked: BTreeMap<NodeId, Now>,
+}
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// Whether deleting it would lose no entry that it has applied.
+    pub fn may_be_deleted(&self) -> bool {
+        !self.is_kept_for_fork() && (self.kin.is_dispensable || self.state().is_none())
+    }
+
+    pub fn ancestry(&self) -> Option<Box<Ancestry>> {
+        let state = self.state()?;
+        Some(Box::new(Ancestry { membership: state.membership.clone(), lineage: state.lineage.clone() }))
+    }
+
+    /// Shows its lineage to those of these nodes that it has not lately asked, and asks for theirs.
+    pub fn ask_for_lineages(&mut self, io: &mut HostContext<D>, nodes: &[NodeId]) {
+        self.kin.asked.retain(|_, at| io.now < *at + SHOW_LINEAGE_EVERY);
+        for &node in nodes {
+            if node != self.id.node
+                && !self.kin.asked.contains_key(&node)
+                && let Some(ancestry) = self.ancestry()
+            {
+                self.kin.asked.insert(node, io.now);
+                io.send(node, self.group, MessageBody::LineageQuery(ancestry));
+            }
+        }
+    }
+
+    pub(super) fn tick_kin(&mut self, io: &mut HostContext<D>) {
+        if self.is_removed() && !self.may_be_deleted() {
+            self.ask_for_lineages(io, &Vec::from_iter(self.heard.nodes()));
+        } else if !self.kin.rivals.is_empty() {
+            self.ask_for_lineages(io, &self.kin.rivals.clone());
+        }
+    }
+
+    /// Seeks out the members of a membership that this log never had. A higher version would not be needed to serve.
+    pub fn check_membership(&mut self, io: &mut HostContext<D>, theirs: &Membership) {
+        if self.state().is_some_and(|state| state.lineage.contradicts(theirs)) {
+            self.ask_for_lineages(io, &Vec::from_iter(theirs.nodes()));
+        }
+    }
+
+    fn kinship(&self, io: &HostContext<D>, theirs: &Lineage) -> Option<Kinship> {
+        // A term's first entry does not count towards the limit.
+        Some(self.state()?.lineage.compare(theirs, io.tuning.max_uncommitted_entries + 1))
+    }
+
+    /// Whether a state of this lineage may lack an entry that this replica has applied, and will never get it.
+    pub(super) fn would_lose_entries_to(&self, io: &HostContext<D>, theirs: &Lineage) -> bool {
+        matches!(self.kinship(io, theirs), Some(Kinship::Forked { .. } | Kinship::Unknown))
+    }
+
+    pub fn meet(
+        &mut self,
+        io: &mut HostContext<D>,
+        from: NodeId,
+        Ancestry { membership, lineage }: &Ancestry,
+    ) {
+        let Some(kinship) = self.kinship(io, lineage).filter(|_| !self.kin.is_dispensable) else { return };
+        let is_removed_by_them = membership.has_removed(self.id);
+        match kinship {
+            Kinship::Behind if is_removed_by_them => {
+                self.learn_membership(io, membership);
+                self.kin.is_dispensable = self.is_removed();
+            }
+            Kinship::Unknown if is_removed_by_them => self.stop_for_rivals(io, membership),
+            Kinship::Forked { ours, theirs } => {
+                let is_ours = |id| self.membership().is_some_and(|own| own.includes(id));
+                let is_theirs = |node| node == from || membership.on(node).is_some_and(|it| !is_ours(it.id));
+                let is_rival = theirs.changes > 0 && membership.has_quorum(is_theirs);
+                let prevails = !is_rival || (ours.is_original && ours.changes > theirs.changes);
+                if !prevails || self.is_removed() {
+                    reached("fork: found by comparing lineages");
+                    self.stop_for_rivals(io, membership);
+                }
+            }
+            Kinship::Behind | Kinship::Ahead | Kinship::Unknown => {}
+        }
+    }
+
+    /// Stops for a fork, and tells these members of the other history so for as long as the process runs.
+    pub(super) fn stop_for_rivals(&mut self, io: &mut HostContext<D>, theirs: &Membership) {
+        self.kin.rivals = theirs.nodes().collect();
+        self.lifecycle.transition(Lifecycle::reinstate);
+        self.stop_for_fork(io);
+    }
+}
