@@ -17,13 +17,13 @@ Any membership that lacked a replica, and whose version had reached that replica
 ## The fix
 
 A membership that is older than the applied one removes nothing. One that is no older, and has a member that the replica's own log has removed or never added, is of another history: the replica stops, and raises the alarm.
-A replica that has stopped is neither deleted nor replaced. It saves that fact, which holds until a later start has become current. [The revived shard may still win.](bug-revived-shard-wins.md)
+A replica that has stopped is neither deleted nor replaced. It saves that fact, which holds until a later start has become current. [The revived shard could still win, until a later fix.](bug-revived-shard-wins.md)
 
 ## Review
 
 A second independent reviewer found that the first fix lasted only until a restart: the node then deleted the only copy as soon as it heard of the removal. That is why the stop is now saved.
 The same flag refuses a snapshot, which has no test of its own. `true_replicas_that_have_stopped_serve_again_after_a_restart` shows that the flag does not keep true replicas from serving, or from moving afterwards.
-By reading, they found no membership of the same history that stops a sound replica, or keeps a removed one. [A replica that hears of its removal first](bug-lost-entries-deleted-unseen.md) is still deleted.
+By reading, they found no membership of the same history that stops a sound replica, or keeps a removed one. [A replica that hears of its removal first](bug-lost-entries-deleted-unseen.md) was still deleted, until a later fix.
 
 A third reviewer read the saved stop, and found no fault. The saved commit index is never below the checkpoint or beyond the log, and it includes an entry at which the machine stopped, so a restart stops there again.
 A restarted replica that is behind its fence may vote, but only for a log that has reached the fence, and it answers no status. A true replica that has stopped, and then needs a snapshot or is dropped, stays stopped until an operator starts its node empty.

@@ -1,19 +1,23 @@
-# After a loss has been accepted, a holder that comes back late deletes the lost entries
+# After a loss had been accepted, a holder that came back late deleted the lost entries
 
-- **Outcome:** Not reached.
-- **Test:** `a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If a shard has gone on without a replica's entries, after `--accept-loss` or a false vouch, and that replica comes back after the shard has removed it or has trimmed its log, it is deleted or
-  overwritten with no alarm. It may have had the only copy of some acked payments, so copy such a disk before starting its node.
+- **Outcome:** Fixed.
+- **Test:** `a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries`, `a_replica_that_was_dropped_long_after_the_loss_keeps_the_lost_entries`, `a_snapshot_does_not_replace_the_lost_entries`,
+  `a_new_replica_on_the_same_node_does_not_replace_the_lost_entries` and `former_members_keep_what_they_accepted_before_they_stopped`.
+- **Cost:** A removed replica is deleted one round trip later, and keeps its memory and disk while it reaches no member of its group. One that has missed more than 512 elections and changes of members
+  cannot be compared, so it stops and raises the alarm, even if it was only behind.
 
 ## How it showed
 
-An independent reviewer made it on purpose, while reading [the fix for replicas that have stopped](bug-fork-deletes-replicas.md). The test shows the removal. The case of a trimmed log follows from the code.
+An independent reviewer made it on purpose, while reading [the fix for replicas that have stopped](bug-fork-deletes-replicas.md). There were three ways: the replica heard of its removal, was offered a snapshot, or was sent a message for
+a new replica on its node.
 
 ## The cause
 
-A replica notices another history when a leader's entries contradict its own. One that is told only of its removal, or is offered a snapshot, sees no entries, and looks like any replica that is behind.
+A replica noticed another history when a leader's entries contradicted its own. In these cases it saw no entries, and looked like any replica that is behind.
 
-## A fix to try
+## The fix
 
-Have the shard log the position at which it accepted a loss, and carry that in its memberships and snapshots. A replica that has committed beyond that position in an earlier term would then stop.
+A replica gives up its state only for a history whose [lineage](bug-revived-shard-wins.md) contains its own. A snapshot carries its lineage. A removed replica asks the members for theirs, unless it has applied the removal itself.
+
+This needs no record of the loss, so it also covers a false vouch and a revival, which nobody knows to be losses. It protects what the replica has applied. A last entry that it has stored, and did not know to be committed, looks
+like any uncommitted tail, and is dropped.

@@ -16,7 +16,7 @@ A replica asked nodes outside its group only while it rejoined. With a directory
 
 [Marks](bug-old-majority.md) prevent the revival. In case those are lost too, each leader compares memberships with one outsider after another. A timer does that, and not a new link, since links are dialled only on demand.
 
-The higher version wins, as it does everywhere else. If a revived group has changed its members more often than the true one, [it is the true one that gives way](bug-revived-shard-wins.md).
+At first the higher version won, [even if it was the revived group's](bug-revived-shard-wins.md). The two sides now compare their histories.
 
 ## Review
 

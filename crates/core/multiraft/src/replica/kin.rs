@@ -112,7 +112,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Stops for a fork, and tells these members of the other history so for as long as the process runs.
     pub(super) fn stop_for_rivals(&mut self, io: &mut HostContext<D>, theirs: &Membership) {
-        self.kin.rivals = theirs.nodes().collect();
+        if std::mem::replace(&mut self.kin.rivals, theirs.nodes().collect()).is_empty() {
+            // Its partners would otherwise elect a leader, and serve until that one had found out for itself.
+            let partners = self.membership().into_iter().flat_map(Membership::nodes);
+            for node in partners.filter(|&node| node != self.id.node) {
+                io.send(node, self.group, MessageBody::MembershipQuery(theirs.clone()));
+            }
+        }
         self.lifecycle.transition(Lifecycle::reinstate);
         self.stop_for_fork(io);
     }

@@ -245,6 +245,7 @@ fn a_revived_shard_with_the_same_version_stops_too() {
         cluster.at(name).host.learn_membership(SHARD, &members);
         cluster.at(name).is_paused = false;
     }
+    cluster.at("g").take(Input::NonMembers(["d", "e", "f"].map(node).into()));
     cluster.links = None;
     cluster.assert_no_leader_lacks(SHARD, "apple");
 }
