@@ -3,7 +3,7 @@
 - **Outcome:** Fixed.
 - **Test:** `a_replica_that_was_dropped_before_it_came_back_keeps_the_lost_entries`, `a_replica_that_was_dropped_long_after_the_loss_keeps_the_lost_entries`, `a_snapshot_does_not_replace_the_lost_entries`,
   `a_new_replica_on_the_same_node_does_not_replace_the_lost_entries` and `former_members_keep_what_they_accepted_before_they_stopped`.
-- **Cost:** A removed replica is deleted one round trip later, and keeps its memory and disk while it reaches no member of its group. One that has missed more than 512 elections and changes of members
+- **Cost:** A removed voter is deleted one round trip later, and keeps its memory and disk while it reaches no member of its group. One that has missed more than 512 elections and changes of members
   cannot be compared, so it stops and raises the alarm, even if it was only behind.
 
 ## How it showed
@@ -17,7 +17,8 @@ A replica noticed another history when a leader's entries contradicted its own. 
 
 ## The fix
 
-A replica gives up its state only for a history whose [lineage](bug-revived-shard-wins.md) contains its own. A snapshot carries its lineage. A removed replica asks the members for theirs, unless it has applied the removal itself.
+A replica gives up its state only for a history whose [lineage](bug-revived-shard-wins.md) contains its own. A snapshot carries its lineage. A removed voter asks the members for theirs, unless it has applied the removal itself.
+A learner does not wait, since no entry was committed on its word. At first it did, and the attack `undone-move` showed that one which was cut off then kept its copy.
 
 This needs no record of the loss, so it also covers a false vouch and a revival, which nobody knows to be losses. It protects what the replica has applied. A last entry that it has stored, and did not know to be committed, looks
 like any uncommitted tail, and is dropped.

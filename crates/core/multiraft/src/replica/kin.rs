@@ -33,9 +33,11 @@ pub(super) struct Kin {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Whether deleting it would lose no entry that it has applied.
+    /// Whether it has applied no entry that it helped to commit and that its group may lack. A learner has helped with none,
+    /// and a move is usually undone because the group cannot reach it.
     pub fn may_be_deleted(&self) -> bool {
-        !self.is_kept_for_fork() && (self.kin.is_dispensable || self.state().is_none())
+        let is_voter = self.membership().is_some_and(|own| own.learner().is_none_or(|it| it.id != self.id));
+        !self.is_kept_for_fork() && (self.kin.is_dispensable || !is_voter)
     }
 
     pub fn ancestry(&self) -> Option<Box<Ancestry>> {
