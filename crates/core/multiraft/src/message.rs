@@ -8,6 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 
 use crate::disk::{Cursor, Lineage, Piece, Position};
+use crate::replica::HashedPosition;
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
@@ -44,6 +45,7 @@ impl ReplicaMessage {
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly every message is an envelope")]
 pub(crate) enum MessageBody {
     Hello {
         nonce: u64,
@@ -83,6 +85,10 @@ pub(crate) struct Envelope {
     pub starts: ReplicaStarts,
     /// The slowness of the sender's node, or `None` if the sender could not take over as the leader.
     pub slowness: Option<Slowness>,
+    /// An entry of the sender's log, which the recipient of a Raft message compares with its own.
+    pub compared: Option<HashedPosition>,
+    /// An operator has accepted the loss of the group's marks up to this position.
+    pub excused: Position,
     pub payload: Payload,
 }
 

@@ -5,13 +5,14 @@
 //! `RawNode`, those that only read the internals, and those that change them. Each of the last says why Raft stays safe.
 //! Check those arguments again when upgrading `raft`.
 
-use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, HardState, Message};
-use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole};
+use raft::eraftpb::{ConfChange, ConfChangeV2, Entry, HardState, Message, MessageType};
+use raft::{GetEntriesContext, INVALID_ID, RawNode, Ready, SnapshotStatus, StateRole, Storage};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{Membership, NodeId, ReplicaId};
+use tollgate_topology::{Incarnation, LogHash, Membership, NodeId, ReplicaId};
 
 use crate::ReplicaTuning;
 use crate::disk::{Disk, Position};
+use crate::hashes::Stamp;
 use crate::log::RaftLog;
 use crate::replica::SavedReplica;
 use crate::timeouts::MOST_DOUBLINGS;
@@ -204,6 +205,24 @@ impl<D: Disk> RaftNode<D> {
             .expect("unapplied entries are kept")
     }
 
+    /// The hash in the stamp of an entry that has yet to be applied.
+    pub fn stamped_hash(&self, index: u64) -> Option<LogHash> {
+        let unstable = &self.0.raft.raft_log.unstable;
+        let stamp = match index.checked_sub(unstable.offset) {
+            Some(offset) => Stamp::of(unstable.entries.get(offset as usize)?),
+            None => Stamp::of(
+                &self.store().entries(index, index + 1, None, GetEntriesContext::empty(false)).ok()?[0],
+            ),
+        };
+        Some(stamp?.hash)
+    }
+
+    /// The index of the first entry that this replica has made and not yet stamped.
+    pub fn first_unstamped(&self) -> Option<u64> {
+        let unstable = &self.0.raft.raft_log.unstable;
+        unstable.entries.iter().find(|entry| Stamp::of(entry).is_none()).map(|entry| entry.index)
+    }
+
     /// The last index that a leader believes `member` to have stored.
     pub fn matched(&self, member: ReplicaId) -> u64 {
         self.0.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
@@ -227,6 +246,34 @@ impl<D: Disk> RaftNode<D> {
     pub fn tick(&mut self, election_ticks: usize) -> bool {
         self.0.raft.set_randomized_election_timeout(election_ticks);
         self.0.tick()
+    }
+
+    /// Stamps the entries from [`Self::first_unstamped`] on, and their copies in messages. That includes the empty entry with
+    /// which `raft` begins a term.
+    ///
+    /// Safe because `raft` does not read an entry's context, and none of these entries has been stored or sent.
+    pub fn stamp_entries(&mut self, mut previous: LogHash, leader: Incarnation) {
+        let raft = &mut self.0.raft;
+        let unstable = &mut raft.r.raft_log.unstable;
+        for entry in unstable.entries.iter_mut().filter(|entry| Stamp::of(entry).is_none()) {
+            previous = Stamp::put(entry, previous, leader);
+        }
+        unstable.entries_size = unstable.entries.iter().map(raft::util::entry_approximate_size).sum();
+        for copy in raft.msgs.iter_mut().flat_map(|message| message.entries.iter_mut()) {
+            let own =
+                copy.index.checked_sub(unstable.offset).and_then(|it| unstable.entries.get(it as usize));
+            if let Some(own) = own.filter(|own| own.term == copy.term) {
+                copy.context = own.context.clone();
+            }
+        }
+    }
+
+    /// Drops the appends whose entries a later leader replaced before they were stamped.
+    ///
+    /// Safe because messages may be lost.
+    pub fn drop_unstamped_appends(&mut self) {
+        let is_stamped = |message: &Message| message.entries.iter().all(|entry| Stamp::of(entry).is_some());
+        self.0.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend || is_stamped(message));
     }
 
     /// Advances the election timer without ever starting an election.

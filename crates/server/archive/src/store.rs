@@ -161,6 +161,40 @@ impl Store {
         self.visit(folder, |name, _| names.push(name)).await.map(|()| names)
     }
 
+    /// The names, without the folder, of the few objects directly in a folder that changes all the time. If one is deleted
+    /// meanwhile, the listing shows it, or else those with higher names that were created before that.
+    ///
+    /// S3 lists in the order of names, and a small directory is read in one call. [`Self::list`] would not do for a
+    /// directory, since it then looks at each file and leaves out those that have gone.
+    pub(crate) async fn list_at_once(&self, folder: &str) -> Result<Vec<String>> {
+        let Some(root) = &self.directory else {
+            let names = self.list(folder).await?;
+            return Ok(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.1.into())).collect());
+        };
+        let path = root.join(folder);
+        let read = move || -> std::io::Result<Vec<String>> {
+            std::fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        };
+        match self.timed(folder, self.call(|_| compute(read))).await? {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
+            listed => listed.map_err(|error| Error::Unreadable {
+                source: object_store::Error::Generic { store: "directory", source: error.into() },
+            }),
+        }
+    }
+
+    /// Deletes as many of the objects as it can. One that is gone already is no error.
+    pub(crate) async fn delete(&self, folder: &str, names: &[String]) -> Result<()> {
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(Path::from(format!("{folder}/{name}")))));
+        let delete = self.call(|objects| async move {
+            objects.delete_stream(futures::stream::iter(paths).boxed()).collect::<Vec<_>>().await
+        });
+        self.timed(folder, delete).await?.into_iter().try_for_each(|deleted| match deleted {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(source) => Err(Error::Unwritable { source }),
+        })
+    }
+
     /// Gives the name and size of each object below `folder`, in no order.
     pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
         let mut unread = Some(self.objects.list(Some(&Path::from(folder))));

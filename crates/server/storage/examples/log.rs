@@ -14,7 +14,7 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use procfs::{CurrentSI, KernelStats};
 use tollgate_multiraft::disk::{
-    CheckpointHeader, Disk, DiskDone, DiskJob, Entry, Lineage, LogWrite, Piece, Position,
+    CheckpointHeader, Disk, DiskDone, DiskJob, Entry, Lineage, LogHashes, LogWrite, Piece, Position,
 };
 use tollgate_storage::{Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
@@ -96,6 +96,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
             let position = Position { term: 1, index };
             let header = CheckpointHeader {
                 position,
+                hashes: LogHashes::starting_at(position),
                 range: IdRange::ALL,
                 membership: Membership::default(),
                 lineage: Lineage::starting_at(Position::default()),

@@ -8,6 +8,7 @@ use tollgate_topology::{GroupId, Now};
 
 use crate::StateMachine;
 use crate::disk::{Corrupt, Disk};
+use crate::hashes::Stamp;
 use crate::replica::AppliedState;
 
 pub(super) const REPLAY_BYTES: usize = 1 << 20;
@@ -36,7 +37,7 @@ impl<M: StateMachine, D: Disk> Replay<M, D> {
         disk.load_checkpoint(group, &mut |piece| state.machine.restore_piece(piece))?;
         while state.applied.index < committed {
             for entry in disk.entries(group, state.applied.index + 1, committed + 1, REPLAY_BYTES) {
-                if !entry.context.is_empty() {
+                if !Stamp::strip(&entry).is_empty() {
                     reached("restart: a replay left a change of the group to its lane");
                     return Ok(());
                 }

@@ -8,11 +8,12 @@ use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, R
 use super::{AppliedState, Replica};
 use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
+use crate::hashes::Stamp;
 use crate::io::{HostContext, decode, encode};
 use crate::starts::ReplicaStarts;
 use crate::timeouts::ALIVE_FOR;
 
-/// An entry that is about the group itself. It travels in the entry's context, which is otherwise empty.
+/// An entry that is about the group itself. It travels in the entry's context, after the [`Stamp`].
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) enum GroupEntry {
     Split {
@@ -37,7 +38,7 @@ pub(super) enum GroupEntry {
 
 impl GroupEntry {
     pub fn of(entry: &Entry) -> Option<Self> {
-        (!entry.context.is_empty()).then(|| decode(&entry.context))
+        Some(Stamp::strip(entry)).filter(|bytes| !bytes.is_empty()).map(decode)
     }
 }
 
@@ -51,6 +52,7 @@ impl<M: StateMachine> AppliedState<M> {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         self.applied = Position { term: entry.term, index: entry.index };
         self.lineage.note_entry(entry);
+        self.hashes.push(entry);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
@@ -99,6 +101,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.advance_apply_to(entry.index);
         }
         let applied = self.raft.applied_index();
+        self.note_released(applied);
         let copied = self.slowest_follower(io, ALIVE_FOR).unwrap_or(applied);
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }

@@ -322,13 +322,14 @@ mod tests {
     use tollgate_topology::Membership;
 
     use super::*;
-    use crate::disk::Position;
+    use crate::disk::{LogHashes, Position};
 
     #[test]
     fn a_fetch_takes_only_the_pieces_that_it_asked_of_one_checkpoint() {
         let [sender, other] = [1, 2].map(|node| ReplicaId { serial: 0, node: NodeId(node) });
         let header = CheckpointHeader {
             position: Position { term: 1, index: 9 },
+            hashes: LogHashes::starting_at(Position::default()),
             range: IdRange::ALL,
             membership: Membership::default(),
             lineage: crate::disk::Lineage::starting_at(Position::default()),

@@ -1,13 +1,15 @@
 //! The nodes' [marks](tollgate_topology::Mark) in several stores.
 //!
 //! A mark may be too low, but is never wrong. So each store is written by itself, and goes on getting marks while another
-//! is down. A reader takes the highest that it finds.
+//! is down. A reader takes all that it finds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
-use tollgate_topology::{Marks, NodeId};
+use tollgate_topology::{Incarnation, Marks, NodeId};
 
 use super::{Mirror, Mirrors};
 use crate::{Error, Result};
@@ -17,12 +19,27 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Mirror {
-    /// Raises a node's marks in this store. Higher ones that are there stay: the node's disk may be old, or another
-    /// process may have run as that node, and then those marks are the evidence.
-    pub async fn raise_marks(&self, node: NodeId, marks: &Marks) -> Result<()> {
-        let mut raised = self.call(|store| store.read_marks(node)).await?;
-        raised.raise(marks.iter());
-        self.call(|store| store.write_marks(node, &raised)).await
+    /// Adds to the marks of this start of a node, and deletes the node's files that are no longer needed. Call it regularly.
+    pub async fn raise_marks(&self, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
+        self.marks.add(marks);
+        self.check_unchanged().await?;
+        self.call(|store| self.marks.write_and_tidy(store, own)).await
+    }
+
+    async fn exchange_marks(
+        &self,
+        own: (NodeId, Incarnation),
+        marks: &Marks,
+        of: &[NodeId],
+    ) -> Result<Vec<Marks>> {
+        self.marks.add(marks);
+        self.check_unchanged().await?;
+        self.call(|store| async move {
+            self.marks.write(store, own, marks).await?;
+            let nodes = BTreeSet::from_iter(of.iter().copied().chain([own.0]));
+            try_join_all(nodes.into_iter().map(|node| self.marks.read(store, node))).await
+        })
+        .await
     }
 
     /// The store need not be confirmed. That takes other nodes, and a copy of a store only has lower marks.
@@ -31,12 +48,48 @@ impl Mirror {
         while self.opened().is_none() && Instant::now() < give_up_at {
             sleep(LOOK_EVERY).await;
         }
-        self.opened().ok_or(Error::Untrusted)?.read_marks(node).await
+        self.marks.read(self.opened().ok_or(Error::Untrusted)?, node).await
     }
 }
 
 impl Mirrors {
-    /// A node's highest marks in the stores that answer. `None` if none does.
+    /// Durably adds `marks` to those of this start, and *then* reads the marks of every start of its node and of the nodes
+    /// `of`. So of two callers that name each other, at least one sees the other's marks. It writes nothing if `marks` are
+    /// there already, and callers share their writes.
+    ///
+    /// That holds only within one store, so it also says whether every store took part. Once one has, it waits for the others
+    /// for at most `patience`. A store that has been replaced lacks the marks of nodes that are down, and is not enough by itself.
+    pub async fn exchange_marks(
+        &self,
+        own: (NodeId, Incarnation),
+        marks: &Marks,
+        of: &[NodeId],
+        patience: Duration,
+    ) -> Result<(Marks, bool)> {
+        let exchanges = self
+            .stores
+            .iter()
+            .map(|store| async move { (store, store.exchange_marks(own, marks, of).await) });
+        let mut exchanges = FuturesUnordered::from_iter(exchanges);
+        let (mut all, mut finished, mut give_up_at, mut failure) =
+            (Marks::default(), 0, None, Error::Untrusted);
+        while let Some((store, read)) = match give_up_at {
+            Some(at) => timeout_at(at, exchanges.next()).await.unwrap_or(None),
+            None => exchanges.next().await,
+        } {
+            match read {
+                Ok(read) => {
+                    all.raise(read.iter().flat_map(Marks::iter));
+                    finished += 1;
+                    give_up_at = give_up_at.or((!store.is_write_only()).then(|| Instant::now() + patience));
+                }
+                Err(error) => failure = error,
+            }
+        }
+        give_up_at.map(|_| (all, finished == self.stores.len())).ok_or(failure)
+    }
+
+    /// A node's marks in the stores that answer. `None` if none does.
     pub async fn read_marks(&self, node: NodeId) -> Option<Marks> {
         let mut reads = FuturesUnordered::from_iter(self.stores.iter().map(|store| store.read_marks(node)));
         let mut highest = loop {

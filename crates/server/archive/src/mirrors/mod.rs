@@ -28,6 +28,7 @@ use tollgate_topology::NodeId;
 
 pub use self::repair::{Comparison, Verified};
 pub use self::writes::Writer;
+use crate::mark_files::MarkFiles;
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
 
 /// How long a read waits for one store before it asks the next as well.
@@ -52,6 +53,7 @@ pub struct Mirror {
     archive: OnceLock<Archive>,
     confirmed: Mutex<Option<Arc<LeftProbe>>>,
     doubted: Notify,
+    marks: MarkFiles,
 }
 
 /// A probe that this node has left in a store.

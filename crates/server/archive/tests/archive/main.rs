@@ -4,6 +4,7 @@ mod duckdb;
 mod faults;
 mod follow;
 mod ids;
+mod marks;
 mod mirrors;
 mod programs;
 mod slow_stores;

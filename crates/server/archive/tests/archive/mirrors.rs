@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tollgate_archive::*;
 use tollgate_known_bug::known_bug;
 use tollgate_payment::{Expiry, PaymentId};
-use tollgate_topology::{GroupId, IdRange, Mark, Marks, NodeId, Position, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
 
 use crate::support::*;
 
@@ -30,14 +30,14 @@ async fn node_on(node: u32, stores: &[Store]) -> Mirrors {
     mirrors
 }
 
-struct Sites([TestArchive; 2]);
+pub struct Sites(pub [TestArchive; 2]);
 
 impl Sites {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         Self([TestArchive::directory().await, TestArchive::directory().await])
     }
 
-    async fn node(&self, node: u32) -> Mirrors {
+    pub async fn node(&self, node: u32) -> Mirrors {
         node_on(node, &self.0.each_ref().map(|site| site.store.clone())).await
     }
 
@@ -57,7 +57,7 @@ impl Sites {
         copies
     }
 
-    fn paths(&self, name: &str) -> [PathBuf; 2] {
+    pub fn paths(&self, name: &str) -> [PathBuf; 2] {
         self.0.each_ref().map(|site| site.root.join(name))
     }
 }
@@ -74,7 +74,7 @@ async fn seal(node: &Mirrors, expiries: std::ops::Range<u32>, serials: &[u64]) -
     node.seal(writer(1), IdRange::ALL.into(), expiries, serials.iter().map(listed).collect()).await
 }
 
-fn flip_a_bit(path: &Path) {
+pub fn flip_a_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
     let at = bytes.len() - 20;
     bytes[at] ^= 1;
@@ -313,12 +313,13 @@ async fn marks_never_fall_and_are_the_highest_of_the_stores_that_answer() {
     let node = sites.node(1).await;
     let at = |index| {
         let (mut marks, replica) = (Marks::default(), ReplicaId { serial: 0, node: id });
-        marks.raise([(group, Mark { position: Position { term: 1, index }, replica })]);
+        let position = Position { term: 1, index };
+        marks.raise([(group, Mark { position, hash: LogHash(index), released: position, replica })]);
         marks
     };
     assert_eq!(node.read_marks(id).await, Some(Marks::default()));
     for (store, index) in [(0, 5), (1, 9), (1, 2)] {
-        node.stores()[store].raise_marks(id, &at(index)).await.unwrap();
+        node.stores()[store].raise_marks((id, Incarnation(1)), &at(index)).await.unwrap();
     }
     assert_eq!(node.read_marks(id).await, Some(at(9)));
     assert!(node.compare(names::EPOCHS).await.unwrap().fault.is_none());

@@ -1,0 +1,97 @@
+//! Files of marks, which several starts of one node write and delete while others read them.
+
+use std::fs;
+use std::time::Duration;
+
+use tollgate_archive::*;
+use tollgate_topology::{GroupId, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
+
+use crate::mirrors::{Sites, flip_a_bit};
+use crate::support::*;
+
+const GROUP: GroupId = GroupId::DIRECTORY;
+const WRITER: NodeId = NodeId(1);
+
+fn marks(index: u64, hash: u64, released: u64) -> Marks {
+    let [position, released] = [index, released].map(|index| Position { term: 1, index });
+    let (mut marks, replica) = (Marks::default(), ReplicaId { serial: 0, node: WRITER });
+    marks.raise([(GROUP, Mark { position, hash: LogHash(hash), released, replica })]);
+    marks
+}
+
+/// The hashes of the marks that a start of the writer finds.
+async fn exchange(process: &Mirrors, start: u64, marks: &Marks) -> Vec<u64> {
+    let exchange = process.exchange_marks((WRITER, Incarnation(start)), marks, &[], Duration::from_secs(600));
+    let (found, is_from_every_store) = exchange.await.unwrap();
+    assert!(is_from_every_store);
+    found.all_of(GROUP).map(|mark| mark.hash.0).collect()
+}
+
+async fn tidy(process: &Mirrors, start: u64) {
+    for store in process.stores() {
+        store.raise_marks((WRITER, Incarnation(start)), &Marks::default()).await.unwrap();
+    }
+}
+
+fn files(sites: &Sites) -> Vec<std::path::PathBuf> {
+    let folder = fs::read_dir(&sites.paths(&names::marks(0, WRITER))[0]).unwrap();
+    let mut files = Vec::from_iter(folder.map(|file| file.unwrap().path()));
+    files.sort();
+    files
+}
+
+/// A second process with the same incarnation is a machine that has been reverted with its memory.
+#[tokio::test]
+async fn no_process_of_a_node_erases_or_overlooks_the_mark_of_another() {
+    let sites = Sites([TestArchive::directory().await, TestArchive::s3().await]);
+    let (first, reverted, twin) = (sites.node(1).await, sites.node(2).await, sites.node(3).await);
+    assert_eq!(exchange(&first, 1, &marks(5, 10, 3)).await, [10]);
+    assert_eq!(exchange(&reverted, 1, &marks(5, 20, 3)).await, [10, 20]);
+    assert_eq!(exchange(&twin, 2, &marks(9, 30, 3)).await, [10, 20, 30]);
+    for _ in 0..2 {
+        tidy(&twin, 2).await;
+    }
+    assert_eq!(files(&sites).len(), 1);
+    assert_eq!(exchange(&first, 1, &Marks::default()).await, [10, 20, 30]);
+    assert_eq!(exchange(&first, 1, &marks(9, 40, 9)).await, [40]);
+}
+
+#[tokio::test]
+async fn a_reader_misses_no_finished_write_and_the_folder_stays_small() {
+    let sites = Sites::new().await;
+    let (writer, reader) = (sites.node(1).await, sites.node(2).await);
+    let written = std::cell::Cell::new(0);
+    let write = async {
+        for index in 1..=300 {
+            exchange(&writer, 1, &marks(index, index, index)).await;
+            written.set(index);
+        }
+    };
+    let read = async {
+        while let before @ ..300 = written.get() {
+            let found = reader.read_marks(WRITER).await.unwrap().of(GROUP);
+            assert!(found.map_or(0, |mark| mark.position.index) >= before);
+        }
+    };
+    tokio::join!(write, read);
+    assert!(files(&sites).len() <= 140);
+}
+
+#[tokio::test]
+async fn a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported() {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    for index in [5, 6] {
+        exchange(&writer, 1, &marks(index, index, index)).await;
+    }
+    flip_a_bit(&files(&sites)[1]);
+    fs::remove_dir_all(&sites.paths(&names::marks(0, WRITER))[1]).unwrap();
+    assert_eq!(exchange(&sites.node(2).await, 2, &Marks::default()).await, [5]);
+
+    let (own, next) = ((WRITER, Incarnation(1)), marks(7, 7, 7));
+    let exchange = || writer.exchange_marks(own, &next, &[], Duration::from_secs(600));
+    fs::remove_dir_all(&sites.0[0].root).unwrap();
+    assert_eq!(exchange().await.unwrap(), (next.clone(), false));
+    fs::remove_dir_all(&sites.0[1].root).unwrap();
+    assert!(exchange().await.is_err());
+}
