@@ -8,3 +8,5 @@
 ## The cause
 
 The empty node joins under a new ID, and cannot answer for the old one. So this is [the restart stall](bug-restart-stall.md) with a voter that is gone for good. The restarted disk may be the second one to have lost a payment, and nothing proves that it is not.
+
+[A review of held answers](held-answers-review.md#the-cure) has a cure for one restart, with a model and a plan for the code. It also proves that two restarts with the third voter down cannot be cured while payments go on in an outage of the archive.

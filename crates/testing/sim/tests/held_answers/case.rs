@@ -8,6 +8,8 @@ pub const C: usize = 2;
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Shortcut {
     Always,
+    /// Once it has made one round in its term.
+    AfterRound,
     /// Once it has made one round in its term, or if every voter elected it.
     AfterRoundOrUnanimity,
     /// Once it has made one round in its term, or if it took over from a leader that could use the shortcut. Every voter
@@ -32,6 +34,27 @@ pub enum Files {
     PerNode,
     PerStart,
     NeverReplaced,
+}
+
+/// Which stores a round must have passed in.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Stores {
+    TheOnlyOne,
+    EitherOfTwo,
+    /// Both of two, or either if every voter has acknowledged the round's mark.
+    BothOrEveryVoter,
+}
+
+/// What becomes of a leader's right to the shortcut when it hears that a voter has started again.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum NewStart {
+    KeepsShortcut,
+    /// It needs a round that begins afterwards.
+    NeedsAnyRound,
+    /// That round must also cover all that the leader had appended by then.
+    NeedsFullRound,
+    /// It appends an empty entry, and needs a round that covers that.
+    NeedsRoundOverNewEntry,
 }
 
 /// Whose answers a starting replica needs.
@@ -61,8 +84,12 @@ pub struct Rules {
     /// A confirmation names the follower's last entry. If that is of the leader's term, the leader must have applied it.
     pub confirms_last_entry: bool,
     pub answers_in_outage: bool,
-    /// A round uses any one of this many stores.
-    pub stores: u8,
+    pub stores: Stores,
+    pub new_start: NewStart,
+    /// A mark at or below the position that a log has released is not checked against it.
+    pub skips_old_marks: bool,
+    /// A follower lets no leader overwrite an entry of that leader's own term.
+    pub keeps_present_term: bool,
 }
 
 /// The rule of `journal/held-answers.md`.
@@ -76,7 +103,10 @@ pub const HELD: Rules = Rules {
     holds_reads: true,
     confirms_last_entry: true,
     answers_in_outage: false,
-    stores: 1,
+    stores: Stores::TheOnlyOne,
+    new_start: NewStart::KeepsShortcut,
+    skips_old_marks: false,
+    keeps_present_term: false,
 };
 
 /// The rule as it was first proposed.
@@ -122,6 +152,8 @@ pub struct Case {
     pub has_outage: bool,
     /// An answer that was given by the shortcut may be contradicted later.
     pub excuses_shortcut: bool,
+    /// One acknowledgement at a time may be delayed, and a leader may step down without a new term.
+    pub has_delays: bool,
 }
 
 impl Case {
@@ -134,6 +166,7 @@ impl Case {
             last_term: if faults.len() > 1 { 2 } else { 3 },
             has_outage: false,
             excuses_shortcut: false,
+            has_delays: false,
         }
     }
 }

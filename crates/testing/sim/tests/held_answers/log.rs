@@ -3,10 +3,12 @@
 /// A term and an index.
 pub type Position = (u8, u8);
 
-/// A term in the high four bits. The rest is a payment, numbered from 1, or [`FIRST`] plus the name of a new leader.
+/// A term in the high four bits. The rest is a payment, numbered from 1, or [`EMPTY`], or [`FIRST`] plus the name of a
+/// new leader.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Entry(u8);
 
+pub const EMPTY: u8 = 3;
 const FIRST: u8 = 4;
 
 impl Entry {
@@ -15,13 +17,13 @@ impl Entry {
     }
 
     fn payment(self) -> Option<u8> {
-        Some(self.0 & 15).filter(|&it| it < FIRST)
+        Some(self.0 & 15).filter(|&it| it < EMPTY)
     }
 }
 
 /// It begins after the first entry of term 1, which every voter has. A whole log stands for its own hash.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Log([Entry; 4]);
+pub struct Log([Entry; 8]);
 
 impl Log {
     fn entries(self) -> impl Iterator<Item = Entry> {

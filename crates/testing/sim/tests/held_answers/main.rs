@@ -1,6 +1,6 @@
-//! Model-checks a rule that is not built yet: a leader holds each final answer until every voter has the entry, or until
+//! Model-checks the rule of held answers: a leader holds each final answer until every voter has the entry, or until
 //! it has written its mark to the archive and then read the others. `journal/held-answers.md` has the rule, the results,
-//! and what the model leaves out.
+//! and what the model leaves out. `journal/held-answers-review.md` has the additions that `reviewed.rs` and `moves.rs` check.
 //!
 //! It runs none of the real code. It has three voters, one coin, two rival payments, and two or three terms.
 //! `--nocapture` shows the steps to each wrong answer.
@@ -8,8 +8,11 @@
 mod case;
 mod log;
 mod model;
+mod moves;
 mod outputs;
 mod process;
+mod reviewed;
+mod rounds;
 
 use rayon::prelude::*;
 use stateright::{Checker, HasDiscoveries, Model};
@@ -110,7 +113,7 @@ fn every_part_of_the_rule_is_needed() {
         vouched_twin(Rules { hashes_marks: false, ..HELD }),
         reverted_leader(Rules { hashes_appends: false, ..HELD }),
         vouched_twin(Rules { names_leader: false, ..FIRST_STAGE }),
-        vouched_twin(Rules { stores: 2, ..HELD }),
+        vouched_twin(Rules { stores: Stores::EitherOfTwo, ..HELD }),
         outage(Rules { answers_in_outage: true, ..HELD }),
     ];
     assert_broken(ONE_SPENDER, double_spends);

@@ -6,7 +6,8 @@ use stateright::{Model, Property};
 
 use crate::case::*;
 use crate::log::Log;
-use crate::process::{Leader, Process, Role, Stage};
+use crate::process::{Leader, Process, Role};
+use crate::rounds::Mark;
 
 pub const ONE_SPENDER: &str = "no two payments of the coin are answered `accepted`";
 pub const FRESH_READS: &str = "no read that begins after `accepted` finds the coin unspent";
@@ -16,12 +17,14 @@ const TWIN: usize = 3;
 const PROCESSES: usize = 4;
 const PAYMENTS: u8 = 2;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-struct Mark {
-    store: u8,
-    /// A node and a start, as far as the file's name has them.
-    file: (u8, u8),
+/// An acknowledgement on its way to a leader.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Ack {
+    leader: usize,
+    node: usize,
+    term: u8,
     log: Log,
+    starts: [u8; 3],
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -32,9 +35,10 @@ pub struct State {
     latest_starts: [u8; 3],
     restarts: u8,
     payments: u8,
-    marks: Vec<Mark>,
+    delayed: Option<Ack>,
+    pub marks: Vec<Mark>,
     recorded_starts: [u8; 3],
-    is_archive_down: bool,
+    pub is_archive_down: bool,
     pub accepted: Option<u8>,
     pub is_spent_twice: bool,
     was_read_stale: bool,
@@ -48,11 +52,16 @@ pub enum Step {
     Propose(usize),
     /// A leader sends a follower its log, and has the acknowledgement.
     Append(usize, usize),
+    /// The same, but the acknowledgement is delayed.
+    Send(usize, usize),
+    DeliverAck,
+    Resign(usize),
     /// The next call of a leader's round, to this store.
-    CallArchive(usize, u8),
+    CallArchive(usize, usize),
     BeginRead(usize),
     Confirm(usize, usize),
-    AnswerRead(usize),
+    /// A leader answers its read, if need be after reading the marks in this store.
+    AnswerRead(usize, usize),
     /// A recovery round, and who answers it.
     Rejoin(usize, usize, Option<usize>),
     Restart(usize),
@@ -62,11 +71,11 @@ pub enum Step {
 }
 
 impl State {
-    fn at(&mut self, process: usize) -> &mut Process {
+    pub fn at(&mut self, process: usize) -> &mut Process {
         self.processes[process].as_mut().expect("only running processes take steps")
     }
 
-    fn accept(&mut self, log: Log, is_binding: bool) {
+    pub fn accept(&mut self, log: Log, is_binding: bool) {
         if let Some(payment) = log.payment() {
             self.is_spent_twice |= self.accepted.is_some_and(|other| other != payment);
             self.accepted = self.accepted.or(is_binding.then_some(payment));
@@ -75,7 +84,7 @@ impl State {
 }
 
 impl Case {
-    fn node(&self, process: usize) -> usize {
+    pub fn node(&self, process: usize) -> usize {
         let twin = || self.faults.iter().position(|&it| it == Some(Fault::Twin)).expect("a node has a twin");
         if process == TWIN { twin() } else { process }
     }
@@ -84,8 +93,8 @@ impl Case {
     fn meet(&self, state: &mut State, one: usize, other: usize) -> Option<()> {
         let (ours, theirs) = (state.at(one).starts, state.at(other).starts);
         let (our_node, their_node) = (self.node(one), self.node(other));
-        state.at(one).learn_starts(theirs);
-        state.at(other).learn_starts(ours);
+        state.at(one).learn_starts(theirs, self.rules.new_start);
+        state.at(other).learn_starts(ours, self.rules.new_start);
         (theirs[our_node] <= ours[our_node] && ours[their_node] <= theirs[their_node]).then_some(())
     }
 
@@ -128,7 +137,7 @@ impl Case {
             fence = fence.max(highest);
             let (node, recorded) = (self.node(process), state.recorded_starts);
             (recorded[node] <= own.starts[node]).then_some(())?;
-            state.at(process).learn_starts(recorded);
+            state.at(process).learn_starts(recorded, self.rules.new_start);
             if records && !has_all {
                 state.recorded_starts[node] = own.starts[node];
             }
@@ -146,6 +155,7 @@ impl Case {
         let is_handover = all().all(|it| it.term == own.term && own.log.contains(it.log, true))
             && all().any(|it| matches!(it.role, Role::Leader(leader) if leader.is_term_checked));
         let is_term_checked = match self.rules.shortcut {
+            Shortcut::AfterRound => false,
             Shortcut::AfterRoundOrUnanimity => voters.len() == 2,
             Shortcut::AfterRoundOrHandover => voters.len() == 2 && is_handover,
             Shortcut::Always | Shortcut::Never => true,
@@ -173,70 +183,40 @@ impl Case {
         Some(())
     }
 
-    fn append(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
+    fn send(&self, state: &mut State, leader: usize, follower: usize) -> Option<Ack> {
         self.reach(state, leader, follower)?;
-        let (log, theirs) = (state.at(leader).log, state.at(follower));
+        let (Process { log, term, released, .. }, theirs) = (*state.at(leader), state.at(follower));
+        let before = theirs.log;
         theirs.log.follow(log);
+        if !theirs.log.contains(before.prefix(theirs.released), true) {
+            theirs.released = 0;
+        }
+        let is_kept = self.rules.keeps_present_term && before.last().0 == term;
+        (!is_kept || theirs.log.contains(before, true)).then_some(())?;
         (!self.rules.hashes_appends || theirs.log.contains(log, true)).then_some(())?;
         if let Role::Fenced(fence) = theirs.role {
             theirs.fence_at(fence);
         }
-        let leader = state.at(leader).leader()?;
-        (leader.matched[self.node(follower)], leader.commit) = (Some(log.len()), Some(log.len()));
-        if log.payment().is_some() {
+        if theirs.log.contains(log.prefix(released), true) {
+            theirs.released = theirs.released.max(released);
+        }
+        Some(Ack { leader, node: self.node(follower), term, log, starts: theirs.starts })
+    }
+
+    fn take_ack(&self, state: &mut State, ack: Ack) -> Option<()> {
+        let (own, len) = (state.at(ack.leader), Some(ack.log.len()));
+        let is_same_start =
+            [ack.node, self.node(ack.leader)].iter().all(|&it| own.starts[it] == ack.starts[it]);
+        let is_own_log = own.log.contains(ack.log, self.rules.hashes_appends);
+        (own.term == ack.term && is_same_start && is_own_log).then_some(())?;
+        own.learn_starts(ack.starts, self.rules.new_start);
+        let leader = own.leader()?;
+        (leader.matched[ack.node], leader.commit) =
+            (leader.matched[ack.node].max(len), leader.commit.max(len));
+        if ack.log.payment().is_some() {
             leader.read = None;
         }
-        let everywhere = leader.matched.iter().flatten().filter(|&&it| it == log.len()).count() == 2;
-        let takes_shortcut = everywhere && self.allows_shortcut(leader);
-        if self.rules.round == Round::None || (self.rules.answers_in_outage && state.is_archive_down) {
-            state.accept(log, true);
-        } else if takes_shortcut {
-            state.accept(log, !self.excuses_shortcut);
-        }
-        Some(())
-    }
-
-    fn allows_shortcut(&self, leader: &Leader) -> bool {
-        leader.is_term_checked && self.rules.shortcut != Shortcut::Never
-    }
-
-    fn has_marks<'a>(&self, log: Log, mut marks: impl Iterator<Item = &'a Mark>) -> bool {
-        marks.all(|mark| log.contains(mark.log, self.rules.hashes_marks))
-    }
-
-    fn call_archive(&self, state: &mut State, process: usize, store: u8) -> Option<()> {
-        let (mut own, node) = (*state.at(process), self.node(process));
-        let (applied, stage) = (own.applied()?, own.leader()?.round);
-        (!state.is_archive_down && stage.is_none_or(|it| it.1 == store)).then_some(())?;
-        let is_replaced = self.rules.files != Files::NeverReplaced;
-        let file = match self.rules.files {
-            Files::PerNode => (node as u8, 0),
-            Files::PerStart => (node as u8, own.starts[node]),
-            Files::NeverReplaced => (0, 0),
-        };
-        let in_store = || state.marks.iter().filter(|mark| mark.store == store);
-        let reads_first = self.rules.round == Round::ReadThenWrite;
-        let (len, is_over) = match stage.map(|it| it.0) {
-            None if reads_first || is_replaced => {
-                let read = in_store().filter(|mark| reads_first || mark.file == file);
-                self.has_marks(applied, read).then_some(())?;
-                state.at(process).leader()?.round = Some((Stage::Writing(applied.len()), store));
-                return Some(());
-            }
-            Some(Stage::Reading(len)) => (self.has_marks(applied, in_store()).then_some(len)?, true),
-            stage => {
-                let len = if let Some(Stage::Writing(len)) = stage { len } else { applied.len() };
-                write(&mut state.marks, Mark { store, file, log: applied.prefix(len) }, is_replaced);
-                (len, self.rules.round != Round::WriteThenRead)
-            }
-        };
-        let leader = state.at(process).leader()?;
-        leader.round = (!is_over).then_some((Stage::Reading(len), store));
-        if is_over {
-            leader.is_term_checked = true;
-            state.accept(applied.prefix(len), true);
-        }
-        Some(())
+        self.release(state, ack.leader)
     }
 
     fn confirm(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
@@ -247,24 +227,15 @@ impl Case {
         Some(())
     }
 
-    fn answer_read(&self, state: &mut State, process: usize) -> Option<()> {
-        let (applied, leader) = (state.at(process).applied()?, *state.at(process).leader()?);
+    fn answer_read(&self, state: &mut State, process: usize, store: usize) -> Option<()> {
+        let (own, leader) = (*state.at(process), *state.at(process).leader()?);
         let confirmations = leader.read?.into_iter().filter(|&it| it).count();
-        let passes_marks = !state.is_archive_down && self.has_marks(applied, state.marks.iter());
+        let passes_marks =
+            !state.is_archive_down && self.has_marks(&own, state.marks.iter().filter(|it| it.store == store));
         let takes_shortcut = confirmations == 2 && self.allows_shortcut(&leader);
         state.was_read_stale =
             confirmations > 0 && (!self.rules.holds_reads || passes_marks || takes_shortcut);
         Some(())
-    }
-}
-
-/// A mark that a longer one contains says nothing more, and is left out to keep the search small.
-fn write(marks: &mut Vec<Mark>, new: Mark, is_replaced: bool) {
-    let is_beside = |mark: &Mark| (mark.store, mark.file) == (new.store, new.file);
-    if is_replaced || !marks.iter().any(|mark| is_beside(mark) && mark.log.contains(new.log, true)) {
-        marks.retain(|mark| !(is_beside(mark) && (is_replaced || new.log.contains(mark.log, true))));
-        marks.push(new);
-        marks.sort_unstable();
     }
 }
 
@@ -274,7 +245,8 @@ impl Model for Case {
 
     /// A leads in term 1, and all three have voted for it.
     fn init_states(&self) -> Vec<State> {
-        let follower = Process { term: 1, log: Log::default(), starts: [0; 3], role: Role::Follower };
+        let follower =
+            Process { term: 1, log: Log::default(), released: 0, starts: [0; 3], role: Role::Follower };
         let leader = Leader { commit: Some(0), is_term_checked: true, ..Leader::default() };
         let processes =
             [Some(Process { role: Role::Leader(leader), ..follower }), Some(follower), Some(follower), None];
@@ -284,6 +256,7 @@ impl Model for Case {
             latest_starts: [0; 3],
             restarts: 0,
             payments: 0,
+            delayed: None,
             marks: vec![],
             recorded_starts: [0; 3],
             is_archive_down: self.has_outage,
@@ -313,14 +286,18 @@ impl Model for Case {
             }
             if let Role::Leader(leader) = own.role {
                 steps.extend(others().map(|follower| Step::Append(process, follower)));
-                steps.extend((0..self.rules.stores).map(|store| Step::CallArchive(process, store)));
+                steps.extend(self.stores().map(|store| Step::CallArchive(process, store)));
+                if self.has_delays {
+                    steps.extend(others().map(|follower| Step::Send(process, follower)));
+                    steps.push(Step::Resign(process));
+                }
                 if own.log.payment().is_none() && state.payments < PAYMENTS {
                     steps.push(Step::Propose(process));
                 }
                 // Only a read that would be stale is of interest.
                 if leader.read.is_some() {
                     steps.extend(others().map(|follower| Step::Confirm(process, follower)));
-                    steps.push(Step::AnswerRead(process));
+                    steps.extend(self.stores().map(|store| Step::AnswerRead(process, store)));
                 } else if state.accepted.is_some() && own.applied().is_some_and(|it| it.payment().is_none()) {
                     steps.push(Step::BeginRead(process));
                 }
@@ -332,6 +309,7 @@ impl Model for Case {
                 steps.extend([Step::TakeImage(process), Step::UseImage(process)]);
             }
         }
+        steps.extend(state.delayed.map(|_| Step::DeliverAck));
         steps.extend(state.is_archive_down.then_some(Step::ArchiveReturns));
     }
 
@@ -347,11 +325,20 @@ impl Model for Case {
                 let (payment, leader) = (state.payments, state.at(leader));
                 leader.log.push(leader.term, payment);
             }
-            Step::Append(leader, follower) => self.append(&mut state, leader, follower)?,
+            Step::Append(leader, follower) => {
+                let ack = self.send(&mut state, leader, follower)?;
+                self.take_ack(&mut state, ack)?;
+            }
+            Step::Send(leader, follower) => state.delayed = Some(self.send(&mut state, leader, follower)?),
+            Step::DeliverAck => {
+                state.delayed = None;
+                self.take_ack(&mut state, before.delayed?)?;
+            }
+            Step::Resign(leader) => state.at(leader).role = Role::Follower,
             Step::CallArchive(leader, store) => self.call_archive(&mut state, leader, store)?,
             Step::BeginRead(leader) => state.at(leader).leader()?.read = Some([false; 3]),
             Step::Confirm(leader, follower) => self.confirm(&mut state, leader, follower)?,
-            Step::AnswerRead(leader) => self.answer_read(&mut state, leader)?,
+            Step::AnswerRead(leader, store) => self.answer_read(&mut state, leader, store)?,
             Step::Restart(process) => {
                 state.restarts += 1;
                 self.start(&mut state, process, before.processes[process]?, true);

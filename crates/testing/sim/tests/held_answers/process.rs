@@ -1,6 +1,7 @@
 //! One process of a voter: what it has on disk, and what it has in memory.
 
-use crate::log::{Log, Position};
+use crate::case::NewStart;
+use crate::log::{EMPTY, Log, Position};
 
 /// How far a leader has got with a round in the archive. Each holds the length of the log that its mark covers.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -18,10 +19,22 @@ pub struct Leader {
     pub commit: Option<u8>,
     /// It has finished a round, or the rules spare it one.
     pub is_term_checked: bool,
-    /// The round that is under way, and its store.
-    pub round: Option<(Stage, u8)>,
+    /// How much of its log a round must cover to earn it the shortcut.
+    pub must_cover: u8,
+    /// The round that is under way in each store.
+    pub rounds: [Option<Stage>; 2],
+    /// The mark of the last round that passed in each store, while that is not yet enough.
+    pub passed: [Option<u8>; 2],
     /// The other nodes that have confirmed the read that is under way.
     pub read: Option<[bool; 3]>,
+}
+
+impl Leader {
+    /// How much of its log every voter has.
+    pub fn everywhere(&self) -> Option<u8> {
+        let followers = || self.matched.into_iter().flatten();
+        followers().min().filter(|_| followers().count() == 2)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -39,6 +52,8 @@ pub enum Role {
 pub struct Process {
     pub term: u8,
     pub log: Log,
+    /// How much of the log it knows to be released. It stays 0 unless the rules use it.
+    pub released: u8,
     /// The table of starts. A later start always outranks an earlier one.
     pub starts: [u8; 3],
     pub role: Role,
@@ -79,8 +94,25 @@ impl Process {
         self.role = if self.log.last() < fence { Role::Fenced(fence) } else { Role::Follower };
     }
 
+    fn revoke_shortcut(&mut self, rule: NewStart) {
+        let Role::Leader(Leader { matched, commit, read, .. }) = self.role else { return };
+        let must_cover = match rule {
+            NewStart::KeepsShortcut => return,
+            NewStart::NeedsAnyRound => 0,
+            NewStart::NeedsFullRound => self.log.len(),
+            NewStart::NeedsRoundOverNewEntry => {
+                self.log.push(self.term, EMPTY);
+                self.log.len()
+            }
+        };
+        self.role = Role::Leader(Leader { matched, commit, read, must_cover, ..Leader::default() });
+    }
+
     /// A leader forgets the support of a start that has been replaced.
-    pub fn learn_starts(&mut self, starts: [u8; 3]) {
+    pub fn learn_starts(&mut self, starts: [u8; 3], rule: NewStart) {
+        if starts.iter().zip(self.starts).any(|(&theirs, ours)| theirs > ours) {
+            self.revoke_shortcut(rule);
+        }
         for (node, start) in starts.into_iter().enumerate() {
             if start > self.starts[node] {
                 self.starts[node] = start;
