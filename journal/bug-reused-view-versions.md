@@ -1,6 +1,6 @@
 # After the directory had gone back, nodes ignored its revocations
 
-- **Outcome:** Fixed, if a node that is ahead reports in time. [The other case](bug-unnoticed-reuse-of-versions.md) is still open.
+- **Outcome:** Fixed. [A later fix](bug-unnoticed-reuse-of-versions.md) covers a node that reports late, and a former member that overtakes the true directory.
 - **Test:** `a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back` and `a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_returns_late`, in the directory's tests.
 - **Cost:** A report is eight bytes longer. When a node is ahead of the directory, every lane is sent all the facts once more.
 
@@ -25,10 +25,10 @@ What the directory has forgotten stays lost, as `--accept-loss` warns. The runbo
 ## Review
 
 A second independent reviewer found that the fix skipped only just past the version that was reported. A node that was further ahead, and returned after the directory had passed its version too, kept a revoked token for good.
-They saw the second test above fail. By reading, a change of leader between the skip and the repeated facts had the same result. One entry now does both, and skips far. [One case remains.](bug-unnoticed-reuse-of-versions.md)
+They saw the second test above fail. By reading, a change of leader between the skip and the repeated facts had the same result. One entry now does both, and skips far. [One case remained.](bug-unnoticed-reuse-of-versions.md)
 
 By reading, the skip cannot loop, and deletes no replica, since a route is merged by its own membership and term. It does bring back a token whose revocation was among the lost changes, which the runbook says to repeat.
-A former member that leads on old disks can still overtake the true directory, if a node that takes it for a member is ahead of it. The true directory then passes that version in turn. No test shows this.
+A former member that leads on old disks can still overtake the true directory, if a node that takes it for a member is ahead of it. The true directory then passes that version in turn. [That has since been tested and fixed](bug-unnoticed-reuse-of-versions.md), by a rule that replaces the one about members above.
 
 The first test now also runs with only the absent node ahead, and its nodes restart when the directory goes back. Its assertion is unchanged.
 

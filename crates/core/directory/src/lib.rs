@@ -21,6 +21,7 @@ mod message;
 mod monitor;
 mod node;
 mod planner;
+mod provenance;
 mod report;
 mod settings;
 mod state;
@@ -38,6 +39,7 @@ pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError};
 pub use message::{AddressedMessage, DirectoryMessage};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
+pub use provenance::ViewLabel;
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState};
 pub use settings::{Credential, Settings};
 pub use status::{

@@ -24,7 +24,6 @@ pub struct LaneReport {
     /// The traffic of the whole node. It is boxed, since it is large beside the other messages.
     pub traffic: Box<Traffic>,
     /// The version of the node's newest view, which it may have from another node. A directory that is behind must pass it.
-    /// It is zero in a report to a node that is not known to be a member.
     pub view_version: u64,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,

@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_topology::NodeId;
+use tollgate_topology::{Incarnation, NodeId};
 
 use crate::{
     CommandError, Genesis, View,
     message::RequestId,
+    provenance::Revision,
     view::{Fact, FactKey},
 };
 
@@ -54,8 +55,9 @@ impl DirectoryState {
         Self { view, joined, changes, changed_at, receipts }
     }
 
-    pub fn apply(&mut self, entry: DirectoryEntry) {
+    pub fn apply(&mut self, author: Incarnation, entry: DirectoryEntry) {
         for fact in entry.facts {
+            self.view.provenance.note_author(self.view.version + 1, author);
             if let Fact::VersionPassed(version) = fact {
                 self.pass(version);
             }
@@ -68,7 +70,12 @@ impl DirectoryState {
                 self.changes.remove(&earlier);
             }
             self.changes.insert(self.view.version, fact.subject());
+            let voters = Vec::from_iter(self.view.directory.membership.voters());
             self.view.learn(fact);
+            let members = &self.view.directory.membership;
+            if voters.into_iter().any(|voter| members.has_removed(voter)) {
+                self.view.provenance.note_move(members.made_by);
+            }
         }
         self.joined.extend(entry.joined);
         self.receipts.extend(entry.receipt);
@@ -85,14 +92,20 @@ impl DirectoryState {
         let oldest = self.changes.keys().next().copied().unwrap_or(self.view.version);
         let skipped = version.saturating_sub(oldest) + VERSIONS_SKIPPED;
         self.view.version += skipped;
+        self.view.provenance.passed = oldest + skipped - 1;
         self.changed_at.values_mut().for_each(|at| *at += skipped);
         self.changes =
             mem::take(&mut self.changes).into_iter().map(|(at, key)| (at + skipped, key)).collect();
     }
 
-    /// Whether a view at `version` would not be sent every fact.
-    pub fn has_fact_up_to(&self, version: u64) -> bool {
-        self.changes.keys().next().is_none_or(|&oldest| oldest <= version)
+    /// Whether a view at this revision comes from this history.
+    pub fn has_had(&self, revision: Revision) -> bool {
+        revision.version <= self.view.version && self.view.provenance.agrees_with(revision)
+    }
+
+    /// Whether a view at `version` would be sent every fact.
+    pub fn has_passed(&self, version: u64) -> bool {
+        version <= self.view.provenance.passed
     }
 
     pub fn receipt(&self, id: &RequestId) -> Option<&Receipt> {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
+use crate::provenance::{Provenance, ViewLabel};
 use crate::{Credential, NodeLifecycle, NodeRecord, Settings};
 
 /// How many nodes a rejoining replica may ask for a newer membership. This is more than the other members of any group,
@@ -20,6 +21,7 @@ const NON_MEMBERS: usize = 6;
 pub struct View {
     /// The version of the last fact that the view holds.
     pub version: u64,
+    pub provenance: Provenance,
     /// Every node there has ever been, in ID order.
     pub nodes: Vec<NodeRecord>,
     pub shards: RangeMap,
@@ -59,6 +61,10 @@ impl Fact {
 }
 
 impl View {
+    pub fn label(&self) -> ViewLabel {
+        ViewLabel { version: self.version, provenance: self.provenance.clone() }
+    }
+
     pub fn node(&self, id: NodeId) -> Option<&NodeRecord> {
         self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|position| &self.nodes[position])
     }

@@ -14,7 +14,7 @@ use crate::{config::NodeConfig, place::Place, process};
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 9;
+const VERSION: u32 = 10;
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
 const PLACE: &str = "place";

@@ -82,10 +82,11 @@ impl Node {
         *self.stage.read()
     }
 
-    /// Each lane has a view of its own, and so do other nodes. This node's is the newest that it has seen.
+    /// Each lane has a view of its own, and so do other nodes. This node's is the newest that it has seen, unless former
+    /// members of the directory made that.
     pub fn publish_view(&self, view: &View) {
         self.view.send_if_modified(|known| {
-            let is_newer = view.version > known.version;
+            let is_newer = view.version > known.version && view.provenance.has_moves_of(&known.provenance);
             if is_newer {
                 *known = Arc::new(view.clone());
             }

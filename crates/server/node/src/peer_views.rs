@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{sleep, timeout};
-use tollgate_directory::View;
+use tollgate_directory::{View, ViewLabel};
 use tollgate_mesh::CallSession;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Membership, NodeId};
@@ -21,7 +21,7 @@ const SEARCH_EVERY: Duration = Duration::from_secs(1);
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
     ledger: LedgerId,
-    version: u64,
+    label: ViewLabel,
     /// With `directory`, all that decides whose tokens the asker takes.
     credentials_digest: [u8; 32],
     directory: Membership,
@@ -39,7 +39,7 @@ pub enum Wanted {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewAnswer {
     pub node: NodeId,
-    /// Whether the node has a newer view, with other credentials or other members of the directory.
+    /// Whether the node has a newer view, or one of another history, with other credentials or other members of the directory.
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
@@ -51,16 +51,16 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
     // Read first, so that the view is no older than what is said to be saved.
     let saved_version = node.confirmation.saved_version();
     let view = node.view.borrow().clone();
-    let is_newer = view.version > query.version;
-    let has_access_changed = is_newer
+    let label = view.label();
+    let has_access_changed = !query.label.contains(&label)
         && (credentials_digest(&view) != query.credentials_digest
             || view.directory.membership != query.directory);
     let is_wanted = match query.wants {
         Wanted::Never => false,
         Wanted::IfAccessHasChanged => has_access_changed,
-        Wanted::IfNewer => is_newer,
+        Wanted::IfNewer => true,
     };
-    let view = is_wanted.then(|| View::clone(&view));
+    let view = (is_wanted && label.supersedes(&query.label)).then(|| View::clone(&view));
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
         has_access_changed,
@@ -85,7 +85,7 @@ pub async fn ask(
     let ours = node.view.borrow().clone();
     let query = ViewQuery {
         ledger: node.ledger.id,
-        version: ours.version,
+        label: ours.label(),
         credentials_digest: credentials_digest(&ours),
         directory: ours.directory.membership.clone(),
         wants,
@@ -105,7 +105,7 @@ pub async fn ask(
         node.publish_view(&view);
         node.lanes.redirect(&view.directory);
         node.lanes.set_view_version(view.version);
-        answer.has_access_changed = false;
+        answer.has_access_changed = !node.view.borrow().label().contains(&view.label());
     }
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = node.view.borrow().clone();

@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use tollgate_directory::{
-    Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport,
+    Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport, View,
 };
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
 use tollgate_topology::{NodeId, Now, Scope};
@@ -151,7 +150,7 @@ fn a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_return
 
 #[test]
 fn a_revocation_reaches_a_node_that_alone_was_ahead_and_returns_late() {
-    known_bug("unnoticed-reuse-of-versions", "takes the token", || go_back_and_revoke(0, 25));
+    go_back_and_revoke(0, 25);
 }
 
 #[test]
@@ -172,6 +171,69 @@ fn a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back()
         exchange(&mut now, (node, agent), (former, &mut fork));
         assert!(agent.view().credential("leaked").is_none(), "the token is back");
     }
+}
+
+#[test]
+fn a_token_that_was_issued_in_lost_changes_is_void_everywhere() {
+    let mut model = SimulatedCluster::new(6);
+    let backup = model.copy_directory();
+    issue(&mut model, Credential::new("lost", [Scope::Admin], "lost")).unwrap();
+    model.run(2);
+    model.restore_directory(backup);
+    model.run(10);
+    for (node, lanes) in &model.agents {
+        assert!(lanes.iter().all(|it| it.view().credential("lost").is_none()), "{node} takes the token");
+    }
+}
+
+/// A node that has missed the directory's move still takes a former member for its leader, and is ahead of that one's old
+/// disk. Returns that node's view once the former member has passed it, and the true view.
+fn follow_a_former_member() -> (SimulatedCluster, Directory, View) {
+    let mut model = SimulatedCluster::new(9);
+    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
+    let (mut fork, former) = (model.copy_directory(), model.view().directory.leader.unwrap());
+    issue(&mut model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
+    model.run(2);
+    let members = model.view().directory.membership.clone();
+    let absent = *model.agents.keys().rfind(|&&node| members.on(node).is_none()).unwrap();
+    let mut agent = model.agents.remove(&absent).unwrap().remove(0);
+    model.command(DirectoryCommand::Drain(former)).unwrap();
+    while model.view().directory.membership.on(former).is_some() {
+        model.run(1);
+    }
+    model.command(DirectoryCommand::Revoke("leaked".into())).unwrap();
+    model.run(2);
+
+    let mut now = model.now;
+    fork.lead(now, true);
+    (0..10).for_each(|_| exchange(&mut now, (absent, &mut agent), (former, &mut fork)));
+    assert!(agent.view().version > model.view().version, "the script needs the fork to be ahead");
+    (model, fork, agent.view().clone())
+}
+
+#[test]
+fn a_former_member_that_has_passed_the_true_version_cannot_bring_a_revoked_token_back() {
+    let (mut model, mut fork, _) = follow_a_former_member();
+    let (former, mut now) = (fork.view().directory.leader.unwrap(), model.now + Duration::from_secs(10));
+    let (&node, lanes) = model.agents.iter_mut().find(|(node, _)| **node != former).unwrap();
+    for _ in 0..10 {
+        exchange(&mut now, (node, &mut lanes[0]), (former, &mut fork));
+        assert!(lanes[0].view().credential("leaked").is_none(), "the token is back");
+    }
+}
+
+#[test]
+fn a_view_from_a_former_member_spreads_to_no_peer_and_the_true_directory_replaces_it() {
+    let (mut model, _, forked) = follow_a_former_member();
+    assert!(!forked.label().supersedes(&model.view().label()));
+    assert!(!forked.label().contains(&model.view().label()), "its node would count itself as confirmed");
+
+    let absent = (1..=9).map(NodeId).find(|node| !model.agents.contains_key(node)).unwrap();
+    model.saved_views.insert(absent, forked.clone());
+    model.start(absent.0);
+    model.run(20);
+    assert!(model.view().label().supersedes(&forked.label()));
+    assert!(model.agents.values().flatten().all(|it| it.view().credentials == model.view().credentials));
 }
 
 /// A second passes, and the agent reports and gets its answer.

@@ -1,0 +1,97 @@
+//! Which history of the directory a view comes from.
+//!
+//! A version orders the views of one history. But a directory that has lost the end of its log gives out the same versions
+//! again, and former members on old disks may run a second directory. So a view also says which process decided each version,
+//! and where the directory has moved. Whoever compares two views can then tell a delay from a fork, and these rules decide:
+//!
+//! 1. A view is never replaced by one from a history that lacks one of its moves. That is what former members have forgotten.
+//! 2. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::{Incarnation, Position};
+
+/// A view that is older than all of these is taken for one of another history, which only costs sending every fact again.
+const TENURES_KEPT: usize = 64;
+
+/// A version, and the process that decided it. That is `None` for version zero, and if it has been forgotten.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Revision {
+    pub version: u64,
+    pub author: Option<Incarnation>,
+}
+
+/// It may reach beyond the view that holds it, while that is catching up.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Provenance {
+    /// The first version that each leading process decided, in order. A process never gives out a version twice.
+    tenures: VecDeque<(u64, Incarnation)>,
+    /// The entries of the directory's log that removed its own voters.
+    moves: Vec<Position>,
+    /// The directory has moved every fact beyond this version.
+    pub(crate) passed: u64,
+}
+
+impl Provenance {
+    pub(crate) fn revision(&self, version: u64) -> Revision {
+        let tenure = self.tenures.iter().rfind(|(first, _)| *first <= version);
+        Revision { version, author: tenure.map(|&(_, author)| author) }
+    }
+
+    /// Whether the same process decided that version here. The caller checks that this history has reached it.
+    pub(crate) fn agrees_with(&self, other: Revision) -> bool {
+        other.version == 0 || (other.author.is_some() && self.revision(other.version) == other)
+    }
+
+    pub(crate) fn has_forgotten(&self, version: u64) -> bool {
+        self.tenures.len() == TENURES_KEPT && self.revision(version).author.is_none()
+    }
+
+    pub(crate) fn moves(&self) -> &[Position] {
+        &self.moves
+    }
+
+    pub fn has_moves_of(&self, other: &Self) -> bool {
+        self.moves.starts_with(&other.moves)
+    }
+
+    pub(crate) fn note_author(&mut self, version: u64, author: Incarnation) {
+        if self.tenures.back().is_none_or(|&(_, last)| last != author) {
+            if self.tenures.len() == TENURES_KEPT {
+                self.tenures.pop_front();
+            }
+            self.tenures.push_back((version, author));
+        }
+    }
+
+    pub(crate) fn note_move(&mut self, at: Position) {
+        self.moves.push(at);
+    }
+}
+
+/// A view's version and provenance, which is all that is needed to compare it with another.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ViewLabel {
+    pub version: u64,
+    pub provenance: Provenance,
+}
+
+impl ViewLabel {
+    /// Whether that view is this one, or an earlier one of the same history.
+    pub fn contains(&self, other: &Self) -> bool {
+        other.version <= self.version && self.provenance.agrees_with(other.provenance.revision(other.version))
+    }
+
+    /// Whether a node that has that view should take this one from a peer. Between two histories with the same moves only the
+    /// directory can choose, and it does so by passing the one that it has lost.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.provenance, &other.provenance);
+        let is_later = self.contains(other)
+            || ours.has_forgotten(other.version)
+            || ours.passed >= other.version
+            || ours.moves.len() > theirs.moves.len();
+        self.version > other.version && ours.has_moves_of(theirs) && is_later
+    }
+}
