@@ -1,17 +1,26 @@
-# Late answers make a replica say that it is current
+# Late answers made a replica say that it is current
 
-- **Outcome:** Not reached.
-- **Test:** `late_answers_do_not_make_a_replica_current`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A process that is paused while its last answers are under way can log `this replica is current` after another process of its node has stored more. A vouch that relies on that line is then false.
+- **Outcome:** Fixed.
+- **Test:** `late_answers_do_not_make_a_replica_current`.
+- **Cost:** A replica whose partners take more than 2 s to answer does not count as current until they are quicker. It serves meanwhile. The line in the log is longer.
+
+## How it showed
+
+A process was paused while its last answers were under way. Another process of its node stored more, and ended. The first then woke, and logged `this replica is current`, on which the runbook based a vouch.
 
 ## The cause
 
-The answers must arrive within one tick, but a paused process counts no ticks, and the answers do not say which tick's request they belong to.
+The answers had to arrive within one tick, but a paused process counts no ticks, and every request had the same number. So answers of any age counted.
 
-## What has changed
+The line also claimed more than a process can know. Take any run in which it is logged, stop the machine and its clock just before, and let another process run. The first sees exactly the same, and logs the line.
+No further question helps, since the pause can always follow the last answer.
 
-[Marks](bug-old-majority.md) refuse the vouch once the other process has written one. They also cover two ways in which a peer failed to tell an old disk of a start that it had forgotten:
-`a_peer_tells_of_a_forgotten_start_though_its_first_answer_was_lost` and `a_peer_tells_of_a_forgotten_start_that_skipped_rejoining` now pass for that reason alone. Within [the last second](bug-last-second.md), those two ways are still open.
+## The fix
 
-[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.
+- A request for confirmation gets a new number every 2 s by the clock, and answers to an older one do not count. That covers a process that was stopped by a signal, and answers that the network has held up.
+- The line now reads `this replica is current as of this process's start`, which no pause can make false. The runbook has the operator rule out other processes first, and says that the log cannot.
+
+## Changed tests
+
+`late_answers_do_not_make_a_replica_current` stopped the paused process's clock, and so asked for what is shown above to be impossible. Its clock now runs on, and it takes one turn before it reads the answers, without which the old code passes too.
+The assertion is the same, and fails without the fix.

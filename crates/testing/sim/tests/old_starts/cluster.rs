@@ -30,6 +30,8 @@ pub fn node(name: Name) -> NodeId {
 pub enum Input {
     Message(NodeId, Box<ReplicaMessage>),
     Turn,
+    /// Its clock has run on while it was paused.
+    Wake(Duration),
     Write(GroupId, String),
     Order(GroupChange),
     Vouch,
@@ -99,6 +101,7 @@ impl Process {
             Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
+            Input::Wake(after) => self.now += after,
             Input::Turn => {
                 self.now += STEP;
                 self.host.set_slowness(Some(Slowness(1_000)));

@@ -1,5 +1,7 @@
 //! Two processes that run as one node, and one whose memory goes back in time.
 
+use std::time::Duration;
+
 use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
@@ -98,7 +100,7 @@ fn control_the_hung_process_hears_of_the_source_shard_first() {
 }
 
 /// The answers to `b2`'s last question are delayed, while another start of its node stores a word and ends.
-fn answer_late(is_late: bool) {
+fn answer_late(is_late: bool, pause_by_its_clock: Duration) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let backup = cluster.image("b");
     cluster.processes.remove("b");
@@ -120,22 +122,25 @@ fn answer_late(is_late: bool) {
     cluster.commit(SHARD, "apple");
     cluster.processes.retain(|&name, _| name != "a" && name != "b3");
 
+    cluster.at("b2").take(Input::Wake(pause_by_its_clock));
+    cluster.at("b2").take(Input::Turn);
     for (from, _, message) in late.into_iter().filter(|_| is_late) {
         cluster.at("b2").take(Input::Message(node(from), message.into()));
     }
     cluster.at("b2").is_paused = false;
     cluster.run(1.0);
-    assert!(!cluster.status("b2").is_current, "b2 says that it is current, and lacks `apple`");
+    cluster
 }
 
 #[test]
 fn late_answers_do_not_make_a_replica_current() {
-    known_bug("false-current", "b2 says that it is current", || answer_late(true));
+    let cluster = answer_late(true, Duration::from_millis(6_500));
+    assert!(!cluster.status("b2").is_current, "b2 says that it is current, and lacks `apple`");
 }
 
 #[test]
 fn control_the_answers_are_lost() {
-    answer_late(false);
+    assert!(!answer_late(false, Duration::ZERO).status("b2").is_current);
 }
 
 /// `b` has forgotten a start. `a` answers it, and is the only one to have stored a word with that start.
