@@ -7,13 +7,13 @@
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::reached;
-use tollgate_topology::{LogHash, Mark, Position};
+use tollgate_topology::{LogHash, Mark, Position, ReplicaId};
 
 use super::Replica;
-use crate::StateMachine;
 use crate::disk::{Disk, Entry};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
+use crate::{StateMachine, Superseded};
 
 /// How a replica's applied log stands to a mark.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -72,7 +72,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// `None` if the entry is not in the log, or lies before the released one.
-    pub(super) fn hash_at(&self, index: u64) -> Option<LogHash> {
+    pub fn hash_at(&self, index: u64) -> Option<LogHash> {
         let state = self.state()?;
         if index <= state.applied.index { state.hashes.at(index) } else { self.raft.stamped_hash(index) }
     }
@@ -138,6 +138,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.stop_serving(io);
             return false;
         }
-        !self.differs_at(theirs)
+        let is_of_second_leader = position.term == message.term
+            && position.index >= self.released().index
+            && !self.raft.has_entry(position);
+        !is_of_second_leader && !self.differs_at(theirs)
+    }
+
+    /// Whether a heartbeat shows that this start has acknowledged entries which it does not have, so that its memory has gone
+    /// back in time. The process must then exit, and rejoin as a new start.
+    pub(super) fn has_forgotten_entries(&self, io: &mut HostContext<D>, message: &Message) -> bool {
+        let has_forgotten = message.msg_type == MessageType::MsgHeartbeat
+            && message.term >= self.raft.term()
+            && message.commit > self.raft.last_index();
+        if has_forgotten && io.superseded.is_none() {
+            reached("hashes: a follower had forgotten its own acknowledgement");
+            tracing::error!(group = %self.group, "this machine has gone back in time with its memory");
+            io.disk.doubt(io.incarnation);
+            let reported_by = ReplicaId::from_raft(message.from).node;
+            io.superseded = Some(Superseded { group: self.group, reported_by });
+        }
+        has_forgotten
     }
 }
