@@ -1,6 +1,6 @@
 # One flipped bit made a node discard all its replicas, so two bits lost the whole ledger
 
-- **Outcome:** Fixed. [Damage to the structure of the log](bug-shared-files-cost-every-replica.md) is a bug of its own.
+- **Outcome:** Fixed. [Damage to the structure of the log](bug-shared-files-cost-every-replica.md) was a bug of its own.
 - **Test:** `tests/salvage.rs` in `tollgate-storage`, the cluster tests in `damaged_replicas.rs`, and the simulator's attacks `dropped-replica` and `two-dropped-replicas`, with the planted bug `forget-dropped-log`.
   The simulator's random faults now drop replicas too.
 - **Cost:** Storage format 13. A start reads each checkpoint, and the index of each run, twice. The start after damage was found reads all logs, pages and history. Small files take at least 8 KiB.

@@ -1,6 +1,6 @@
 # One flipped bit in the structure of the log cost a node all its replicas
 
-- **Outcome:** Fixed. [Larger damage there](bug-shared-files-cost-every-replica.md) is still open.
+- **Outcome:** Fixed. [Larger damage there](bug-shared-files-cost-every-replica.md) is met by rebuilding the log.
 - **Test:** `a_flipped_bit_in_the_structure_of_the_log_is_corrected`.
 - **Cost:** A start reads the log's files once more. The time for that was not measured.
 

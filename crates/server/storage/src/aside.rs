@@ -45,9 +45,9 @@ pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     Ok(aside)
 }
 
-/// Makes an empty folder for what is left of one replica.
-pub(crate) fn new_folder(dir: &Path, group: &str) -> Result<PathBuf> {
-    let folder = free_name(dir, &format!("{SET_ASIDE}-replica-{group}"))?;
+/// Makes an empty folder for what is left of one replica, or of the log.
+pub(crate) fn new_folder(dir: &Path, what: &str) -> Result<PathBuf> {
+    let folder = free_name(dir, &format!("{SET_ASIDE}-{what}"))?;
     dir::create(&folder).map(|()| folder)
 }
 

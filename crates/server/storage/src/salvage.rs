@@ -7,7 +7,7 @@
 //! Every start checks the checkpoints, their pages' names and the runs' indexes. Reading the rest could take long, so that is done only
 //! after a process has met damage and has left the file `SUSPECT`, or once those checks have found some.
 //!
-//! Damage to what all groups share, such as the log's own records, cannot be pinned on a replica. It fails the start.
+//! A log whose own records or files are damaged has been rebuilt by then, with a damaged entry for each that it has lost.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -25,7 +25,6 @@ use crate::{
 };
 
 const SUSPECT: &str = "SUSPECT";
-const READ_BYTES: usize = 1 << 20;
 
 /// Makes the next start read everything.
 pub fn mark_suspect(data_dir: &Path, reason: &str) -> Result<()> {
@@ -58,7 +57,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
     let history = history::find_damage(&data_dir.join(HISTORY))?;
     for &StoredGroup { group, .. } in &stored {
         let check = || {
-            read_entries(log, group)?;
+            log.check_entries(group)?;
             // A replica without a checkpoint gets all its rows again when the logs are replayed.
             let Some(header) = headers.get(&group) else { return Ok(()) };
             if group != GroupId::DIRECTORY && history.ranges.iter().any(|it| it.overlaps(&header.range)) {
@@ -72,7 +71,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
     }
 
     for (&group, damage) in &damaged {
-        let folder = aside::new_folder(data_dir, &group.to_string())?;
+        let folder = aside::new_folder(data_dir, &format!("replica-{group}"))?;
         tracing::error!(%group, aside = %folder.display(), "{damage}. Setting this replica aside, and copying it anew");
         let state = &stored.iter().find(|it| it.group == group).expect("it is stored").state;
         save_log(log, group, state, &folder.join("log"))?;
@@ -97,14 +96,6 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
 fn may_depend_on(other: &StoredGroup, source: GroupId) -> bool {
     let StoredGroup { group, last_index, .. } = *other;
     last_index.is_some() && group.lane_key() == source.lane_key() && group.first() > source.first()
-}
-
-fn read_entries(log: &LogReader, group: GroupId) -> Result<()> {
-    let mut indexes = log.indexes(group)?;
-    while !indexes.is_empty() {
-        indexes.start += log.entries(group, indexes.clone(), READ_BYTES)?.len() as u64;
-    }
-    Ok(())
 }
 
 /// Writes a sealed file with a frame for each entry that can still be read. Its summary has the group's state.

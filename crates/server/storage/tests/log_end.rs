@@ -8,7 +8,7 @@ use std::{
 };
 
 use tempfile::{TempDir, tempdir};
-use tollgate_multiraft::disk::{Entry, LogWrite};
+use tollgate_multiraft::disk::{Disk, Entry, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions};
 
 use crate::harness::*;
@@ -25,6 +25,8 @@ enum StartOutcome {
     Damage,
     /// It holds this many of the entries.
     Entries(usize),
+    /// It has dropped the replica, and knows that its log went up to this index.
+    Dropped(u64),
 }
 
 /// A log with one entry in each write, as a killed process leaves it.
@@ -99,6 +101,9 @@ impl Log {
     fn start(&self, dir: &Path) -> StartOutcome {
         let read = || {
             let node = open(dir)?;
+            if let Some(last) = node.disk.stored().unwrap().first().and_then(|it| it.dropped_at) {
+                return Ok(StartOutcome::Dropped(last.index));
+            }
             let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
             let count =
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
@@ -137,10 +142,10 @@ fn a_flipped_bit_in_the_structure_of_the_log_is_corrected() {
 }
 
 #[test]
-fn after_a_crash_every_cut_is_damage() {
+fn after_a_crash_every_cut_is_made_good_from_the_copies() {
     let log = Log::write(&[10, 10]);
     for at in 0..log.place(2).end {
-        assert_eq!(log.start_on(&log.bytes[..at], 2), StartOutcome::Damage, "at {at}");
+        assert_eq!(log.start_on(&log.bytes[..at], 2), StartOutcome::Entries(2), "at {at}");
     }
 }
 
@@ -152,6 +157,12 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
         let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2[0].clone());
         synced[at] ^= 1;
         fs::write(copy.path().join("synced"), synced).unwrap();
+        // Only that record shows that there was a second write.
+        RECORDS
+            .iter()
+            .zip(&log.stages[1].2)
+            .skip(1)
+            .for_each(|(name, old)| fs::write(copy.path().join(name), old).unwrap());
         assert_eq!(log.start(copy.path()), StartOutcome::Damage, "at {at}");
     }
 }
@@ -275,13 +286,15 @@ fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
     assert_eq!(log.start(copy.path()), StartOutcome::Entries(2));
 }
 
+/// The entries of the last two files are in the copies too.
 #[test]
-fn a_missing_log_file_is_damage_whether_oldest_middle_or_newest() {
+fn a_missing_log_file_is_noticed_whether_oldest_middle_or_newest() {
     let log = Log::write(&[32 << 10; 3]);
     for number in 1..=3 {
         let copy = log.copy(&log.bytes, 3);
         fs::remove_file(copy.path().join(format!("log/{number:016}.raftlog"))).unwrap();
-        assert_eq!(log.start(copy.path()), StartOutcome::Damage, "file {number}");
+        let expected = if number == 1 { StartOutcome::Dropped(3) } else { StartOutcome::Entries(3) };
+        assert_eq!(log.start(copy.path()), expected, "file {number}");
     }
 }
 
@@ -310,6 +323,7 @@ fn the_zeros_ahead_of_the_log_are_neither_damage_nor_a_torn_write_and_hide_no_fl
         let mut bytes = fs::read(&newest).unwrap();
         *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
         fs::write(newest, bytes).unwrap();
-        assert_eq!(log.start(log.dir.path()), StartOutcome::Damage, "at {index}");
+        assert_eq!(log.start(log.dir.path()), StartOutcome::Entries(0), "at {index}");
+        assert!(log.dir.path().join("set-aside-log").exists(), "the flip went unnoticed at {index}");
     }
 }

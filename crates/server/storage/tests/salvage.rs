@@ -156,9 +156,9 @@ fn damage_to_an_entry_spares_the_other_replicas_in_its_write() {
     let written = node.storage.totals().log_written_bytes - before;
     drop(node);
 
-    // The write begins with a header of 16 bytes. The entry has 6 bytes of framing, and ends with a hash of 8.
+    // The write begins with a header of 16 bytes. The entry has 6 bytes of framing, and ends with its region and its hash.
     let start = first_in(&dir, "log").metadata().unwrap().len() - written + 16;
-    for at in (start as usize..).take(6 + 10 + 8) {
+    for at in (start as usize..).take(6 + 10 + 16) {
         let copy = tempdir().unwrap();
         copy_dir(dir.path(), copy.path());
         flip(&first_in(&copy, "log"), at);
@@ -243,14 +243,12 @@ fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
 /// The damage is in the engine's record of the first write that names [`HIT`].
 #[test]
 fn damage_to_the_structure_of_the_log_spares_the_other_replicas() {
-    tollgate_known_bug::known_bug("shared-files-cost-every-replica", "the sound replica is lost too", || {
-        let dir = two_shards();
-        let log = first_in(&dir, "log");
-        let mut bytes = fs::read(&log).unwrap();
-        let at = bytes.windows(7).position(|key| key == b"outline").unwrap();
-        bytes[at..at + 7].fill(0);
-        fs::write(log, bytes).unwrap();
-        let spared = on_new_thread(|| read(&open(dir.path())?, SPARED));
-        assert!(spared.is_ok(), "the sound replica is lost too: {spared:?}");
-    });
+    let dir = two_shards();
+    let log = first_in(&dir, "log");
+    let mut bytes = fs::read(&log).unwrap();
+    let at = bytes.windows(7).position(|key| key == b"outline").unwrap();
+    bytes[at..at + 7].fill(0);
+    fs::write(log, bytes).unwrap();
+    let spared = on_new_thread(|| read(&open(dir.path())?, SPARED));
+    assert!(spared.is_ok(), "the sound replica is lost too: {spared:?}");
 }

@@ -10,31 +10,36 @@ use std::{
     thread,
 };
 
+use parking_lot::{Mutex, MutexGuard};
 use tempfile::{TempDir, tempdir};
 use tollgate_multiraft::disk::{Disk, Entry, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions, check_unmarked, set_aside};
 
-use crate::harness::{sample::SampleData, *};
+use crate::harness::{marked::MarkedLog, sample::SampleData, *};
 
 mod harness;
 
-/// The compiled library.
-struct Shim(TempDir);
+/// The compiled library. Tests take turns, since a child that is being started holds the file locks of every other test.
+struct Shim {
+    dir: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
 
 impl Shim {
     fn build() -> Self {
-        let dir = tempdir().unwrap();
+        static TURN: Mutex<()> = Mutex::new(());
+        let (_turn, dir) = (TURN.lock(), tempdir().unwrap());
         fs::write(dir.path().join("calls.c"), include_str!("harness/calls.c")).unwrap();
         let arguments = ["-shared", "-fPIC", "-o", "calls.so", "calls.c"];
         assert!(Command::new("cc").current_dir(&dir).args(arguments).status().unwrap().success());
-        Self(dir)
+        Self { dir, _turn }
     }
 
     /// Runs one of the child's tasks on `data`, and returns what it printed. It may be killed, but must not fail.
     fn run(&self, task: &str, data: &Path, (setting, value): (&str, usize)) -> String {
         let child = Command::new(env::current_exe().unwrap())
             .args(["--ignored", "--nocapture", "child"])
-            .env("LD_PRELOAD", self.0.path().join("calls.so"))
+            .env("LD_PRELOAD", self.dir.path().join("calls.so"))
             .env("DATA", data.canonicalize().unwrap())
             .env("TASK", task)
             .env(setting, value.to_string())
@@ -81,6 +86,45 @@ fn no_failed_read_or_stat_of_a_start_costs_any_data() {
         assert!(!sample.check(copy.path()), "the disk counts as damaged: {printed}");
         if !printed.contains("interfered") {
             return assert!(call > 30, "a start made only {call} calls");
+        }
+    }
+}
+
+/// Each start is killed at a later step, or has a later read fail, and the one after it is killed too.
+#[test]
+fn an_interrupted_rebuild_of_the_log_loses_nothing_and_keeps_the_damaged_files() {
+    let (shim, log) = (Shim::build(), MarkedLog::write(0));
+    let mut damaged = log.files();
+    damaged.retain(|(name, _)| name.starts_with("log"));
+    // The engine itself cuts the newest file short, and refuses an older one.
+    let newest = damaged.iter_mut().rfind(|(name, _)| name.extension() == Some("raftlog".as_ref())).unwrap();
+    newest.1[60..600].fill(0x5a);
+    let damaged_copy = || {
+        let copy = log.copy();
+        damaged.iter().for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes).unwrap());
+        copy
+    };
+    let dropped = log.dropped_in(damaged_copy().path());
+    for (fault, stride) in [("DIE_AT", 1), ("FAIL_READ", 3)] {
+        for step in (1..).step_by(stride) {
+            let copy = damaged_copy();
+            if !shim.run("open", copy.path(), (fault, step)).contains("interfered") {
+                assert!(step > 30, "a rebuild took only {step} steps");
+                break;
+            }
+            shim.run("open", copy.path(), ("DIE_AT", step * 7 % 31 + 1));
+            assert_eq!(log.dropped_in(copy.path()), dropped, "{fault} {step}");
+
+            let mut aside = files(copy.path());
+            aside.retain(|path| path.to_string_lossy().contains("set-aside-log"));
+            let aside = Vec::from_iter(aside.iter().map(|path| fs::read(path).unwrap()));
+            for (name, bytes) in &damaged {
+                assert!(
+                    aside.iter().any(|it| it.starts_with(bytes)),
+                    "{fault} {step} lost {}",
+                    name.display()
+                );
+            }
         }
     }
 }
@@ -207,6 +251,6 @@ fn a_write_is_acknowledged_only_once_a_second_file_has_synced_it() {
             write.lines().filter(|it| it.starts_with("sync")).flat_map(|it| it.rsplit(['/', '.']).next());
         Vec::from_iter(BTreeSet::from_iter(files))
     }));
-    // The second write is too large to be copied.
-    assert_eq!(synced, [["last-write-0", "raftlog"], ["raftlog", "synced"], ["last-write-0", "raftlog"]]);
+    // The second write is too large to be copied, so its copy has only the outline.
+    assert_eq!(synced, ["last-write-0", "last-write-1", "last-write-0"].map(|copy| [copy, "raftlog"]));
 }

@@ -1,7 +1,8 @@
 //! A payment is on two nodes only. One stays down, and the other's log is damaged or old.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{fs, path::PathBuf, process::Command, time::Duration};
 
+use tokio::time::timeout;
 use tollgate_admin::{Error, Vouch, VouchHere};
 use tollgate_payment::Input;
 
@@ -13,44 +14,63 @@ const BEHIND: usize = 2;
 
 const VOUCH: VouchHere = VouchHere { shard: None, seconds: 600, accept_loss: false };
 
+/// The byte is in a write's own record. The payment's writes come after it, and this disk is the only one up that has them.
 #[tokio::test]
-async fn a_changed_byte_in_the_newest_log_file_is_damage() {
+async fn a_changed_byte_in_the_newest_log_file_loses_no_write() {
     let (mut cluster, coins) =
         spend_and_damage(false, |log, before_payment| log[before_payment - 1] ^= 0xff).await;
-
-    await_words(&cluster, "had been synced. Setting it aside").await;
-
-    // The damaged disk is gone, so there is nothing false to vouch for.
-    cluster.local.node_mut(ABSENT).start().unwrap();
-    for node in [ABSENT, BEHIND] {
+    await_words(&cluster, "had been synced. Rebuilding the log").await;
+    for node in [HARMED, BEHIND] {
         eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
     }
-    cluster.local.wait_until_ready().await.unwrap();
+    cluster.clients.remove(ABSENT);
     cluster.assert_spent(&coins).await;
 }
 
-/// The writes of the payment read as zeros, and a power cut has taken all that was not synced.
+/// The writes of the payment read as zeros, and a power cut has taken all that was not synced. The operator vouches in good
+/// faith, and only then does the other disk with the payment come back.
 #[tokio::test]
 async fn writes_that_vanish_after_a_power_cut_are_put_back_or_missed() {
     let (mut cluster, coins) =
         spend_and_damage(true, |log, before_payment| log[before_payment..].fill(0)).await;
-    let has_noticed = async || {
-        let log = cluster.local.node(HARMED).log_tail(1000);
-        let has_started_again = log.matches("starting name").count() == 2;
-        [log.contains("Setting it aside"), has_started_again].iter().position(|&it| it)
-    };
-    let partner = match eventually("the node to judge its log", has_noticed).await {
-        0 => {
-            cluster.local.node_mut(ABSENT).start().unwrap();
-            ABSENT
-        }
-        _ => HARMED,
-    };
-    for node in [partner, BEHIND] {
+    for node in [HARMED, BEHIND] {
+        // A node that has missed entries refuses.
+        let has_answered = async || {
+            matches!(cluster.admin(node).vouch_here(&VOUCH).await, Ok(()) | Err(Error::Refused { .. }))
+                .then_some(())
+        };
+        eventually("an answer to the vouch", has_answered).await;
+    }
+    let again = cluster.spend(&coins);
+    let outcome = timeout(Duration::from_secs(5), cluster.via(BEHIND).submit(&again)).await;
+    assert!(!matches!(outcome, Ok(Ok(_))), "the coins were spent twice");
+    cluster.local.node_mut(ABSENT).start().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+    cluster.assert_spent(&coins).await;
+}
+
+/// Every shard has a replica on both nodes, so the ledger would have no majority if they set everything aside.
+#[tokio::test]
+async fn two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(3).await;
+    cluster.via(ABSENT).submit(&cluster.spend(&coins)).await.unwrap();
+    for node in [HARMED, BEHIND] {
+        cluster.local.node_mut(node).kill();
+        let path = cluster.local.node(node).data_dir().join("log/0000000000000001.raftlog");
+        let mut log = fs::read(&path).unwrap();
+        // That is the file's header and that of its first write.
+        log[..85].fill(0);
+        fs::write(path, log).unwrap();
+    }
+    [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    await_words(&cluster, "Rebuilding the log").await;
+    for node in [HARMED, BEHIND] {
         eventually("a vouch", async || cluster.admin(node).vouch_here(&VOUCH).await.ok()).await;
     }
-    cluster.clients.remove(ABSENT + HARMED - partner);
+    cluster.local.wait_until_ready().await.unwrap();
     cluster.assert_spent(&coins).await;
+    cluster.coins(3).await;
 }
 
 #[tokio::test]

@@ -10,9 +10,14 @@
 //! - if neither is, the write was never acknowledged, and the previous copy says how far the log must reach.
 //!
 //! Two files are used in turn, so that a torn copy does not destroy the previous one.
+//!
+//! Each copy also has the log's whole outline as of its write: the summary of every group, and not only of those that the
+//! write touched. So no vote is in one file alone, and a damaged log can be [rebuilt](super::rebuild). A write whose bytes
+//! are not copied gets a copy with only the outline, which is synced after the log.
 
 use std::{
     fs::{self, File},
+    mem,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
@@ -27,6 +32,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::Mutex;
 use raft_engine::internals::{EventListener, FileBlockHandle, LogQueue};
 
+use super::format::Value;
 use crate::{
     LAST_WRITES, LOG, dir,
     failure::{At, Result},
@@ -37,13 +43,16 @@ use crate::{
 const LARGEST_COPY_BYTES: usize = 1 << 20;
 
 /// In its file it is followed by its CRC-32, and then by the end of any longer copy that the file once held.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct WriteCopy {
-    number: u64,
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct WriteCopy {
+    pub number: u64,
     /// The number of the log's file, and the place in it.
     file: u64,
     offset: u64,
+    /// Empty if the write was synced before this copy was begun.
     bytes: Vec<u8>,
+    /// A list of [`Value`]s, encoded.
+    outline: Vec<u8>,
 }
 
 impl WriteCopy {
@@ -53,6 +62,16 @@ impl WriteCopy {
         let copy = Self::deserialize(&mut rest).ok()?;
         let checksum = crc32fast::hash(&file[..file.len() - rest.len()]);
         (u32::deserialize(&mut rest).ok()? == checksum).then_some(copy)
+    }
+
+    /// Writes it to its place in the log.
+    pub fn put_back(&self, log_dir: &Path) -> Result<()> {
+        if self.bytes.is_empty() {
+            return Ok(());
+        }
+        let path = log_path(log_dir, self.file);
+        let put_back = |log: File| log.write_all_at(&self.bytes, self.offset).and_then(|()| log.sync_data());
+        File::options().write(true).open(&path).and_then(put_back).at(&path)
     }
 }
 
@@ -67,62 +86,61 @@ pub struct Copies {
     pub written_bytes: AtomicU64,
 }
 
-#[derive(Default, PartialEq)]
+#[derive(Default)]
 enum State {
     #[default]
     Idle,
-    /// The engine's next write has this number.
-    Expecting(u64),
+    /// The copy of the engine's next write, which has no bytes yet, and whether it may get them.
+    Expecting(WriteCopy, bool),
     Copying,
 }
 
 impl Copies {
-    /// Call it before the engine opens the log. It puts the newest copy back if that is beyond the write that is
-    /// `recorded` as synced. It also returns the number of the last write that the log must now have.
-    pub fn open(data_dir: &Path, recorded: u64) -> Result<(Arc<Self>, u64)> {
+    /// Also returns the newest copy that is whole.
+    pub fn open(data_dir: &Path) -> Result<(Arc<Self>, Option<WriteCopy>)> {
         let (log_dir, paths) = (data_dir.join(LOG), LAST_WRITES.map(|name| data_dir.join(name)));
         let (mut files, mut copies) = (Vec::new(), Vec::new());
-        for path in &paths {
+        for (turn, path) in paths.iter().enumerate() {
             let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
             file.sync_data().at(path)?;
             files.push(file);
-            copies.extend(WriteCopy::parse(&fs::read(path).at(path)?));
+            copies.extend(WriteCopy::parse(&fs::read(path).at(path)?).map(|copy| (turn, copy)));
         }
         dir::sync(data_dir)?;
-        let newest = copies.into_iter().filter(|it| it.number > recorded).max_by_key(|it| it.number);
-        if let Some(copy) = &newest {
-            let path = log_path(&log_dir, copy.file);
-            let put_back =
-                |log: File| log.write_all_at(&copy.bytes, copy.offset).and_then(|()| log.sync_data());
-            File::options().write(true).open(&path).and_then(put_back).at(&path)?;
-        }
+        let newest = copies.into_iter().max_by_key(|(_, copy)| copy.number);
+        let first_turn = newest.as_ref().map_or(1, |(turn, _)| turn + 1);
 
         let ((to_write, waiting), (on_written, written)) = (bounded::<WriteCopy>(1), bounded(1));
         thread::Builder::new().name("log-copy".into()).spawn(move || {
-            for copy in waiting {
-                let (turn, mut bytes) = (copy.number as usize % files.len(), encode(&copy));
+            for (copy, turn) in waiting.into_iter().zip((0..files.len()).cycle().skip(first_turn)) {
+                let mut bytes = encode(&copy);
                 bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
                 let synced = files[turn].write_all_at(&bytes, 0).and_then(|()| files[turn].sync_data());
                 let _ = on_written.send(synced.map(|()| bytes.len() as u64).at(&paths[turn]));
             }
         })?;
         let copies = Self { log_dir, state: Mutex::default(), to_write, written, written_bytes: 0.into() };
-        Ok((Arc::new(copies), newest.map_or(recorded, |copy| copy.number)))
+        Ok((Arc::new(copies), newest.map(|(_, copy)| copy)))
     }
 
     /// Asks for a copy of the engine's next write.
-    pub fn expect(&self, number: u64) {
-        *self.state.lock() = State::Expecting(number);
+    pub fn expect(&self, number: u64, outline: Vec<u8>, with_bytes: bool) {
+        *self.state.lock() =
+            State::Expecting(WriteCopy { number, outline, ..WriteCopy::default() }, with_bytes);
     }
 
-    /// Waits until the copy is synced. Returns false if the write has none.
-    pub fn wait(&self) -> Result<bool> {
-        if std::mem::take(&mut *self.state.lock()) != State::Copying {
-            return Ok(false);
+    /// Call it once the log has synced the write. It waits until the copy is synced too.
+    pub fn wait(&self) -> Result<()> {
+        if let State::Expecting(copy, _) = mem::take(&mut *self.state.lock()) {
+            self.send(copy);
         }
         let bytes = self.written.recv().expect("the thread runs until this is dropped")?;
         self.written_bytes.fetch_add(bytes, Relaxed);
-        Ok(true)
+        Ok(())
+    }
+
+    fn send(&self, copy: WriteCopy) {
+        assert!(self.to_write.send(copy).is_ok(), "the thread runs until this is dropped");
     }
 }
 
@@ -132,15 +150,26 @@ impl EventListener for Copies {
             return;
         }
         let mut state = self.state.lock();
-        let State::Expecting(number) = *state else { return };
+        let State::Expecting(copy, true) = &mut *state else { return };
         let (file, offset, mut bytes) = (written.id.seq, written.offset, vec![0; written.len]);
-        // This reads from the page cache. If it fails, as for want of a descriptor, the write goes without a copy.
+        // This reads from the page cache. If it fails, as for want of a descriptor, the write's bytes are not copied.
         let read =
             File::open(log_path(&self.log_dir, file)).and_then(|it| it.read_exact_at(&mut bytes, offset));
-        if read.is_ok() && self.to_write.send(WriteCopy { number, file, offset, bytes }).is_ok() {
+        if read.is_ok() {
+            self.send(WriteCopy { file, offset, bytes, ..mem::take(copy) });
             *state = State::Copying;
         }
     }
+}
+
+/// The outline in each copy that is whole.
+pub fn outlines(data_dir: &Path) -> Result<Vec<Vec<Value>>> {
+    let mut outlines = Vec::new();
+    for path in LAST_WRITES.map(|name| data_dir.join(name)) {
+        let copy = WriteCopy::parse(&fs::read(&path).at(&path)?);
+        outlines.extend(copy.and_then(|copy| borsh::from_slice(&copy.outline).ok()));
+    }
+    Ok(outlines)
 }
 
 fn log_path(log_dir: &Path, file: u64) -> PathBuf {

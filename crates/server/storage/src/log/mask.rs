@@ -3,9 +3,10 @@
 //! The engine checks each write with a CRC, which is linear. A client who chose the bytes on the disk could choose a
 //! block that has the same CRC as zeros, and a write that lost that block in a power cut would then pass for whole.
 //!
-//! So the data of each entry is stored XORed with a stream that only this log knows, and followed by a keyed hash of
-//! the entry. The hash selects the stream, so no two entries share one. It is checked at every read, which stops an
-//! entry that has changed on the disk before it is applied or sent to another replica.
+//! So the data of each entry is stored XORed with a stream that only this log knows, and followed by its region and a
+//! keyed hash of the entry. The hash selects the stream, so no two entries share one. It is checked at every read, which stops an
+//! entry that has changed on the disk before it is applied or sent to another replica. It also lets a
+//! [rebuild](super::rebuild) recognize an entry among damaged bytes.
 
 use std::hash::Hasher;
 
@@ -14,7 +15,8 @@ use rand::{Rng, SeedableRng};
 use siphasher::sip::SipHasher13;
 use tollgate_multiraft::disk::Entry;
 
-const TAG_BYTES: usize = 8;
+/// The region and the hash.
+const TRAILER_BYTES: usize = 16;
 
 /// Masks the entries of one region.
 pub struct Mask {
@@ -24,19 +26,26 @@ pub struct Mask {
 
 impl Mask {
     pub fn apply(&self, entry: &Entry) -> Entry {
-        let (tag, mut data) = (self.tag(entry), vec![0; entry.data.len() + TAG_BYTES]);
+        let (tag, mut data) = (self.tag(entry), vec![0; entry.data.len() + TRAILER_BYTES]);
         let (masked, end) = data.split_at_mut(entry.data.len());
         self.xor(tag, &entry.data, masked);
-        end.copy_from_slice(&tag.to_le_bytes());
+        end.copy_from_slice([self.region, tag].map(u64::to_le_bytes).as_flattened());
         Entry { data: data.into(), ..entry.clone() }
     }
 
     /// `None` if the entry is not what [`Self::apply`] made.
     pub fn remove(&self, stored: Entry) -> Option<Entry> {
-        let (masked, tag) = stored.data.split_last_chunk::<TAG_BYTES>()?;
-        let (tag, mut data) = (u64::from_le_bytes(*tag), vec![0; masked.len()]);
+        let (_, tag) = Self::trailer_of(&stored.data).filter(|&(region, _)| region == self.region)?;
+        let masked = &stored.data[..stored.data.len() - TRAILER_BYTES];
+        let mut data = vec![0; masked.len()];
         self.xor(tag, masked, &mut data);
         Some(Entry { data: data.into(), ..stored }).filter(|entry| self.tag(entry) == tag)
+    }
+
+    /// The region and the hash that an entry's masked data claims.
+    pub fn trailer_of(data: &[u8]) -> Option<(u64, u64)> {
+        let (rest, tag) = data.split_last_chunk()?;
+        Some((u64::from_le_bytes(*rest.last_chunk()?), u64::from_le_bytes(*tag)))
     }
 
     fn tag(&self, entry: &Entry) -> u64 {

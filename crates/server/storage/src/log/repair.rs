@@ -1,7 +1,7 @@
 //! Corrects a flipped bit in the structure of the log, before the engine reads it.
 //!
 //! Each write is a header, its entries and one record for all its groups. The engine reads no further than a header or a
-//! record that is damaged, or than damaged entries in a file's last write, and that would cost the node all its replicas.
+//! record that is damaged, or than damaged entries in a file's last write, and the log would have to be [rebuilt](super::rebuild).
 //! But the difference between a CRC and the one that is expected names the bit, if only one has changed.
 //!
 //! Larger damage passes for one bit about once in 2^32 times for each bit of the record, and only
@@ -13,11 +13,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use super::format::{HEADER_BYTES, number_of, parse_header, syndrome};
 use crate::failure::{At, Result};
 
 const FILE_HEADER_BYTES: usize = 69;
-/// The write's length, a byte that says that it is not compressed, and the offset of its record.
-const HEADER_BYTES: usize = 16;
 const POLYNOMIAL: u32 = 0xedb8_8320;
 
 /// `files` are those in the log's folder.
@@ -31,10 +30,6 @@ pub fn correct_flipped_bits(files: &[PathBuf]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn number_of(path: &Path, queue: &str) -> Option<u64> {
-    path.extension().filter(|&it| it == queue).and(path.file_stem())?.to_str()?.parse().ok()
 }
 
 /// The engine XORs the CRC of each record with the `signature`.
@@ -62,7 +57,7 @@ fn correct_file(path: &Path, signature: u32, is_newest: bool) -> Result<()> {
 fn examine(bytes: &[u8], signature: u32) -> Option<(usize, Option<usize>)> {
     let header = *bytes.first_chunk()?;
     let syndrome_by = |header| {
-        let (record_at, length) = parse(header)?;
+        let (record_at, length) = parse_header(header)?;
         Some((record_at, length, syndrome(bytes.get(record_at..length)?)? ^ signature))
     };
     let as_read = syndrome_by(header);
@@ -81,22 +76,9 @@ fn examine(bytes: &[u8], signature: u32) -> Option<(usize, Option<usize>)> {
 }
 
 fn flipped_in_entries(write: &[u8]) -> Option<usize> {
-    let entries = write.get(HEADER_BYTES..parse(*write.first_chunk()?)?.0)?;
+    let entries = write.get(HEADER_BYTES..parse_header(*write.first_chunk()?)?.0)?;
     let syndrome = syndrome(entries).filter(|&it| it != 0)?;
     Some(HEADER_BYTES * 8 + locate(syndrome, entries.len())?)
-}
-
-/// Where a write's record begins and ends.
-fn parse(header: [u8; HEADER_BYTES]) -> Option<(usize, usize)> {
-    let header = u128::from_be_bytes(header);
-    let (length, compression, record_at) = ((header >> 72) as usize, (header >> 64) as u8, header as usize);
-    (compression == 0 && record_at >= HEADER_BYTES).then_some((record_at, length))
-}
-
-/// The XOR of the CRC that `bytes` end with, and the one that they should.
-fn syndrome(bytes: &[u8]) -> Option<u32> {
-    let (data, checksum) = bytes.split_last_chunk().filter(|(data, _)| !data.is_empty())?;
-    Some(crc32fast::hash(data) ^ u32::from_le_bytes(*checksum))
 }
 
 /// The one bit, of so many bytes with their CRC, that gives this syndrome when it is flipped.

@@ -3,8 +3,8 @@
 //! A log cannot show that its own end is missing. So after each sync, and before the write is acknowledged,
 //! its number is written to this file. A log that ends before that number has lost synced writes.
 //!
-//! Syncing this file after the log would double the time that a write takes. So it is synced only for a write that has
-//! no [copy](super::copies). After a power cut it can be behind, and the copies then tell the rest. It is never ahead.
+//! Syncing this file after the log would double the time that a write takes. So it is synced only when the log begins a new
+//! file. After a power cut it can be behind, and the [copies](super::copies) then tell the rest. It is never ahead.
 
 use std::{
     fs::{self, File},
@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use crate::failure::{At, Failure, Result};
+use crate::failure::{At, Failure, Result, unless_damaged};
 
 /// The number and its CRC-32. There are two slots, written one after the other, since one may be damaged, and since the
 /// kernel may copy the page to the disk while one is half written.
@@ -24,10 +24,15 @@ pub struct SyncedFile {
 }
 
 impl SyncedFile {
-    /// Also returns the number that the file holds.
-    pub fn open(path: &Path, is_new: bool) -> Result<(Self, u64)> {
+    /// Also returns the number that the file holds. If it is damaged and the log `has_copy`, it begins again from zero, as
+    /// if a power cut had set it back.
+    pub fn open(path: &Path, is_new: bool, has_copy: bool) -> Result<(Self, u64)> {
+        let is_damaged = !is_new && has_copy && unless_damaged(read(path).at(path))?.is_err();
+        if is_damaged {
+            tracing::error!(file = %path.display(), "this file is damaged or missing, and is written anew");
+        }
         // Nothing has been acknowledged while the directory is new.
-        if is_new {
+        if is_new || is_damaged {
             tollgate_durable::write(path, tollgate_durable::Readers::Anyone, slot(0).repeat(2)).at(path)?;
         }
         let number = read(path).at(path)?;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{SeedableRng, rngs::SmallRng};
-use tollgate_multiraft::disk::{Disk, HistoryRecord, Piece, Position};
+use tollgate_multiraft::disk::{HistoryRecord, Piece};
 use tollgate_payment::PaymentId;
 use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::{GroupId, IdRange};
@@ -86,15 +86,7 @@ impl SampleData {
 
     /// Returns whether a replica has been dropped.
     fn read_all(&self, node: &TestStorage) -> Result<bool, Failure> {
-        let (mut log, mut dropped) = (self.log.clone(), Vec::new());
-        for stored in node.disk.stored().unwrap() {
-            let Some(dropped_at) = stored.dropped_at else { continue };
-            let entries = std::mem::take(&mut log.0.get_mut(&stored.group).expect("the group was written").1);
-            let last = entries.last().map(|it| Position { term: it.term, index: it.index });
-            assert_eq!((dropped_at, stored.checkpoint), (last.unwrap_or_default(), None));
-            dropped.push(stored.group);
-        }
-        assert!(node.has_log(&log), "the log has changed without a word");
+        let dropped = node.expect_log_or_drops(&self.log);
         if !dropped.contains(&CHECKPOINTED) {
             assert_eq!(node.snapshot(CHECKPOINTED, 1)?, self.pieces);
         }

@@ -1,0 +1,154 @@
+//! Damage anywhere in the log, which all replicas share, costs no vote, and costs entries only where it hits them.
+
+use std::{fs, ops::Range, path::Path};
+
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tempfile::tempdir;
+use tollgate_multiraft::disk::{Disk, LogWrite};
+use tollgate_storage::{FailureKind, StorageOptions};
+
+use crate::harness::{marked::MarkedLog, *};
+
+mod harness;
+
+const SECTOR_BYTES: usize = 512;
+const RECORDS: [&str; 3] = ["synced", "last-write-0", "last-write-1"];
+
+/// Harms each part that `parts` names of each file, one at a time. `harm` returns false to have the file deleted.
+fn sweep(parts: impl Fn(usize) -> Vec<Range<usize>>, harm: impl Fn(&mut Vec<u8>, Range<usize>) -> bool) {
+    let (log, mut costly) = (MarkedLog::write(0), 0);
+    for (name, sound) in log.files() {
+        for part in parts(sound.len()) {
+            println!("{part:?} of {}", name.display());
+            let (copy, mut bytes) = (log.copy(), sound.clone());
+            let path = copy.path().join(&name);
+            if harm(&mut bytes, part.clone()) { fs::write(path, bytes) } else { fs::remove_file(path) }
+                .unwrap();
+            let dropped = log.dropped_in(copy.path());
+            let hit = if name.starts_with("log") { log.groups_in(&sound, part) } else { [].into() };
+            assert!(dropped.is_subset(&hit), "{dropped:?} are dropped, but only {hit:?} were hit");
+            costly += usize::from(!dropped.is_empty());
+        }
+    }
+    assert!(costly > 0, "no entry was ever hit");
+}
+
+fn sectors(bytes: usize) -> Vec<Range<usize>> {
+    (0..bytes).step_by(SECTOR_BYTES).map(|at| at..bytes.min(at + SECTOR_BYTES)).collect()
+}
+
+#[test]
+fn a_zeroed_sector_costs_only_the_replicas_with_entries_in_it() {
+    sweep(sectors, |bytes, part| (bytes[part].fill(0), true).1);
+}
+
+#[test]
+fn a_garbled_sector_costs_only_the_replicas_with_entries_in_it() {
+    sweep(sectors, |bytes, part| {
+        (SmallRng::seed_from_u64(part.start as u64).fill_bytes(&mut bytes[part]), true).1
+    });
+}
+
+#[test]
+fn a_file_that_is_cut_short_costs_only_the_replicas_with_entries_in_its_end() {
+    let ends = |bytes| [0, 30, bytes / 3, bytes / 2, bytes - 1].map(|at: usize| at.min(bytes)..bytes).into();
+    sweep(ends, |bytes, part| (bytes.truncate(part.start), true).1);
+}
+
+#[test]
+fn a_lost_file_costs_only_the_replicas_with_entries_in_it() {
+    sweep(|bytes| Vec::from_iter(Some(0..bytes)), |_, _| false);
+}
+
+/// The bytes are the header's magic number, version and alignment, the first write's header, and the last write's record.
+#[test]
+fn damage_to_a_header_or_to_the_record_of_a_files_last_write_costs_nothing() {
+    let log = MarkedLog::write(1);
+    for (name, sound) in log.files() {
+        for at in [0, 60, 68, 75, 84, sound.len() - 10].into_iter().filter(|&at| at < sound.len()) {
+            let (copy, mut bytes) = (log.copy(), sound.clone());
+            bytes[at] ^= 0xff;
+            fs::write(copy.path().join(&name), bytes).unwrap();
+            assert_eq!(log.dropped_in(copy.path()), [].into(), "at {at} of {}", name.display());
+        }
+    }
+}
+
+#[test]
+fn a_log_that_is_lost_whole_costs_no_vote() {
+    let log = MarkedLog::write(2);
+    let copy = log.copy();
+    fs::remove_dir_all(copy.path().join("log")).unwrap();
+    assert!(!log.dropped_in(copy.path()).is_empty());
+}
+
+fn open(dir: &Path) -> Result<TestStorage, tollgate_storage::Failure> {
+    TestStorage::open_with(dir, StorageOptions::default())
+}
+
+/// Two groups, whose last write is a vote of one and an entry of the other. Returns the files of [`RECORDS`] before that.
+fn vote_last(dir: &Path, entry_bytes: usize) -> [Vec<u8>; 3] {
+    let node = open(dir).unwrap();
+    [0, 1].into_iter().for_each(|key| node.host(shard(key)));
+    let before = RECORDS.map(|name| fs::read(dir.join(name)).unwrap());
+    node.log(vec![
+        LogWrite::State(shard(0), vec![2]),
+        LogWrite::Append(shard(1), vec![entry(1, 1, entry_bytes)]),
+    ])
+    .unwrap();
+    before
+}
+
+fn zero(dir: &Path, part: impl FnOnce(usize) -> Range<usize>) {
+    let path = dir.join("log/0000000000000001.raftlog");
+    let mut bytes = fs::read(&path).unwrap();
+    let part = part(bytes.len());
+    bytes[part].fill(0);
+    fs::write(path, bytes).unwrap();
+}
+
+/// The larger write is too large to be copied. A power cut may have set `synced` back.
+#[test]
+fn the_very_last_write_keeps_its_vote() {
+    for (entry_bytes, dropped) in [(1_000, vec![]), (2 << 20, vec![shard(1)])] {
+        for cuts_power in [false, true] {
+            let dir = tempdir().unwrap();
+            let [synced, ..] = vote_last(dir.path(), entry_bytes);
+            zero(dir.path(), |bytes| bytes - 1_000..bytes);
+            if cuts_power {
+                fs::write(dir.path().join("synced"), synced).unwrap();
+            }
+            on_new_thread(|| {
+                let node = open(dir.path()).unwrap();
+                assert_eq!((&node.disk.stored().unwrap()[0].state, &node.dropped()), (&vec![2], &dropped));
+            });
+        }
+    }
+}
+
+/// The copy that is left has the older vote. The later one counts if the log still has it, and otherwise nothing does.
+#[test]
+fn an_older_copy_never_brings_back_an_older_vote() {
+    for is_last_write_hit in [false, true] {
+        let dir = tempdir().unwrap();
+        let before = vote_last(dir.path(), 1_000);
+        let is_newest = |&turn: &usize| fs::read(dir.path().join(RECORDS[turn])).unwrap() != before[turn];
+        fs::write(dir.path().join(RECORDS[(1..3).find(is_newest).unwrap()]), "").unwrap();
+        zero(dir.path(), |bytes| if is_last_write_hit { bytes - 1_000..bytes } else { 0..200 });
+        if !is_last_write_hit {
+            fs::write(dir.path().join("synced"), &before[0]).unwrap();
+        }
+        let vote = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().remove(0).state));
+        let expected = if is_last_write_hit { Err(FailureKind::Corrupt) } else { Ok(vec![2]) };
+        assert_eq!(vote.map_err(|failure| failure.kind), expected);
+    }
+}
+
+#[test]
+fn the_copies_of_another_log_are_not_believed() {
+    let (dir, other) = (tempdir().unwrap(), tempdir().unwrap());
+    [&dir, &other].into_iter().for_each(|it| drop(vote_last(it.path(), 10)));
+    RECORDS.iter().for_each(|name| _ = fs::copy(other.path().join(name), dir.path().join(name)).unwrap());
+    zero(dir.path(), |_| 0..100);
+    assert_eq!(open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
