@@ -75,7 +75,7 @@ groups:
         for: 30s
         labels: { severity: warning }
         annotations:
-          summary: "Payments wait at {{ $labels.instance }} for the archive, and only the nodes have them."
+          summary: "Payments wait at {{ $labels.instance }} for the archive, or its files are overdue to be read back."
 
       - alert: TollgateHorizonStuck
         expr: min(tollgate_horizon_seconds) - min(tollgate_horizon_seconds offset 10m) <= 0

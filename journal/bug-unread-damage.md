@@ -1,9 +1,10 @@
-# Damaged rows that nobody reads stay damaged for long
+# Damaged rows that nobody read stayed damaged for long
 
-- **Outcome:** Not reached.
-- **Test:** `rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** Damaged rows in one store are found only by a look-up, or by reading files back at 256 KiB a second at each node. If the other store loses that file first, its payments cannot be read back.
+- **Outcome:** Fixed. [Damage to every store between two reads](bug-damage-between-reads.md) cannot be.
+- **Test:** Those in `tests/archive/scrub.rs` of `tollgate-archive`, above all `each_file_is_read_within_the_limit_whatever_the_size_and_however_often_nodes_restart`.
+  The cluster test `an_alarm_lasts_while_files_are_overdue_to_be_read_back`.
+- **Cost:** A large archive is read three times in 30 days from each store. A small one is read at five files or 1 MiB a second by each node that leads shards. The archive has a small file for each stream in `scrubs/`, which is
+  replaced about once a minute. The setting `archive_read_back_s` is new.
 
 ## How it showed
 
@@ -11,8 +12,17 @@ The independent checker flipped a bit in a sealed file of one store. Every answe
 
 ## The cause
 
-Listings show names and sizes. Beyond its rate, a node checks only a file's index, so a busy ledger grows faster than it is read back.
+Listings show names and sizes. A node read rows at 256 KiB a second, and beyond that checked only a file's index, so a busy ledger grew faster than it was read back. The walk began at a random place after each restart, so no file was ever due.
 
 ## The fix
 
-None yet. Only reading finds such damage, so some delay must remain. The rate could follow the size of the archive, so that each file is read whole within a stated time.
+Each shard's leader now reads all files of its streams whole, from every store and in the order of their names, and the first shard's leader does so for the sealed files. Earlier epochs are included.
+The pace is the work that is left divided by the time that is left, and a pass has a third of the limit. The place is kept in the archive, by folder and not by shard or node, so restarts, moves and splits lose little of it.
+A file that cannot be read is remembered there too, and holds up no other. If any file has gone unread for longer than the limit, the node raises `archive_behind`.
+
+A node reads eight files at a time. A store that is too slow for that, or a leader that never lives long enough to list a folder, gets the alarm and not the promise.
+
+## Changed tests
+
+`rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file` hits both stores with no whole read in between. It is unchanged, and now stands for the part that cannot be fixed.
+`one_pass_restores_the_rows_that_nobody_reads_in_either_store` has the same damage with a pass in between.

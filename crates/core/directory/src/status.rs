@@ -141,7 +141,7 @@ pub enum AlarmKind {
     NodeDown,
     /// The archive is missing, unwritable, damaged, another ledger's or not shared.
     ArchiveUnusable,
-    /// Accepted payments have waited for the archive for too long.
+    /// Accepted payments have waited for the archive for too long, or its files to be read back.
     ArchiveBehind,
     MemoryNearLimit,
     UnderReplicated,

@@ -117,6 +117,35 @@ async fn either_store_may_lose_every_file_and_is_filled_again_from_the_other() {
     }
 }
 
+/// Nothing is read back while a store is away.
+#[tokio::test]
+async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {
+    let mut cluster = TestCluster::start_as(spec(&[("archive_read_back_s", "10")])).await;
+    cluster.coins(3).await;
+    cluster.wait_until_archived().await;
+    let [_, store] = cluster.local.archive_dirs();
+    let has_begun = async || store.join(names::scrub(0, None)).exists().then_some(());
+    eventually("the reading back to begin", has_begun).await;
+    let is_behind = async |cluster: &TestCluster| {
+        let mut alarms = Vec::new();
+        for node in 0..3 {
+            alarms.extend(cluster.admin(node).own_alarms().await.ok()?);
+        }
+        Some(alarms.iter().any(|alarm| alarm.message.contains("behind in reading the archive back")))
+    };
+
+    fs::rename(&store, store.with_extension("away")).unwrap();
+    eventually("the alarm", async || is_behind(&cluster).await.filter(|&it| it)).await;
+    cluster.local.kill_all();
+    _ = fs::remove_dir_all(&store);
+    fs::rename(store.with_extension("away"), &store).unwrap();
+    let before = fs::read(store.join(names::scrub(0, None))).unwrap();
+    cluster.local.start().await.unwrap();
+    let has_gone_on = async || (fs::read(store.join(names::scrub(0, None))).ok()? != before).then_some(());
+    eventually("the reading back to go on", has_gone_on).await;
+    eventually("the alarm to end", async || is_behind(&cluster).await.filter(|&it| !it)).await;
+}
+
 #[tokio::test]
 async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;

@@ -10,6 +10,7 @@
 
 mod marks;
 mod repair;
+mod scrub;
 mod writes;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::NodeId;
 
 pub use self::repair::{Comparison, Verified};
+pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;
 use crate::mark_files::MarkFiles;
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};

@@ -1,7 +1,7 @@
 //! Finding the files that one store has lost, and copying them from another.
 //!
-//! Comparing listings finds a lost or truncated file at a thousand files a request. Only [reading files back](crate::Walk)
-//! finds damaged rows, or a file that every store has lost. A file that passes its checks is never replaced.
+//! Comparing listings finds a lost or truncated file at a thousand files a request. Only [reading files back](super::scrub)
+//! finds damaged rows, and only a shard's [walk](crate::Walk) a file that every store has lost. A file that passes its checks is never replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};

@@ -7,6 +7,7 @@ mod ids;
 mod marks;
 mod mirrors;
 mod programs;
+mod scrub;
 mod slow_stores;
 mod streams;
 mod support;

@@ -14,9 +14,9 @@ use tollgate_topology::{GroupId, IdRange, Incarnation, LogHash, Mark, Marks, Nod
 
 use crate::support::*;
 
-const SEALED_UNTIL: u32 = EXPIRY + PERIOD;
+pub const SEALED_UNTIL: u32 = EXPIRY + PERIOD;
 
-fn writer(node: u32) -> Writer {
+pub fn writer(node: u32) -> Writer {
     Writer { node: NodeId(node), group: GroupId::shard(0, 0) }
 }
 
@@ -63,13 +63,13 @@ impl Sites {
 }
 
 /// Appends the next ten payments.
-async fn append(node: &Mirrors, by: Writer, from: StreamCursor, horizon: u32) -> Result<StreamCursor> {
+pub async fn append(node: &Mirrors, by: Writer, from: StreamCursor, horizon: u32) -> Result<StreamCursor> {
     let records = payments(1, from.serial + 1..=from.serial + 10);
     let Appended::TrimTo(end) = node.append(by, (from, Expiry(horizon)), records, 0).await? else { panic!() };
     Ok(end)
 }
 
-async fn seal(node: &Mirrors, expiries: std::ops::Range<u32>, serials: &[u64]) -> Result<()> {
+pub async fn seal(node: &Mirrors, expiries: std::ops::Range<u32>, serials: &[u64]) -> Result<()> {
     let listed = |&serial| AcceptedId { id: id(1, serial, EXPIRY), serial, outputs: 1 };
     node.seal(writer(1), IdRange::ALL.into(), expiries, serials.iter().map(listed).collect()).await
 }
@@ -136,14 +136,14 @@ async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_o
 }
 
 /// Damages the row of one payment, and not the file's index or its length.
-fn damage_row(path: &Path, payment: &PaymentId) {
+pub fn damage_row(path: &Path, payment: &PaymentId) {
     let mut bytes = fs::read(path).unwrap();
     let at = bytes.windows(32).position(|bytes| bytes == payment.0).unwrap();
     bytes[at] ^= 1;
     fs::write(path, bytes).unwrap();
 }
 
-/// A node that is over its rate for reading back checks only a file's index.
+/// Both stores are hit before the file is next [read back whole](crate::scrub). Nothing short of that shows the first hit.
 #[tokio::test]
 async fn rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file() {
     let sites = Sites::new().await;
@@ -159,7 +159,7 @@ async fn rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_
 
     fs::remove_file(&paths[1]).unwrap();
     let fetched = node.fetch(&wanted, 3).await;
-    known_bug("unread-damage", "Damaged", || assert_eq!(fetched.unwrap(), Some(payment(1, 3, 3))));
+    known_bug("damage-between-reads", "Damaged", || assert_eq!(fetched.unwrap(), Some(payment(1, 3, 3))));
 }
 
 #[tokio::test]
