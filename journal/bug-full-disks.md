@@ -15,7 +15,7 @@ The reserve applied only to shards whose spools were spilling. History could use
 ## The fix
 
 Below the reserve, a node's shards refuse Claims and Commits, and claims still end. The planner gives that node no replica. A new replica abandons its snapshot there, and begins again when there is room.
-The exception is a snapshot without which its shard cannot commit, which may use the reserve and could still exhaust it.
+The exception is a snapshot without which its shard cannot commit, which may use [a part of the reserve](bug-snapshots-use-the-reserve.md).
 
 ## Changed tests
 

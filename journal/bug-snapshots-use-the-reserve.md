@@ -1,18 +1,23 @@
-# A snapshot can use up the reserve of a full disk
+# A snapshot could use up the reserve of a full disk
 
-- **Outcome:** Not reached.
-- **Test:** `an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A node whose disk is below its reserve still fetches a snapshot if its shard cannot commit without it, or if it replaces a replica's state. If that snapshot does not fit, the node exits.
+- **Outcome:** Fixed.
+- **Test:** In the simulator, `an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone` and `an_urgent_snapshot_stops_where_its_room_ends_and_goes_through_once_it_fits`.
+- **Cost:** A shard whose majority needs a snapshot that does not fit waits for room. Meanwhile the node may fetch the first part of it again and again.
 
 ## How it showed
 
-It is the exception in [the fix for full disks](bug-full-disks.md). The simulator's disks have no size, so the test shows only that the snapshot is written. We have not seen a node exit from it.
+It was the exception in [the fix for full disks](bug-full-disks.md): a node below its reserve still fetched a snapshot if its shard could not commit without it, or if it replaced a replica's state.
+The simulator's disks have no size, so the test showed only that the snapshot was written. We have not seen a node exit from it.
 
 ## The cause
 
-A replica knows that its disk is below the reserve, but not whether a snapshot fits into what is left. To refuse them all would stall shards whose snapshots fit.
+A replica knew that its disk was below the reserve, but not whether a snapshot fitted into what was left. To refuse them all would stall shards whose snapshots fit.
 
 ## The fix
 
-None yet. The node could abandon any fetch at a second, lower limit of free space.
+Once a second the node tells each lane how many bytes its snapshots may write: an equal share of the free space, less 512 MiB, or less half the reserve if that is smaller. Each piece counts against that before it is written,
+so a fast link cannot overrun it between two measurements. A piece that does not fit abandons its snapshot, however urgent, and none begins while there is no room.
+
+## Changed tests
+
+The simulator's random fault of a full disk, and the attack `learner-without-room`, now give snapshots unlimited room below the reserve. So they test what they did before, and do not pass by the new rule.

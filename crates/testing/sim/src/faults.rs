@@ -242,7 +242,7 @@ impl World {
             Fault::LostArchivedFiles => self.lose_archived_files(),
             Fault::FullDisk => {
                 self.archive.down_until = self.archive.down_until.max(time + outage);
-                self.feed_all(victim, || SimInput::DiskFull(true));
+                self.feed_all(victim, || SimInput::DiskLow(u64::MAX));
                 self.later(outage, FaultStep::FreeDisk(victim));
             }
             Fault::ClockLeap => {

@@ -105,6 +105,10 @@ impl<M> Fetch<M> {
     }
 }
 
+fn room_for_snapshots<D: Disk>(io: &HostContext<D>) -> u64 {
+    io.snapshot_room.unwrap_or(if io.is_disk_full { 0 } else { u64::MAX })
+}
+
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether the checkpoint holds something that this replica's own log cannot give it.
     pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
@@ -131,7 +135,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reached("snapshot: turned to another sender");
             self.abandon_fetch(io);
         }
-        if self.job.fetch().is_some() || self.created > io.logged {
+        if self.job.fetch().is_some() || self.created > io.logged || room_for_snapshots(io) == 0 {
             return;
         }
         let Some(machine) = may_fetch(header.range) else { return };
@@ -213,7 +217,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn take_piece(
         &mut self,
-        io: &HostContext<D>,
+        io: &mut HostContext<D>,
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
@@ -230,6 +234,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             Piece::Page(_, page) => page.len(),
             Piece::History(rows) => size_of_val(&rows[..]),
         };
+        // However urgent the snapshot is, a node whose disk fills up exits, and takes all its replicas with it.
+        let Some(room) = room_for_snapshots(io).checked_sub(bytes as u64) else {
+            reached("snapshot: did not fit on the disk");
+            tracing::warn!(group = %self.group, fetched = fetch.bytes, "the disk has no room for a snapshot");
+            io.snapshot_room = io.snapshot_room.and(Some(0));
+            return self.abandon_fetch(io);
+        };
+        io.snapshot_room = io.snapshot_room.and(Some(room));
         let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
         fetch.last_piece = (fetch.last_piece + rest).max(io.now);
         fetch.bytes += bytes as u64;

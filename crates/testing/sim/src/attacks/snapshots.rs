@@ -125,7 +125,7 @@ pub fn learner_without_room(script: &mut AttackScript) {
     script.wait_for("the fetch", is_fetching);
 
     let server = script.server(learner);
-    script.world.feed_all(server, || SimInput::DiskFull(true));
+    script.world.feed_all(server, || SimInput::DiskLow(u64::MAX));
     for _ in 0..10 {
         script.wait(MOMENT);
         assert!(!is_fetching(script), "a learner goes on fetching, though its disk is nearly full");

@@ -59,7 +59,7 @@ fn a_checkpoint_does_not_restart_an_urgent_snapshot() {
     (0..8).for_each(|seed| run_with(seed, tune, play));
 }
 
-/// Nothing compares the snapshot's size with the free space, so a real node would write until it exits.
+/// A real node would write until it exits.
 #[test]
 fn an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone() {
     let tune = |mix: &mut Mix| {
@@ -76,7 +76,28 @@ fn an_urgent_snapshot_leaves_the_reserve_of_a_full_disk_alone() {
             "a snapshot was written below the reserve"
         );
     };
-    known_bug("snapshots-use-the-reserve", "written below the reserve", || run_with(0, tune, play));
+    run_with(0, tune, play);
+}
+
+#[test]
+fn an_urgent_snapshot_stops_where_its_room_ends_and_goes_through_once_it_fits() {
+    let tune = |mix: &mut Mix| {
+        checkpoint_often(mix, 240);
+        mix.tuning.replica.keep_log_for = Duration::from_secs(1);
+    };
+    let play = |script: &mut AttackScript| {
+        let (leader, laggard) = leave_a_follower_behind(script, 50);
+        // Each piece fits by itself.
+        script.world.feed_all(script.server(laggard), || SimInput::DiskLow(10_000));
+        script.link_only(&[(leader, laggard)]);
+        script.wait(Duration::from_secs(10));
+        assert!(!script.has_reached("snapshot: replaced a state"), "a snapshot was written beyond its room");
+        assert!(script.has_reached("snapshot: did not fit on the disk"));
+
+        script.world.feed_all(script.server(laggard), || SimInput::DiskLow(10_000_000));
+        script.wait_for("the snapshot", |script| script.has_reached("snapshot: replaced a state"));
+    };
+    (0..4).for_each(|seed| run_with(seed, tune, play));
 }
 
 /// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
