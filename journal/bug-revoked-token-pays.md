@@ -3,12 +3,12 @@
 - **Outcome:** Shown impossible.
 - **Test:** `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token`, in the cluster tests, which is expected to fail.
 - **Cost:** None.
-- **Still open:** Payments go on while the directory is down or out of reach. So a node that missed a revocation, and reaches no node that knows of it, still takes signed payments and status queries from that token,
+- **Still open:** Payments go on while the directory is down or out of reach. So a node that missed a revocation, and hears of it neither from another node nor from the archive at its start, still takes signed payments and status queries from that token,
   and shows it metrics and alarms. It takes no command or vouch from it, and shows it no payment.
 
 ## How it showed
 
-In the test, a shard's three nodes are down during a revocation. They start again after the directory's nodes have stopped, and accept a payment with the revoked token.
+In the test, a shard's three nodes are down during a revocation. They start again after the directory's nodes have stopped and the archive has lost [its record of it](bug-old-voter-confirms-revoked-token.md), and accept a payment with the revoked token.
 
 ## The cause
 

@@ -78,6 +78,7 @@ pub enum CommandReply {
     /// A view of this version or a later one lacks the credential.
     Revoked {
         version: u64,
+        token_sha256: [u8; 32],
     },
     Joined(Box<JoinInfo>),
     Status(Box<ClusterStatus>),

@@ -36,6 +36,8 @@ pub(crate) struct DirectoryEntry {
 pub(crate) struct Receipt {
     pub id: RequestId,
     pub refusal: Option<CommandError>,
+    /// The hash of the token that the request has revoked.
+    pub revoked: Option<[u8; 32]>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -53,6 +53,8 @@ pub struct Keyring {
     /// Used only to say "revoked" instead of "unknown". The directory forgets revoked credentials, so this is
     /// lost at a restart.
     ever_known: HashSet<[u8; 32]>,
+    /// The tokens that the archive lists as revoked, whatever a view says.
+    banned: HashSet<[u8; 32]>,
 }
 
 impl Keyring {
@@ -62,8 +64,10 @@ impl Keyring {
             return;
         }
         self.version = Some(*version);
-        self.clients = credentials.iter().map(client_id).collect();
-        self.by_token = credentials.iter().map(|it| (it.token_sha256, it.clone())).collect();
+        let credentials =
+            Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&it.token_sha256)));
+        self.clients = credentials.iter().copied().map(client_id).collect();
+        self.by_token = credentials.iter().map(|it| (it.token_sha256, Credential::clone(it))).collect();
         // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
         let mut buckets = std::mem::take(&mut self.rate_limits);
         for (client, cost_per_s) in credentials.iter().filter_map(|it| Some((client_id(it), it.rate_limit?)))
@@ -75,6 +79,13 @@ impl Keyring {
         self.ever_known.extend(self.by_token.keys());
     }
 
+    /// Refuses these tokens for as long as the process runs.
+    pub fn ban(&mut self, hashes: impl IntoIterator<Item = [u8; 32]>) {
+        self.banned.extend(hashes);
+        self.by_token.retain(|hash, _| !self.banned.contains(hash));
+        self.clients = self.by_token.values().map(client_id).collect();
+    }
+
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         let credential = self.credential(token)?;
         Ok(Caller { client: client_id(credential), scopes: credential.scopes.iter().copied().collect() })
@@ -83,7 +94,8 @@ impl Keyring {
     pub fn credential(&self, token: Option<&str>) -> Result<&Credential, Denied> {
         let hash = Credential::hash(token.ok_or(Denied::Missing)?);
         let Some(credential) = self.by_token.get(&hash) else {
-            return Err(if self.ever_known.contains(&hash) { Denied::Revoked } else { Denied::Unknown });
+            let was_known = self.ever_known.contains(&hash) || self.banned.contains(&hash);
+            return Err(if was_known { Denied::Revoked } else { Denied::Unknown });
         };
         if credential.has_expired(unix_s()) {
             return Err(Denied::Expired);

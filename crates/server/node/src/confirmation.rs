@@ -5,6 +5,10 @@
 //! node knows every revocation that was acknowledged before it asked. That takes only running processes, and no leader,
 //! so it works in a directory that waits for a vouch.
 //!
+//! A voter may have started on an old disk, and have forgotten a revocation that it had saved. So a revocation must also be
+//! saved by every voter or by the archive. And a start of a voter counts only once, since that start, the asker has heard from
+//! every other voter or has read the archive.
+//!
 //! | what is asked for | needs |
 //! | --- | --- |
 //! | a command that goes through the directory | nothing more: the directory judges the token |
@@ -26,8 +30,9 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use tollgate_topology::NodeId;
+use tollgate_topology::{Incarnation, NodeId};
 
+use crate::archive::{read_revocations, record_revocation};
 use crate::node::Node;
 use crate::peer_views::{self, Wanted};
 
@@ -50,6 +55,9 @@ struct State {
     /// The last answer of each voter that had nothing newer.
     answers: BTreeMap<NodeId, Answer>,
     saved_version: u64,
+    started: Instant,
+    /// When the last successful read of the archive's revocations began.
+    archive_read_at: Option<Instant>,
     /// The process has run, with no pause as long as the lease, from the first of these to the second.
     awake_since: Instant,
     last_tick: Instant,
@@ -58,13 +66,36 @@ struct State {
 struct Answer {
     asked_at: Instant,
     saved_version: u64,
+    /// The start that gave it, and when that start's first answer arrived.
+    start: (Incarnation, Instant),
+}
+
+impl State {
+    /// Whether the archive, or every voter but this one, has been asked since this one started.
+    fn has_checked(&self, me: NodeId, voters: &[NodeId], (voter, started): (NodeId, Instant)) -> bool {
+        let has_answered = |other| self.answers.get(other).is_some_and(|it| it.asked_at >= started);
+        self.archive_read_at >= Some(started)
+            || voters.iter().filter(|&&other| other != me && other != voter).all(has_answered)
+    }
+
+    fn has_unchecked_start(&self) -> bool {
+        let starts = self.answers.values().map(|answer| answer.start.1).chain([self.started]);
+        self.archive_read_at < starts.max()
+    }
 }
 
 impl Confirmation {
     /// `saved_version` is that of the view on the node's disk.
     pub fn new(saved_version: u64) -> Self {
         let (answers, now) = (BTreeMap::new(), Instant::now());
-        Self(watch::Sender::new(State { answers, saved_version, awake_since: now, last_tick: now }))
+        Self(watch::Sender::new(State {
+            answers,
+            saved_version,
+            started: now,
+            archive_read_at: None,
+            awake_since: now,
+            last_tick: now,
+        }))
     }
 
     pub fn saved_version(&self) -> u64 {
@@ -79,7 +110,7 @@ impl Confirmation {
 
 /// Whether a majority of the directory's voters have lately had no newer credentials.
 pub fn is_confirmed(node: &Node) -> bool {
-    has_majority(node, true, |answer| answer.asked_at.elapsed() < LEASE) || is_excused(node)
+    has_majority(node, |answer| answer.asked_at.elapsed() < LEASE) || is_excused(node)
 }
 
 /// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.
@@ -98,7 +129,7 @@ fn is_excused(node: &Node) -> bool {
 
 /// Whether a majority of the voters have had no newer credentials when asked at or after this time.
 pub fn is_confirmed_since(node: &Node, time: Instant) -> bool {
-    has_majority(node, true, |answer| answer.asked_at >= time) || is_excused(node)
+    has_majority(node, |answer| answer.asked_at >= time) || is_excused(node)
 }
 
 /// Waits a few seconds for one of the conditions above, and returns whether it holds.
@@ -106,14 +137,27 @@ pub async fn wait_until(node: &Node, holds: impl Fn(&Node) -> bool) -> bool {
     wait(node, WAIT_FOR, holds).await
 }
 
-/// Waits until a majority of the voters have saved the credentials of this version, and returns whether they have.
-pub async fn wait_until_saved(node: &Node, version: u64) -> bool {
-    let is_saved = |node: &Node| {
-        has_majority(node, node.confirmation.saved_version() >= version, |answer| {
-            answer.saved_version >= version
-        })
+/// Waits until the revocation of this version is saved by every voter, or by a majority and the archive. Returns whether it is.
+pub async fn save_revocation(node: &Node, version: u64, token_sha256: [u8; 32]) -> bool {
+    if !node.config.secure {
+        return true;
+    }
+    let has_saved = |voter| {
+        let state = node.confirmation.0.borrow();
+        let answered = state.answers.get(&voter).map(|answer| answer.saved_version);
+        Some(version) <= if voter == node.id { Some(state.saved_version) } else { answered }
     };
-    wait(node, SAVED_WITHIN, is_saved).await
+    let members = || node.view.borrow().directory.membership.clone();
+    let recording = record_revocation(node, token_sha256);
+    let by_most = async {
+        timeout(SAVED_WITHIN, recording).await.is_ok_and(|ended| ended.is_ok())
+            && wait(node, SAVED_WITHIN, |_| members().has_quorum(has_saved)).await
+    };
+    let by_all = wait(node, SAVED_WITHIN, |_| members().voters().all(|voter| has_saved(voter.node)));
+    tokio::select! {
+        true = by_most => true,
+        is_saved = by_all => is_saved,
+    }
 }
 
 async fn wait(node: &Node, limit: Duration, holds: impl Fn(&Node) -> bool) -> bool {
@@ -122,14 +166,18 @@ async fn wait(node: &Node, limit: Duration, holds: impl Fn(&Node) -> bool) -> bo
     timeout(limit, until).await.is_ok()
 }
 
-fn has_majority(node: &Node, counts_itself: bool, counts: impl Fn(&Answer) -> bool) -> bool {
+fn has_majority(node: &Node, counts: impl Fn(&Answer) -> bool) -> bool {
     if !node.config.secure {
         return true;
     }
     let (view, state) = (node.view.borrow().clone(), node.confirmation.0.borrow());
-    let is_counted =
-        |voter| if voter == node.id { counts_itself } else { state.answers.get(&voter).is_some_and(&counts) };
-    view.directory.membership.has_quorum(is_counted)
+    let members = &view.directory.membership;
+    let voters = Vec::from_iter(members.voters().map(|voter| voter.node));
+    members.has_quorum(|voter| {
+        let answered = state.answers.get(&voter).filter(|answer| counts(answer)).map(|answer| answer.start.1);
+        let started = if voter == node.id { Some(state.started) } else { answered };
+        started.is_some_and(|started| state.has_checked(node.id, &voters, (voter, started)))
+    })
 }
 
 /// Keeps one task asking each of the directory's other voters.
@@ -158,8 +206,25 @@ pub async fn follow_voters(node: Arc<Node>) {
     }
 }
 
+/// Reads the archive's revocations at this node's start, and whenever a voter turns out to have started.
+pub async fn check_new_starts(node: Arc<Node>) {
+    let mut changes = node.confirmation.0.subscribe();
+    while changes.wait_for(State::has_unchecked_start).await.is_ok() {
+        let began = Instant::now();
+        let Some(revoked) = read_revocations(&node).await else {
+            sleep(RETRY_AFTER).await;
+            continue;
+        };
+        // After a restore, the saved credentials may have no admin but one that has since been revoked.
+        if !node.config.trust_saved_credentials {
+            node.keyring.write().ban(revoked);
+        }
+        node.confirmation.0.send_modify(|state| state.archive_read_at = Some(began));
+    }
+}
+
 async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
-    let (mut session, mut is_behind) = (None, true);
+    let (mut session, mut is_behind, mut start) = (None, true, None);
     loop {
         // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
         let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
@@ -167,7 +232,9 @@ async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
         let answer = peer_views::ask(&node, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
         if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
-            let answer = Answer { asked_at, saved_version: answer.saved_version };
+            let first = start.filter(|&(known, _)| known == answer.incarnation);
+            let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
+            let answer = Answer { asked_at, saved_version: answer.saved_version, start };
             node.confirmation.0.send_modify(|state| _ = state.answers.insert(voter, answer));
         }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_directory::{View, ViewLabel};
 use tollgate_mesh::CallSession;
 use tollgate_payment::LedgerId;
-use tollgate_topology::{Membership, NodeId};
+use tollgate_topology::{Incarnation, Membership, NodeId};
 
 use crate::node::{Node, PeerCall};
 
@@ -39,6 +39,7 @@ pub enum Wanted {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewAnswer {
     pub node: NodeId,
+    pub incarnation: Incarnation,
     /// Whether the node has a newer view, or one of another history, with other credentials or other members of the directory.
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
@@ -63,6 +64,7 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
     let view = (is_wanted && label.supersedes(&query.label)).then(|| View::clone(&view));
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
+        incarnation: node.incarnation,
         has_access_changed,
         saved_version,
         view,

@@ -305,10 +305,11 @@ async fn order(node: &Node, headers: &HeaderMap, command: DirectoryCommand) -> R
         command => tracing::info!(?command, "an admin gives a command"),
     }
     let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
-    if let CommandReply::Revoked { version } = reply
-        && !confirmation::wait_until_saved(node, version).await
+    if let CommandReply::Revoked { version, token_sha256 } = reply
+        && !confirmation::save_revocation(node, version, token_sha256).await
     {
-        let message = "the credential is revoked, but most of the directory's members have yet to save that";
+        let message = "the credential is revoked, but that has yet to be saved by all of the directory's members, or by \
+                       most of them and the archive";
         return Err(directory_unavailable(message));
     }
     Ok(StatusCode::NO_CONTENT)

@@ -25,6 +25,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     tokio::spawn(peer_views::search_for_directory(node.clone()));
     if node.config.secure {
         tokio::spawn(confirmation::follow_voters(node.clone()));
+        tokio::spawn(confirmation::check_new_starts(node.clone()));
     }
     tokio::spawn(save_view(node.clone(), view));
     tokio::spawn(follow_certificate(node.clone(), credentials));

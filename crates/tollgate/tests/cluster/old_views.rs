@@ -1,6 +1,7 @@
 //! A node comes back with a view from before a revocation, or from before the directory moved.
 
-use std::fs;
+use std::fs::{self, DirEntry};
+use std::{io, path::PathBuf};
 
 use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch, VouchHere};
 use tollgate_client::{Client, Endpoint};
@@ -45,7 +46,19 @@ async fn open_feed(cluster: &TestCluster, node: usize, token: &str) -> Code {
     feed.read(request).await.map_or_else(|status| status.code(), |_| Code::Ok)
 }
 
-/// The third node misses a revocation. The second is then lost, so that the directory cannot start without a vouch.
+/// Waits until every store of the archive lists a revocation.
+async fn archived_revocations(cluster: &TestCluster) -> [PathBuf; 2] {
+    let folders = cluster.local.archive_dirs().map(|store| store.join("revocations"));
+    for folder in &folders {
+        // A file that is still being written has a suffix.
+        let is_whole = |file: io::Result<DirEntry>| file.is_ok_and(|it| it.file_name().len() == 64);
+        eventually("the archive to have it", async || fs::read_dir(folder).ok()?.any(is_whole).then_some(()))
+            .await;
+    }
+    folders
+}
+
+/// The third node misses a revocation, which the archive then loses. The second is then lost, so that the directory cannot start without a vouch.
 #[tokio::test]
 async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment() {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
@@ -54,6 +67,7 @@ async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_show
     cluster.local.node_mut(2).kill();
     let heir = issue_admin(&cluster, "heir", None).await;
     cluster.admin(0).revoke("leaked").await.unwrap();
+    archived_revocations(&cluster).await.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
     cluster.local.kill_all();
 
     cluster.local.node_mut(2).start().unwrap();
@@ -107,57 +121,63 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
     assert!(matches!(found, Ok(PaymentLookup::Unavailable(_))), "{found:?}");
 }
 
-/// To these nodes, this is no different from the test above, in which nothing was revoked.
+/// A shard's nodes miss a revocation, and start again after all the nodes that know of it have stopped.
+async fn pay_after_a_missed_revocation(does_the_archive_tell: bool) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+    let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
+    let status = eventually("the cluster to settle", is_settled).await;
+    let informed = &status.directory.voters;
+    let shard =
+        status.shards.iter().find(|it| it.voters.iter().all(|node| !informed.contains(node))).unwrap();
+    let number = |node: &NodeId| node.0 as usize - 1;
+    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).kill());
+    cluster.admin(number(&informed[0])).revoke("client").await.unwrap();
+    let folders = archived_revocations(&cluster).await;
+    cluster.local.kill_all();
+    folders.iter().filter(|_| !does_the_archive_tell).for_each(|it| fs::remove_dir_all(it).unwrap());
+    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).start().unwrap());
+
+    let revoked = door(&cluster, number(&shard.voters[0]), &cluster.local.client_token().unwrap());
+    let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
+    let answer = Client::new([revoked]).unwrap().with_deadline(PATIENCE).submit(&mint).await;
+    assert!(answer.is_err(), "the revoked token's payment was accepted");
+}
+
+#[tokio::test]
+async fn nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive() {
+    pay_after_a_missed_revocation(true).await;
+}
+
+/// To these nodes, this is no different from a start during which the directory is down, and nothing was revoked.
 #[tokio::test]
 async fn nodes_that_all_missed_a_revocation_take_no_payment_with_that_token() {
-    let test = async {
-        let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
-        let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
-        let status = eventually("the cluster to settle", is_settled).await;
-        let informed = &status.directory.voters;
-        let shard =
-            status.shards.iter().find(|it| it.voters.iter().all(|node| !informed.contains(node))).unwrap();
-        let number = |node: &NodeId| node.0 as usize - 1;
-        shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).kill());
-        cluster.admin(number(&informed[0])).revoke("client").await.unwrap();
-        cluster.local.kill_all();
-        shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).start().unwrap());
-
-        let revoked = door(&cluster, number(&shard.voters[0]), &cluster.local.client_token().unwrap());
-        let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
-        let answer = Client::new([revoked]).unwrap().with_deadline(PATIENCE).submit(&mint).await;
-        assert!(answer.is_err(), "the revoked token's payment was accepted");
-    };
+    let test = pay_after_a_missed_revocation(false);
     known_bug_async("revoked-token-pays", "the revoked token's payment was accepted", test).await;
 }
 
 /// The second node saves a revocation, and then comes back on an earlier copy of its disk. The third has missed it.
 #[tokio::test]
 async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
-    let test = async {
-        let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
-        let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
-        let (disk, backup) = (cluster.local.node(1).data_dir(), cluster.local.node(1).dir().join("backup"));
-        cluster.local.stop().await;
-        copy(&disk, &backup);
-        cluster.local.start().await.unwrap();
-        cluster.local.node_mut(2).kill();
-        // A revocation that was refused for want of a leader may have taken effect, which is as good.
-        let is_revoked = |code: &String| code == "ok" || code == "not_found";
-        let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_revoked);
-        eventually("the revocation", revoke).await;
-        cluster.local.kill_all();
-        fs::remove_dir_all(&disk).unwrap();
-        fs::rename(backup, disk).unwrap();
-        [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
+    let (disk, backup) = (cluster.local.node(1).data_dir(), cluster.local.node(1).dir().join("backup"));
+    cluster.local.stop().await;
+    copy(&disk, &backup);
+    cluster.local.start().await.unwrap();
+    cluster.local.node_mut(2).kill();
+    // A revocation that was refused for want of a leader may have taken effect, which is as good.
+    let is_revoked = |code: &String| code == "ok" || code == "not_found";
+    let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_revoked);
+    eventually("the revocation", revoke).await;
+    cluster.local.kill_all();
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(backup, disk).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
 
-        let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
-        let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
-        let is_decided =
-            async || Some(vouch().await).filter(|code| code == "ok" || code == "credential_revoked");
-        assert_ne!(eventually("an answer", is_decided).await, "ok", "the revoked admin has vouched");
-    };
-    known_bug_async("old-voter-confirms-revoked-token", "the revoked admin has vouched", test).await;
+    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+    let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
+    let is_decided = async || Some(vouch().await).filter(|code| code == "ok" || code == "credential_revoked");
+    assert_ne!(eventually("an answer", is_decided).await, "ok", "the revoked admin has vouched");
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.

@@ -263,7 +263,8 @@ fn a_view_that_has_passed_a_revocation_lacks_the_token_even_if_its_name_is_issue
     issue(&mut model, leaked.clone()).unwrap();
     model.run(2);
     model.stop(node.0);
-    let Ok(CommandReply::Revoked { version }) = model.command(DirectoryCommand::Revoke("shop".into())) else {
+    let Ok(CommandReply::Revoked { version, .. }) = model.command(DirectoryCommand::Revoke("shop".into()))
+    else {
         panic!("it is not revoked")
     };
     (0..40).for_each(|number| _ = issue(&mut model, tenant(number)).unwrap());

@@ -10,6 +10,7 @@
 
 mod marks;
 mod repair;
+mod revocations;
 mod scrub;
 mod writes;
 
