@@ -4,7 +4,7 @@
   can be cured: a leader that hears of a voter's new start needs a round over a new entry before it takes the shortcut again.
 - **Status:** Argued and modelled by an independent reviewer. The cure is not built.
 - **Key figure:** With the cure, the model finds no wrong answer with two old disks. Nor does it with a twin beside an old disk, where the rule alone spends a coin twice.
-- **What lost:** One named store; the handover; three weaker forms of the cure; any cure for two restarts with the third voter down, which is impossible.
+- **What lost:** One named store; the handover; four weaker forms of the cure; any cure for two restarts with the third voter down, which is impossible.
 
 A voter **forgets** if its disk is old, its machine is reverted, or it has a twin. Otherwise it is **sound**. The tests are in
 [`reviewed.rs`](../crates/testing/sim/tests/held_answers/reviewed.rs) and [`moves.rs`](../crates/testing/sim/tests/held_answers/moves.rs).
@@ -75,7 +75,7 @@ A move or a split that began in an outage would stop its shard, so each should w
 
 ## The cure
 
-1. **When a leader hears that a voter's start has changed, it appends an empty entry, and takes no shortcut until a round has covered that entry.**
+1. **When a leader hears that a voter's start has changed, it appends an empty entry, and takes no shortcut until a round has covered that entry.** Nor does one store count for a round until every voter has that entry.
 2. **A replica may rejoin with the answers of a majority, itself included, if one of them is from a settled voter:** one that has rejoined and reached its fence. That voter's whole log counts towards the fence.
 
 This ends [the stall after one restart](bug-restart-stall.md), and that after [an empty disk and a restart](bug-empty-disk-and-restart.md).
@@ -89,6 +89,7 @@ and the leader lost the shortcut. So every later start that is settled has the e
 | --- | --- |
 | Any round after the change | With two old disks, an acknowledgement of the earlier start arrives after the round, for an entry that the mark did not cover. |
 | A round over all that the leader has appended | With a twin beside an old disk, the first twin still has all that the mark covers, and passes its own round. |
+| One store counts whenever every voter has the mark | With two old disks, one of those acknowledgements is from a start that has since been replaced. |
 | No round if the new start heard from every voter | With two old disks, the first rejoins without the second, which leads a rival history. Then the second goes back, and hears from everybody. Asking that every voter had known of all the starts mends that, but cannot cover a twin, as the third proof below shows. |
 
 **The price.** Each restart costs a round, so a shard whose follower restarts while every store is down waits for a store. And one old disk can now make a fork with no vouch, of entries that were committed and never released.
@@ -107,7 +108,7 @@ Each proof gives two histories that look the same to all who take part. The shar
 
 ### A plan for the code
 
-1. **The entry** (`replica/supersede.rs`, `replica/release.rs`). Where a serving leader's table of starts rises for a voter, and in `Replica::forget`, require a round beyond `last_index` for the shortcut, for reads as well.
+1. **The entry** (`replica/supersede.rs`, `replica/release.rs`). Where a serving leader's table of starts rises for a voter, and in `Replica::forget`, require a round beyond `last_index` for the shortcut, for reads as well. A round in one store waits until every voter has that entry.
    Propose an empty entry as soon as no change of members is pending. The table must be on a follower's disk before that entry is. This step is useful alone.
 2. **Forks that were never released** (`replica/fork.rs`). A replica that is contradicted only above its released position, by a leader that has released a higher one, must drop its state and fetch a snapshot. Now it would stop and wait for an operator.
    The simulator's checks of committed entries must compare released ones.
@@ -118,12 +119,16 @@ Each proof gives two histories that look the same to all who take part. The shar
 
 ## What was searched
 
-Each of these was searched to the end in two terms, with no wrong answer. The tests that always run have the smaller ones, and an ignored test has the rest.
+Each of these was searched to the end with no wrong answer, in two terms unless it says otherwise. The tests that always run have the smaller ones, and an ignored test has most of the rest.
 
-| rule | faults |
-| --- | --- |
-| Old marks, with delays; and two stores, without | Each of the six cases of the open bugs: two old disks, a twin or an old disk with a vouch, and a reverted machine. |
-| The cure | Two old disks, and a twin beside an old disk. |
+| rule | faults | most states |
+| --- | --- | --- |
+| Old marks with delays, and two stores without | The six cases of the open bugs: two old disks, a twin or an old disk with a vouch, and a reverted machine. | 6 million |
+| Two stores | A twin with a vouch, and delays. An old disk with a vouch, in three terms. | 40 million |
+| The cure | Two old disks: in three terms, or with delays, or with a restart, or with two stores. | 44 million |
+| The cure | A twin beside an old disk. A reverted machine. | 5 million |
+
+The search of the cure with a twin, an old disk and delays did not finish in 13 minutes, and had found nothing.
 
 A later start always outranks an earlier one in the model. Under the cure, two starts that rejoined with different partners may rank the other way, and the later one then exits and must be started again.
 The directory is not modelled, nor are snapshots, and no search combines moves with the shortcut or with two stores.

@@ -98,9 +98,16 @@ fn that_round_must_cover_a_new_entry() {
 fn the_additions_hold_in_wider_searches() {
     let mut cases = Vec::from(OPEN_BUGS.map(|bug| bug(TWO_STORES)));
     cases.extend(OPEN_BUGS.map(|bug| with_delays(bug(OLD_MARKS))));
-    for faults in [TWO_DISKS, TWO_FOLLOWERS_DISKS, TWIN_AND_DISK] {
+    let in_two_stores = Rules { stores: Stores::BothOrEveryVoter, ..CURE };
+    for faults in [TWO_DISKS, TWO_FOLLOWERS_DISKS] {
         let case = Case::new(CURE, faults, SettledPartner);
-        cases.extend([case, with_delays(case)]);
+        cases.extend([
+            with_delays(case),
+            Case { last_term: 3, ..case },
+            Case { rules: in_two_stores, ..case },
+        ]);
     }
+    cases.push(Case::new(CURE, TWIN_AND_DISK, SettledPartner));
+    cases.push(Case::new(in_two_stores, TWIN_AND_DISK, EveryVoter));
     assert_safe(cases);
 }

@@ -72,12 +72,9 @@ impl Case {
         if self.rules.stores != Stores::BothOrEveryVoter {
             return one.max(other);
         }
-        leader
-            .passed
-            .into_iter()
-            .flatten()
-            .filter(|&len| Some(len) <= one.min(other).max(leader.everywhere()))
-            .max()
+        // Like the shortcut, one store must not rely on what a voter acknowledged before another's new start.
+        let everywhere = leader.everywhere().filter(|&len| len >= leader.must_cover);
+        leader.passed.into_iter().flatten().filter(|&len| Some(len) <= one.min(other).max(everywhere)).max()
     }
 
     /// Gives the answers that a leader may now give.
