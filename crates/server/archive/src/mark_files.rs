@@ -146,6 +146,17 @@ impl MarkFiles {
         Ok(self.list_and_fetch(archive, node).await?.1)
     }
 
+    /// Reads this node's marks, and fails unless they cover those just `written`. The store may since have been replaced
+    /// by an older copy, or its listings may lag. Nobody else would then see them either.
+    pub async fn read_back(&self, archive: &Archive, node: NodeId, written: &Marks) -> Result<Marks> {
+        let marks = self.read(archive, node).await?;
+        if marks.covers(written) {
+            return Ok(marks);
+        }
+        self.writer.lock().await.last = None;
+        Err(Error::Untrusted)
+    }
+
     async fn list_and_fetch(&self, archive: &Archive, node: NodeId) -> Result<(BTreeSet<FileName>, Marks)> {
         for _ in 0..LISTINGS {
             let listed = archive.store.list_at_once(&folder(archive, node)).await?;

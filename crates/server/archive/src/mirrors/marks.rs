@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_topology::{Incarnation, Marks, NodeId};
@@ -36,8 +36,10 @@ impl Mirror {
         self.check_unchanged().await?;
         self.call(|store| async move {
             self.marks.write(store, own, marks).await?;
-            let nodes = BTreeSet::from_iter(of.iter().copied().chain([own.0]));
-            try_join_all(nodes.into_iter().map(|node| self.marks.read(store, node))).await
+            let others = BTreeSet::from_iter(of.iter().copied().filter(|&node| node != own.0));
+            let others = try_join_all(others.into_iter().map(|node| self.marks.read(store, node)));
+            let (own, others) = try_join(self.marks.read_back(store, own.0, marks), others).await?;
+            Ok(others.into_iter().chain([own]).collect())
         })
         .await
     }

@@ -95,3 +95,17 @@ async fn a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported
     fs::remove_dir_all(&sites.0[1].root).unwrap();
     assert!(exchange().await.is_err());
 }
+
+/// A round that is tried again has the same mark. Meanwhile the store may have been replaced by an older copy.
+#[tokio::test]
+async fn a_store_that_has_lost_a_mark_counts_only_once_it_has_it_again() {
+    let sites = Sites::new().await;
+    let (writer, own) = (sites.node(1).await, marks(5, 10, 3));
+    exchange(&writer, 1, &own).await;
+    sites.paths(&names::marks(0, WRITER)).iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+
+    let retry = writer.exchange_marks((WRITER, Incarnation(1)), &own, &[], Duration::from_secs(600));
+    assert!(retry.await.is_err(), "the round passed, and no store has its mark");
+    assert_eq!(exchange(&writer, 1, &own).await, [10]);
+    assert_eq!(exchange(&sites.node(2).await, 2, &marks(5, 20, 3)).await, [10, 20]);
+}
