@@ -115,7 +115,8 @@ async fn a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole() 
     for flags in ["", " --set="] {
         let refusal = import_rows(&cluster, "south.csv", &[10, 100], flags).output().unwrap();
         assert!(!refusal.status.success(), "a row was left out");
-        assert!(String::from_utf8_lossy(&refusal.stderr).contains("--set"));
+        let advice = String::from_utf8_lossy(&refusal.stderr);
+        assert!(advice.contains("--set") && (!flags.is_empty() || advice.contains("`default`")));
         assert_eq!(cluster.audit().await.minted, 10);
     }
     json_of(import_rows(&cluster, "south.csv", &[10, 100], " --json --check"));

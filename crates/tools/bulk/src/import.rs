@@ -22,7 +22,7 @@ use crate::progress::bar;
 const MOST_ERRORS_SHOWN: usize = 20;
 /// There is no default, because a repeat and a file of other coins can have the same rows.
 const NEEDS_A_SET: &str = "nothing was imported, because these coins need a name: add `--set NAME`.
-  If this file has been imported before, in part or in another version, give the name that it had then. Its rows are then not minted again.
+  If this file has been imported before, in part or in another version, give the name that it had then, or `default` if it had none. Its rows are then not minted again.
   If all its rows are new coins, give a name that no import has had.";
 
 /// Load an existing set of coins in bulk
