@@ -1,16 +1,34 @@
-# A cluster that is restored from a backup cannot be brought back
+# A cluster that was restored from a backup could not be brought back
 
-- **Outcome:** Not reached.
-- **Test:** `a_cluster_that_is_restored_from_a_backup_can_be_brought_back`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A cluster that is restored from a cold backup refuses to serve if it had run since. Even after `vouch --accept-loss`, each shard that had archived a later payment stays stopped, since nothing replays the archive into it.
+- **Outcome:** Fixed.
+- **Test:** `a_cluster_that_is_restored_from_a_backup_can_be_brought_back`, `a_restored_cluster_replays_payments_and_splits_through_crashes_and_archives_on` and
+  `an_archived_payment_outlives_a_parent_that_was_not_archived` on real nodes; the ledger's tests in `shard/replay.rs`; `a_new_shard_writes_nothing_until_its_split_is_archived` and
+  `a_replay_does_not_take_a_lost_segment_for_the_end_of_its_stream` in the archive's.
+- **Cost:** After `--accept-loss` has overridden the marks, a shard answers nothing until it has read all that every shard has archived since, and it needs every store for that. The total work is the
+  number of shards times that much, and was not measured at scale. A new shard archives nothing until its source has archived the split, normally within 10 s. Log entries and checkpoints have new parts, and the audit
+  has the new figure `unbacked`.
 
-## What has changed
+## How it showed
 
-The restored cluster used to deny payments that its archive held, pass its audit, and never archive again. It now [refuses, and fails its audit](bug-old-majority.md).
+After the documented restore and `vouch --accept-loss`, each shard that had archived a later payment stayed stopped. Until its first upload it also gave wrong answers.
+A shard that had archived nothing served at once, although payments with other homes had spent its coins.
 
-After `--accept-loss` a shard can still give wrong answers until its first upload finds the later segments, which takes up to a second.
+## The cause
 
-## A fix to try
+Nothing brought a shard up to the archive, and a shard compared itself only with its own stream.
 
-Replay the archive's later payments before serving, or begin a new epoch when the loss is accepted. Shards are archived up to different moments, so a replay must cut them at one watermark.
+## The fix
+
+A shard [replays the archive](../docs/archive.md#replaying-after-a-loss) before it answers. These were the choices.
+
+- **What starts it.** A flag on the replica that took the vouch would be lost if another replica were elected. So that replica moves its term to a new era, and every replica sees that in the log.
+- **No cut and no new epoch.** A cut at one watermark gives a consistent ledger, but denies archived payments. We keep them all. The price is that an archived payment may have spent an output of one that was not
+  archived. That output can never be spent again, and the audit shows its amount. The lost parent's inputs are free, as are those of any payment that no disk and no store has.
+- **No coordination.** Each shard reads the others' streams for itself. That repeats work, but needs no order among shards, and also serves one shard that has gone back alone.
+- **Splits.** A new shard could archive before its source had archived the split. No replay could have joined those two streams, so it now waits.
+- **The feed.** Positions beyond the archive's end are used again. A shard remembers where and when it last resumed, and refuses a cursor that had passed that place earlier.
+
+## Changed tests
+
+`a_cluster_that_is_restored_from_a_backup_can_be_brought_back` only lost its marker. The helper `short_lived_mints` now sets the grace period after its mints, and not before.
+`a_search_by_time_skips_nothing_that_is_wanted` needs a split whose new stream has no origin. The source shard now stores that, so the test deletes it. Its assertions are the same.

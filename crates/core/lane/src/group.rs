@@ -35,6 +35,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.has_forked())
     }
 
+    fn begin_era(&mut self) {
+        either!(self, machine => machine.begin_era())
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         either!(self, machine => machine.note_sync(time))
     }

@@ -1,11 +1,11 @@
 //! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
-use tollgate_archive_rules::StreamCursor;
+use tollgate_archive_rules::{Split, StreamCursor};
 use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
-use crate::{SpoolCut, SpoolPlace, Ticket, Write};
+use crate::{ReplayStep, SpoolCut, SpoolPlace, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -17,6 +17,11 @@ const ADVANCE_TIME: u64 = 6;
 const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
+const REPLAY_ACCEPT: u64 = 20;
+const REPLAY_SPLIT: u64 = 21;
+const REPLAY_WATERMARK: u64 = 22;
+const REPLAY_SPEND: u64 = 23;
+const REPLAY_END: u64 = 24;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -72,6 +77,7 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(ADVANCE_TIME);
                 to.number(time.0);
             }
+            Write::Replay(step) => step.pack(&mut to),
         }
     }
     // The log's cache counts an entry by its length. Repeated owners and parents pack to a twentieth of the estimate.
@@ -118,6 +124,18 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
             serial: from.number(),
             hash: from.id().0,
         }),
+        REPLAY_ACCEPT => Write::Replay(ReplayStep::Accept {
+            payment: from.payment(),
+            serial: from.number(),
+            timestamp: Timestamp(from.number()),
+        }),
+        REPLAY_SPLIT => Write::Replay(ReplayStep::ExpectSplit(Split {
+            at: from.number() as u32,
+            watermark: from.number(),
+        })),
+        REPLAY_WATERMARK => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(from.number()))),
+        REPLAY_SPEND => Write::Replay(ReplayStep::Spend(from.input())),
+        REPLAY_END => Write::Replay(ReplayStep::End(Timestamp(from.number()))),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
     }
 }
@@ -127,6 +145,26 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
 /// restores the value.
 fn shorten(after: u64, ticket: Ticket) -> u64 {
     if after == 0 || after == ticket.time_us { after } else { after ^ ticket.time_us }
+}
+
+impl ReplayStep {
+    fn pack(&self, to: &mut Packer) {
+        let numbers: &[u64] = match self {
+            Self::Accept { payment, serial, timestamp } => {
+                to.number(REPLAY_ACCEPT);
+                to.payment(payment);
+                &[*serial, timestamp.0]
+            }
+            Self::Spend(input) => {
+                to.number(REPLAY_SPEND);
+                return to.input(input);
+            }
+            Self::ExpectSplit(split) => &[REPLAY_SPLIT, split.at.into(), split.watermark],
+            Self::RaiseWatermark(watermark) => &[REPLAY_WATERMARK, watermark.0],
+            Self::End(time) => &[REPLAY_END, time.0],
+        };
+        numbers.iter().for_each(|&number| to.number(number));
+    }
 }
 
 /// A ticket is written as the bits in which it differs from the last: few, since requests come in batches.
@@ -182,7 +220,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..8, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..13, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -196,6 +234,17 @@ mod tests {
                 4 => Write::Release { coin: input.coin, ticket },
                 5 => Write::RaiseFloor(ticket),
                 6 => Write::RaiseHorizon(payment.expiry()),
+                7 => Write::Replay(ReplayStep::Accept {
+                    payment,
+                    serial: validator,
+                    timestamp: Timestamp(time_us),
+                }),
+                8 => {
+                    Write::Replay(ReplayStep::ExpectSplit(Split { at: validator as u32, watermark: time_us }))
+                }
+                9 => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(time_us))),
+                10 => Write::Replay(ReplayStep::Spend(input)),
+                11 => Write::Replay(ReplayStep::End(Timestamp(time_us))),
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

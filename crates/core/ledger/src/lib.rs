@@ -10,6 +10,7 @@ mod entry;
 mod offers;
 mod proposer;
 mod protocol;
+mod replay;
 mod sealer;
 mod shard;
 mod spool;
@@ -21,13 +22,14 @@ mod tuning;
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
+pub use replay::{ReplayOutcome, ReplayRead, ReplayTask, spent_from_elsewhere};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{ShardAudit, ShardState};
+pub use state::{ReplayStep, Resumption, ShardAudit, ShardState};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

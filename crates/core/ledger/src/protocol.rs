@@ -46,6 +46,8 @@ pub enum Write {
     /// Made by the leader itself: the archive lists the accepted IDs that expire below this, so the history can drop
     /// them.
     RaiseHorizon(Expiry),
+    /// Made by the leader itself, while the shard replays the archive.
+    Replay(crate::ReplayStep),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -109,6 +111,7 @@ impl Write {
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::AdvanceTime(_)
+            | Self::Replay(_)
             | Self::CutSpool(_)
             | Self::TrimSpool(_) => None,
         }
@@ -126,8 +129,10 @@ impl Write {
     #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Commit { payment, .. } => 64 + payment.submission().len(),
-            Self::Claim { .. } => 128,
+            Self::Commit { payment, .. } | Self::Replay(crate::ReplayStep::Accept { payment, .. }) => {
+                64 + payment.submission().len()
+            }
+            Self::Claim { .. } | Self::Replay(_) => 128,
             _ => 48,
         }
     }

@@ -11,6 +11,7 @@ use tollgate_topology::{ClientId, IdRange, Now};
 
 use crate::Divergence;
 use crate::proposer::{Ceiling, Proposer, Replies};
+use crate::replay::{ReplayOutcome, ReplayTask, Replayer};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
@@ -47,6 +48,7 @@ pub struct Shard<H> {
     tracer: SyncTracer,
     uploader: Uploader,
     sealer: Sealer,
+    replayer: Replayer,
     /// The oldest claim for each value of the first byte of its holder's ID. Grouping them keeps the claims of one home
     /// that is down from hiding all the others.
     old_claims: BTreeMap<u8, OldClaim>,
@@ -76,6 +78,7 @@ impl<H: History> Shard<H> {
             tracer: SyncTracer::default(),
             uploader: Uploader::default(),
             sealer: Sealer::default(),
+            replayer: Replayer::default(),
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -104,8 +107,9 @@ impl<H: History> Shard<H> {
         from: Requester,
         requests: Vec<ShardRequest>,
     ) -> Result<(), Vec<ShardRequest>> {
+        let has_diverged = self.has_diverged();
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
-        proposer.has_diverged = self.uploader.has_diverged(self.state.spool());
+        proposer.has_diverged = has_diverged;
         for request in requests {
             // An Offer and the messages that complete it are one request's worth of load.
             let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
@@ -125,12 +129,15 @@ impl<H: History> Shard<H> {
 
     /// Whether this replica has begun to lead, and must [read the clocks](Self::read_clocks) before it takes requests.
     pub fn awaits_clocks(&self) -> bool {
-        self.proposer.as_ref().is_some_and(|proposer| !proposer.timekeeper.has_read_clocks())
+        !self.state.is_replaying()
+            && self.proposer.as_ref().is_some_and(|it| !it.timekeeper.has_read_clocks())
     }
 
     /// Call it on a leader every few tens of milliseconds. It admits expiries up to `max_lifetime` ahead.
     pub fn read_clocks(&mut self, now: Now, clocks: VoterClocks, max_lifetime: Duration) {
-        if let Some(proposer) = &mut self.proposer {
+        if self.state.is_replaying() {
+            self.replayer.clock = clocks.earliest;
+        } else if let Some(proposer) = &mut self.proposer {
             let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
             proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
         }
@@ -183,7 +190,7 @@ impl<H: History> Shard<H> {
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
-        let proposer = self.proposer.as_mut()?;
+        let proposer = self.proposer.as_mut().filter(|_| !self.state.is_replaying())?;
         proposer.capacity.is_disk_full = is_nearly_full;
         match self.uploader.poll(now, &self.state, &self.tuning.upload)? {
             UploadStep::Upload(upload) => return Some(upload),
@@ -202,14 +209,31 @@ impl<H: History> Shard<H> {
         }
     }
 
-    /// Whether the archive has shown accepted payments that this state lacks. A leader then answers and seals nothing.
+    /// Call it in every turn. It returns something only on a leader, and only while the shard replays the archive.
+    pub fn poll_replay(&mut self, now: Now) -> Option<ReplayTask> {
+        let proposer = self.proposer.as_mut().filter(|it| self.state.is_replaying() && it.is_drained())?;
+        self.replayer.end(&self.state).into_iter().for_each(|end| proposer.write(now, &self.state, end));
+        self.replayer.poll(now, &self.state)
+    }
+
+    pub fn finish_replay_read(&mut self, now: Now, asked: Now, outcome: ReplayOutcome) {
+        let Some(proposer) = &mut self.proposer else { return };
+        for write in self.replayer.finish(now, asked, outcome) {
+            proposer.write(now, &self.state, write);
+        }
+    }
+
+    /// Whether the archive has shown accepted payments that this state lacks, or has yet to be replayed into it. A leader
+    /// then answers and seals nothing.
     pub fn has_diverged(&self) -> bool {
-        self.uploader.has_diverged(self.state.spool())
+        self.state.is_replaying() || self.uploader.has_diverged(self.state.spool())
     }
 
     /// What a leader that has diverged must tell its followers, or each would serve until its own first upload.
     pub fn divergence(&self) -> Option<Divergence> {
-        self.uploader.diverged_at.filter(|_| self.proposer.is_some() && self.has_diverged())
+        self.uploader
+            .diverged_at
+            .filter(|_| self.proposer.is_some() && self.uploader.has_diverged(self.state.spool()))
     }
 
     /// It has no effect on a replica whose spool is at another point, as it is if the sender had only been deposed.
@@ -338,6 +362,11 @@ impl<H: History> StateMachine for Shard<H> {
         self.state.spool().has_forked
     }
 
+    fn begin_era(&mut self) {
+        self.state.begin_replay();
+        self.uploader.diverged_at = None;
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         self.tracer.entry = time;
     }
@@ -359,6 +388,7 @@ impl<H: History> StateMachine for Shard<H> {
             let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
             self.state.ticket_ages(now, since).for_each(drop);
         }
+        self.replayer = Replayer::default();
         let closed = std::mem::replace(
             &mut self.proposer,
             leading.then(|| Proposer::new(self.tuning.clone(), self.ceiling)),

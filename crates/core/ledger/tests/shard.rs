@@ -6,6 +6,8 @@ mod contest;
 mod copies;
 #[path = "shard/full.rs"]
 mod full;
+#[path = "shard/replay.rs"]
+mod replay;
 #[path = "shard/spool.rs"]
 mod spool;
 mod support;

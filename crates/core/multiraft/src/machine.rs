@@ -17,6 +17,10 @@ pub trait StateMachine: Sized {
         false
     }
 
+    /// The entry that is applied next is the first of an [era](tollgate_topology::era): the group may have forgotten
+    /// entries that it had committed.
+    fn begin_era(&mut self) {}
+
     /// For traces: when the entry that is applied next was appended here, and when it was synced, if that is known.
     fn note_sync(&mut self, _time: Option<Range<Now>>) {}
 

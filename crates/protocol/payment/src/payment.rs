@@ -105,7 +105,8 @@ impl Payment {
         Ok((payment.placed(), digest))
     }
 
-    pub(crate) fn of_valid_bytes(bytes: Bytes) -> Self {
+    /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
+    pub fn of_valid_bytes(bytes: Bytes) -> Self {
         let mut payment = Self { id: PaymentId([0; 32]), bytes };
         payment.id = PaymentId(payment.digest());
         payment.placed()

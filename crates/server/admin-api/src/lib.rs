@@ -67,6 +67,9 @@ pub struct Audit {
     pub minted: u128,
     #[serde(with = "as_text")]
     pub redeemed: u128,
+    /// What archived payments have spent of parents that a restore has lost. The ledger holds that much more than was minted.
+    #[serde(with = "as_text")]
+    pub unbacked: u128,
     #[serde(with = "as_text")]
     pub unspent: u128,
     pub coins: u64,

@@ -40,6 +40,8 @@ pub enum Error {
     OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
     Untrusted,
+    #[error("the split that began this shard's stream is not archived yet")]
+    SplitPending,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.
     #[error("the archive is an old copy, or has lost a file: no store has {what}")]
     Gap { what: String },
@@ -59,6 +61,7 @@ impl Error {
                 | Self::Slow { .. }
                 | Self::Busy
                 | Self::Untrusted
+                | Self::SplitPending
                 | Self::Unconfirmed { .. }
         )
     }

@@ -93,7 +93,7 @@ impl Archive {
         }
         let mut cursors = vec![best];
         while let Some(next) = cursors.last().map(|it| it.range.last).filter(|last| *last < from.range.last) {
-            // A new shard stores its origin with its first upload.
+            // The source shard stores the origin just after the split.
             let name = names::origin(from.epoch, next + 1);
             let Some(origin) = self.read_small::<StreamCursor>(&name).await? else { return Ok(None) };
             if origin.shard() != next + 1 || origin.range.last < origin.range.first {

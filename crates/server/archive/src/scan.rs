@@ -93,9 +93,7 @@ impl Archive {
         self.check_present().await?;
         let epoch = self.epoch();
         let mut unattached = self.store.numbered_folders(&names::streams(epoch.number), 16).await?;
-        let origin =
-            |root: &crate::Root| StreamCursor::origin(self.ledger(), epoch.number, root.range, root.serial);
-        let mut waiting: Vec<_> = epoch.roots.iter().map(|root| (origin(root), 0)).collect();
+        let mut waiting: Vec<_> = self.roots().into_iter().map(|origin| (origin, 0)).collect();
         let (mut running, mut streams) = (FuturesUnordered::new(), Vec::new());
         loop {
             while running.len() < STREAMS_AT_ONCE

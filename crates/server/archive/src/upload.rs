@@ -67,19 +67,23 @@ impl Archive {
             return Ok(Appended::Idle);
         }
 
-        let (end, file, records) = compute(move || {
+        let (header, file, records) = compute(move || {
             let Segment { header, payments } = Segment::cut(from, &records, watermark)?;
-            Ok::<_, BrokenRule>((header.end, table::encode(ledger, header, &payments), records))
+            Ok::<_, BrokenRule>((header, table::encode(ledger, header, &payments), records))
         })
         .await?;
         let name = names::segment(&from);
-        let end = if self.store.create(&name, file).await? {
-            end
+        let header = if self.store.create(&name, file).await? {
+            header
         } else {
             let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
-            let end = compute(move || stored.is_prefix_of(&from, &records).then_some(stored.header.end));
-            end.await.ok_or_else(|| Error::Mismatch { name: name.clone() })?
+            let header = compute(move || stored.is_prefix_of(&from, &records).then_some(stored.header));
+            header.await.ok_or_else(|| Error::Mismatch { name: name.clone() })?
         };
+        if let Some((origin, _)) = header.new_stream(ledger) {
+            self.record_origin(origin).await?;
+        }
+        let end = header.end;
         self.note_last_segment(from);
         self.confirm(&Written::Segment { start: from, end }).await.map(|()| Appended::TrimTo(end))
     }

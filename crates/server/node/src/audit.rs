@@ -87,20 +87,24 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         ranges.push(books.range);
         audit.minted += books.minted;
         audit.redeemed += books.redeemed;
+        audit.unbacked += books.unbacked;
         audit.unspent += books.unspent;
         audit.coins += books.coins;
         audit.claims += books.claims;
     }
 
-    let Audit { minted, redeemed, unspent, claims, .. } = audit;
+    let Audit { minted, redeemed, unbacked, unspent, claims, .. } = audit;
     if !cover_every_id_once(&ranges) {
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
     }
     if claims > 0 {
         audit.problems.push(format!("{claims} claims are left"));
     }
-    if minted != redeemed + unspent {
-        audit.problems.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
+    if minted + unbacked != redeemed + unspent {
+        let and_unbacked = if unbacked > 0 { format!(" and unbacked {unbacked}") } else { String::new() };
+        audit
+            .problems
+            .push(format!("minted {minted}{and_unbacked} less redeemed {redeemed} is not unspent {unspent}"));
     }
     audit
 }
@@ -120,7 +124,8 @@ mod tests {
     fn problems(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> String {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         let shard = |range: IdRange, minted, redeemed, unspent| {
-            let books = Books { range, coins: 1, claims: 0, unspent, minted, redeemed, digest: 7 };
+            let books =
+                Books { range, coins: 1, claims: 0, unspent, minted, redeemed, unbacked: 0, digest: 7 };
             let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
             let route =
                 Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };

@@ -56,6 +56,10 @@ impl ArchiveChecker {
         self.timestamps.contains_key(payment)
     }
 
+    pub fn watermark(&self, shard: u32) -> u64 {
+        self.streams.get(&shard).map_or(0, |stream| stream.watermark)
+    }
+
     fn stream(&mut self, at: &StreamCursor) -> &mut CheckedStream {
         let new = CheckedStream { origin: *at, end: *at, watermark: 0, earliest: u64::MAX, is_named: false };
         self.streams.entry(at.shard()).or_insert(new)

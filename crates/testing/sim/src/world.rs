@@ -42,6 +42,7 @@ pub enum Event {
     Ask(ClientRequest<Payment>),
     Upload(Box<SimUpload>),
     Uploaded(LaneAddress, GroupId, UploadOutcome),
+    ReplayRead(LaneAddress, GroupId, tollgate_topology::Now, tollgate_lane::ReplayOutcome),
     FaultStep(FaultStep),
     Horizon(Box<HorizonEvent>),
     Episode,
@@ -192,6 +193,9 @@ impl World {
             Event::Horizon(event) => self.take_horizon_event(*event),
             Event::Ask(client_request) => self.ask(client_request),
             Event::Upload(upload) => self.receive_upload(*upload),
+            Event::ReplayRead(place, group, asked, outcome) => {
+                self.at(place, |world| world.finish_replay_read(place, group, asked, outcome))
+            }
             Event::Uploaded(place, group, outcome) => {
                 self.at(place, |world| world.finish_upload(place, group, outcome))
             }

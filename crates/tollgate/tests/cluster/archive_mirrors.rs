@@ -20,17 +20,21 @@ use crate::support::*;
 impl TestCluster {
     /// Mints that are accepted, and that soon pass the horizon.
     pub async fn short_lived_mints(&self, count: usize) -> Vec<SignedPayment> {
-        let mut settings = eventually("a status", async || self.admin(0).status().await.ok()).await.settings;
-        settings.horizon_grace_s = 0;
-        eventually("the setting", async || self.admin(0).configure(&settings).await.ok()).await;
         let expiry = Expiry::after(Duration::from_secs(10));
         let mint = |_| self.sign(&Draft::mint(rand::random(), vec![to(&self.alice, 1)]).expiring(expiry));
         let mints = Vec::from_iter((0..count).map(mint));
         self.accept_all(&mints).await;
+        self.move_horizons_past(expiry).await;
+        mints
+    }
+
+    pub async fn move_horizons_past(&self, expiry: Expiry) {
+        let mut settings = eventually("a status", async || self.admin(0).status().await.ok()).await.settings;
+        settings.horizon_grace_s = 0;
+        eventually("the setting", async || self.admin(0).configure(&settings).await.ok()).await;
         let has_passed =
             async || self.shards().await.iter().all(|shard| shard.horizon > expiry.0).then_some(());
         eventually("every horizon to pass the mints", has_passed).await;
-        mints
     }
 
     async fn own_alarm(&self, node: usize, words: &str) {
@@ -41,14 +45,14 @@ impl TestCluster {
         eventually(&format!("an alarm that says {words:?}"), has_alarm).await;
     }
 
-    async fn open_store(&self, path: &Path) -> Archive {
+    pub async fn open_store(&self, path: &Path) -> Archive {
         Archive::open(Store::directory(path).unwrap(), self.ledger.id, 0, ArchiveLimits::default())
             .await
             .unwrap()
     }
 
     /// The payments that a reader finds in one store before any gap.
-    async fn payments_in(&self, store: &Path) -> Option<u64> {
+    pub async fn payments_in(&self, store: &Path) -> Option<u64> {
         let survey = self.open_store(store).await.survey(Depth::Everything).await.ok()?;
         Some(survey.streams.iter().map(|stream| stream.end.serial - stream.origin.serial).sum())
     }

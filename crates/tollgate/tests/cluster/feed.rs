@@ -30,7 +30,7 @@ fn now_us() -> u64 {
 }
 
 /// Everything that the reader has yet to give, with its timestamps.
-async fn read_to_now(reader: &mut FeedReader) -> Result<Vec<(PaymentId, u64)>, FeedError> {
+pub async fn read_to_now(reader: &mut FeedReader) -> Result<Vec<(PaymentId, u64)>, FeedError> {
     let (now, mut read) = (now_us(), Vec::new());
     let reading = async {
         while reader.complete_until() < now {
@@ -43,7 +43,7 @@ async fn read_to_now(reader: &mut FeedReader) -> Result<Vec<(PaymentId, u64)>, F
 }
 
 #[track_caller]
-fn assert_exactly(read: &[(PaymentId, u64)], expected: impl IntoIterator<Item = PaymentId>) {
+pub fn assert_exactly(read: &[(PaymentId, u64)], expected: impl IntoIterator<Item = PaymentId>) {
     let mut ids = Vec::from_iter(read.iter().map(|(id, _)| *id));
     ids.sort();
     assert_eq!(ids, Vec::from_iter(BTreeSet::from_iter(expected)));

@@ -4,7 +4,6 @@ use std::{fs, time::Duration};
 
 use tollgate_admin::{AlarmKind, VouchHere};
 use tollgate_client::{Error, PaymentState};
-use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
@@ -187,14 +186,11 @@ async fn a_cluster_that_is_restored_from_a_backup_can_be_brought_back() {
     for node in 0..3 {
         eventually("a vouch", async || cluster.admin(node).vouch_here(&last_resort).await.ok()).await;
     }
-    known_bug_async("restore-has-no-way-out", "its shard has stopped", async {
-        let has_ended = async || {
-            let alarms = cluster.admin(0).status().await.ok()?.alarms;
-            assert!(alarms.iter().all(|it| it.kind != AlarmKind::ArchiveMismatch), "its shard has stopped");
-            let status = cluster.via(0).with_deadline(Duration::from_secs(1)).status(first.id()).await;
-            matches!(status, Ok(PaymentState::Accepted)).then_some(())
-        };
-        eventually("the archived payment to be known", has_ended).await;
-    })
-    .await;
+    let has_ended = async || {
+        let alarms = cluster.admin(0).status().await.ok()?.alarms;
+        assert!(alarms.iter().all(|it| it.kind != AlarmKind::ArchiveMismatch), "its shard has stopped");
+        let status = cluster.via(0).with_deadline(Duration::from_secs(1)).status(first.id()).await;
+        matches!(status, Ok(PaymentState::Accepted)).then_some(())
+    };
+    eventually("the archived payment to be known", has_ended).await;
 }

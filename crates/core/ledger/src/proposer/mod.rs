@@ -157,7 +157,7 @@ pub(crate) struct Proposer {
     pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
     pub capacity: Capacity,
-    /// The archive shows that this state lacks accepted payments, so no answer may rest on it.
+    /// This state lacks or may lack archived payments, so no answer may rest on it.
     pub has_diverged: bool,
 }
 
@@ -439,6 +439,11 @@ impl Proposer {
         self.queued_bytes += pending.write.size_bytes();
         self.capacity.note_queued(&pending.write);
         self.queue.push_back(pending);
+    }
+
+    /// Whether every write has been applied.
+    pub fn is_drained(&self) -> bool {
+        self.queue.is_empty()
     }
 
     pub fn has_proposal(&self) -> bool {

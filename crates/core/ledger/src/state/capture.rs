@@ -8,7 +8,7 @@ use tollgate_payment::{Amount, CoinId, PaymentId};
 use super::{ShardState, Totals};
 use crate::{Ticket, spool::SpoolPiece};
 
-/// Claims or abort records in one piece.
+/// Claims, abort records or unbacked coins in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,7 @@ enum StateChunk {
     Aborts(Vec<(PaymentId, Ticket)>),
     Coins(CoinChunk),
     Spool(SpoolPiece),
+    Unbacked(Vec<(CoinId, Amount)>),
 }
 
 impl StateChunk {
@@ -41,8 +42,10 @@ impl<H: History> ShardState<H> {
         let aborts: Vec<_> = self.aborts.iter().map(|&(ticket, payment)| (payment, ticket)).collect();
         let claims = claims.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Claims(rows.to_vec()));
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
-        self.captured =
-            claims.chain(aborts).chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
+        let unbacked = Vec::from_iter(self.unbacked.iter().map(|(&coin, &amount)| (coin, amount)));
+        let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
+        let rows = claims.chain(aborts).chain(unbacked);
+        self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
     }
@@ -66,6 +69,7 @@ impl<H: History> ShardState<H> {
             StateChunk::Aborts(rows) => {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
+            StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }

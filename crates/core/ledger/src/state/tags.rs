@@ -77,7 +77,7 @@ impl<H> ShardState<H> {
         (0..).zip(payment.inputs()).filter(move |(_, input)| range.contains(&input.coin.payment))
     }
 
-    fn output_tags(&self, payment: &Payment) -> SmallVec<[CoinTag; 2]> {
+    pub(super) fn output_tags(&self, payment: &Payment) -> SmallVec<[CoinTag; 2]> {
         (0..payment.output_count()).map(|index| self.tag(&payment.spend(index))).collect()
     }
 }

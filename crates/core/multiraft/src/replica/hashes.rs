@@ -7,7 +7,7 @@
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::reached;
-use tollgate_topology::{LogHash, Mark, Position, ReplicaId};
+use tollgate_topology::{LogHash, Mark, Position, ReplicaId, last_term_of_era};
 
 use super::Replica;
 use crate::disk::{Disk, Entry};
@@ -57,17 +57,27 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// Carries out an operator's decision to accept the loss of the marks up to `highest`. It gives up the whole of their
+    /// [era](tollgate_topology::era) and of this log's, so the next leader begins a new one.
+    pub fn excuse_marks(&mut self, io: &mut HostContext<D>, highest: Position) {
+        let term = last_term_of_era(highest.term.max(self.raft.last_position().term));
+        self.learn_excused(io, Position { term, index: u64::MAX });
+    }
+
     /// Takes note that an operator has accepted the loss of the marks up to `highest`. That counts only in a later term,
     /// whose own marks lie above them, so a leader of an earlier one stands again.
-    pub fn excuse_marks(&mut self, io: &mut HostContext<D>, highest: Position) {
+    pub fn learn_excused(&mut self, io: &mut HostContext<D>, highest: Position) {
         if highest > self.excused {
             self.excused = highest;
             self.save(io);
         }
-        if self.raft.role() == StateRole::Leader && self.raft.term() <= highest.term {
+        if self.raft.term() < highest.term {
+            let was_leader = self.raft.role() == StateRole::Leader;
             self.raft.step_down(highest.term);
             self.stop_serving(io);
-            self.campaign_eagerly(io);
+            if was_leader {
+                self.campaign_eagerly(io);
+            }
         }
     }
 

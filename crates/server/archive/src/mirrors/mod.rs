@@ -10,6 +10,7 @@
 
 mod marks;
 mod repair;
+mod replay;
 mod revocations;
 mod scrub;
 mod writes;

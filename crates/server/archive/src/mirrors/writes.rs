@@ -95,7 +95,11 @@ impl Mirrors {
     }
 
     async fn check_stream_reaches(&self, end: &StreamCursor) -> Result<()> {
-        if end.position == 0 || self.on_first(|store| store.has_segment_before(end), |has| *has).await? {
+        if end.position == 0 {
+            let is_named = self.on_first(|store| store.names_stream(end), |is_named| *is_named).await?;
+            return if is_named { Ok(()) } else { Err(Error::SplitPending) };
+        }
+        if self.on_first(|store| store.has_segment_before(end), |has| *has).await? {
             return Ok(());
         }
         // An idle shard stays at this place, long after the operator has withdrawn the general permission.
@@ -120,6 +124,16 @@ impl Mirrors {
 }
 
 impl Archive {
+    /// Whether the stream is a root, or its source shard has stored its split. Until then nothing may be written to it:
+    /// if the cluster were lost, no replay could reach those records, and a later split would find its name taken.
+    async fn names_stream(&self, origin: &StreamCursor) -> Result<bool> {
+        if self.store.discards_tables || self.roots().contains(origin) {
+            return Ok(true);
+        }
+        let stored = self.read_small::<StreamCursor>(&names::origin(origin.epoch, origin.shard())).await?;
+        Ok(stored.is_some())
+    }
+
     async fn has_segment_before(&self, end: &StreamCursor) -> Result<bool> {
         if self.store.discards_tables {
             return Ok(true);

@@ -42,6 +42,8 @@ async fn a_search_by_time_skips_nothing_that_is_wanted(site: &TestArchive) {
     let skip = async |time| archive.skip_until(&origin(), time).await.unwrap();
     assert_eq!(skip(65_536).await, None);
     assert_eq!(skip(65_537).await.unwrap()[0].serial, 65_536);
+    // The writer of the split may die before it has stored the new origin.
+    std::fs::remove_file(site.root.join(names::origin(0, HALF))).unwrap();
     assert_eq!(skip(u64::MAX - 1).await, None, "the new shard would be lost");
 
     assert_eq!(archive.append(new_shard, Vec::new(), 0).await.unwrap(), Appended::Idle);

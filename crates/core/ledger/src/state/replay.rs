@@ -1,0 +1,125 @@
+//! What the log does to a shard that [replays the archive](crate::replay) after a loss has been accepted.
+//!
+//! The archive may hold a payment and lack its parent, since shards are archived up to different moments. That payment
+//! is replayed like any other, and the coin that it spent is recorded as **unbacked**. If the parent is ever sent
+//! again, it is accepted without that output.
+//!
+//! Every step may be repeated, by the same leader or by its successor.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive_rules::Split;
+use tollgate_multiraft::disk::History;
+use tollgate_payment::{Input, Payment};
+use tollgate_probe::reached;
+use tollgate_topology::Timestamp;
+
+use super::ShardState;
+
+/// A replay that is under way. The new shard of a split inherits it.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReplayProgress {
+    /// The watermark before the replay. A payment whose claim this shard has forgotten has a later timestamp.
+    pub since: Timestamp,
+    /// The stream's next record, if that is a split. Only the Raft group can carry it out.
+    pub split: Option<Split>,
+}
+
+/// Where a shard's stream went on after its last replay.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Resumption {
+    position: u64,
+    watermark: Timestamp,
+}
+
+impl Resumption {
+    /// Whether a reader that has got to this position, at this watermark, must have read records that were then lost.
+    pub fn disowns(self, position: u64, watermark: u64) -> bool {
+        position > self.position && watermark < self.watermark.0
+    }
+}
+
+/// Made by a leader from the archive. It has no effect unless a replay is under way.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ReplayStep {
+    /// The next payment of the shard's own stream.
+    Accept { payment: Payment, serial: u64, timestamp: Timestamp },
+    /// The next record of the shard's own stream is this split.
+    ExpectSplit(Split),
+    /// The archive has promised this watermark for the records so far.
+    RaiseWatermark(Timestamp),
+    /// An archived payment of another shard has spent this coin. It follows the whole of the shard's own stream.
+    Spend(Input),
+    /// The shard serves again, from this ledger time.
+    End(Timestamp),
+}
+
+impl<H> ShardState<H> {
+    pub fn begin_replay(&mut self) {
+        let since = self.watermark();
+        self.totals.replay.get_or_insert(ReplayProgress { since, split: None });
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        self.totals.replay.is_some()
+    }
+
+    pub fn resumption(&self) -> Option<Resumption> {
+        self.totals.resumption
+    }
+
+    pub(crate) fn replay_progress(&self) -> Option<ReplayProgress> {
+        self.totals.replay
+    }
+
+    /// The record of a split at `at`. A replayed one must be just as the archive has it.
+    pub(super) fn take_split_record(&mut self, at: u32) -> Split {
+        let expected = self.totals.replay.as_mut().and_then(|replay| replay.split.take());
+        expected.filter(|split| split.at == at).unwrap_or(Split { at, watermark: self.watermark().0 })
+    }
+}
+
+impl<H: History> ShardState<H> {
+    pub(super) fn replay(&mut self, step: &ReplayStep) {
+        let Some(progress) = &mut self.totals.replay else { return };
+        match *step {
+            ReplayStep::Accept { ref payment, serial, timestamp } => {
+                if serial == self.totals.accepted + 1 && self.range.contains(&payment.id()) {
+                    reached("replay: a payment");
+                    self.inputs_here(payment).for_each(|(_, input)| self.spend(&input));
+                    self.create_outputs(payment, &self.output_tags(payment));
+                    self.totals.time.raise_watermark(timestamp);
+                    self.record_accepted(payment, timestamp);
+                }
+            }
+            ReplayStep::ExpectSplit(split) => {
+                if self.range.split(split.at).is_some() {
+                    progress.split = Some(split);
+                    self.totals.time.raise_watermark(Timestamp(split.watermark));
+                }
+            }
+            ReplayStep::RaiseWatermark(watermark) => self.totals.time.raise_watermark(watermark),
+            ReplayStep::Spend(input) => self.spend(&input),
+            ReplayStep::End(time) => {
+                reached("replay: ended");
+                self.totals.time.advance(time);
+                let (position, watermark) = (self.spool.end().position, self.watermark());
+                (self.totals.replay, self.totals.resumption) =
+                    (None, Some(Resumption { position, watermark }));
+            }
+        }
+    }
+
+    /// A claim on the coin goes with it, whoever holds it: any other payment's must have been released since.
+    fn spend(&mut self, input: &Input) {
+        let parent = input.coin.payment;
+        if !self.range.contains(&parent) {
+            return;
+        }
+        self.remove_claim(&input.coin);
+        let was_here = self.coins.remove(self.tag(input), input.amount);
+        if !was_here && !self.is_too_old(&parent) && self.record(&parent).is_none() {
+            reached("replay: a parent was lost");
+            self.unbacked.insert(input.coin, input.amount);
+        }
+    }
+}
