@@ -26,6 +26,8 @@ A shard [replays the archive](../docs/archive.md#replaying-after-a-loss) before 
   archived. That output can never be spent again, and the audit shows its amount. The lost parent's inputs are free, as are those of any payment that no disk and no store has.
 - **No coordination.** Each shard reads the others' streams for itself. That repeats work, but needs no order among shards, and also serves one shard that has gone back alone.
 - **Splits.** A new shard could archive before its source had archived the split. No replay could have joined those two streams, so it now waits.
+- **Old claims.** If one shard goes back alone, it may hold claims whose homes have long forgotten their payments. They would have stayed for ever, and stopped every horizon. The sealed files now resolve them
+  (`a_claim_whose_home_has_forgotten_its_payment_is_resolved_by_the_archive`).
 - **The feed.** Positions beyond the archive's end are used again. A shard remembers where and when it last resumed, and refuses a cursor that had passed that place earlier.
 
 ## Changed tests

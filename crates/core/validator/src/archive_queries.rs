@@ -3,9 +3,10 @@
 //! Such a query has no task and no deadline. It waits for its turn for as long as the archive answers, and the node
 //! gives it up when the archive does not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_payment::{ClientResponse, PaymentId, PaymentStatus, RetryReason, Verdict};
+use tollgate_ledger::{Ticket, Write};
+use tollgate_payment::{ClientResponse, CoinId, PaymentId, PaymentStatus, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::ClientId;
 
@@ -17,6 +18,8 @@ const MAX_QUERIES: usize = 1 << 16;
 /// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
 /// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
 const SHORT_OF_ROOM: u64 = 2048;
+/// The most claims that may be with the archive. The others are reported again.
+const MAX_CLAIMS: usize = 256;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ArchiveAnswer {
@@ -55,11 +58,30 @@ impl OldRequest {
     }
 }
 
+/// A ticket whose payment is below its home's horizon. Horizons wait for claims, so its claims have ended long ago, unless
+/// their shard has since gone back in time and an operator has accepted that.
+pub(crate) struct ForgottenTicket {
+    pub payment: PaymentId,
+    pub ticket: Ticket,
+    pub coins: BTreeSet<CoinId>,
+}
+
+impl ForgottenTicket {
+    pub fn resolve(self, answer: ArchiveAnswer) -> impl Iterator<Item = Write> {
+        self.coins.into_iter().filter_map(move |coin| match answer {
+            ArchiveAnswer::Accepted => Some(Write::Settle { coin }),
+            ArchiveAnswer::NeverAccepted => Some(Write::Release { coin, ticket: self.ticket }),
+            ArchiveAnswer::Unknown => None,
+        })
+    }
+}
+
 /// The queries that are with the archive. A query's tag is the number of the task that it was.
 #[derive(Default)]
 pub(crate) struct ArchiveQueries {
     open: BTreeMap<u64, OldRequest>,
     by_client: BTreeMap<ClientId, usize>,
+    pub claims: BTreeMap<u64, ForgottenTicket>,
     pub unsent: Vec<(u64, ClientId, PaymentId)>,
 }
 
@@ -77,6 +99,14 @@ impl ArchiveQueries {
             self.unsent.push((number, client, payment));
         }
         has_room
+    }
+
+    pub fn ask_about_claims(&mut self, number: u64, old: ForgottenTicket) {
+        let is_asked = self.claims.values().any(|it| (it.payment, it.ticket) == (old.payment, old.ticket));
+        if !is_asked && self.claims.len() < MAX_CLAIMS {
+            self.unsent.push((number, ClientId(0), old.payment));
+            self.claims.insert(number, old);
+        }
     }
 
     pub fn finish(&mut self, number: u64) -> Option<OldRequest> {

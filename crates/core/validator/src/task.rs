@@ -101,14 +101,12 @@ impl TaskKind {
             (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
             (Self::Status(_), ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
             (Self::Status(_), ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
-            (Self::Status(_), ShardReply::TooOld) => {
+            (Self::Status(_) | Self::Resolve { .. }, ShardReply::TooOld) => {
                 world.is_too_old = true;
                 return false;
             }
-            // In both cases the claim ended long ago, and was seen on a replica that is behind.
-            (Self::Holder(_) | Self::Resolve { .. }, ShardReply::TooOld) => {
-                return self.give_up(RetryReason::Overloaded, world);
-            }
+            // The claim was seen on a replica that is behind, or the archive is about to resolve it.
+            (Self::Holder(_), ShardReply::TooOld) => return self.give_up(RetryReason::Overloaded, world),
             (Self::Coin, ShardReply::NotFound) => ClientResponse::Coin(CoinStatus::NotFound),
             (Self::Coin, ShardReply::Spent) | (Self::Holder(_), ShardReply::Accepted) => {
                 ClientResponse::Coin(CoinStatus::SpentOrMissing)

@@ -13,7 +13,7 @@ use tollgate_probe::reached;
 use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
-use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, OldRequest};
+use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
@@ -269,7 +269,12 @@ impl Validator {
             is_too_old: false,
         };
         let is_over = act(work, &mut world);
-        if world.is_too_old
+        if let (true, &mut TaskKind::Resolve { payment, ticket, ref mut coins }) =
+            (world.is_too_old, &mut *work)
+        {
+            let old = ForgottenTicket { payment, ticket, coins: std::mem::take(coins) };
+            self.archive_queries.ask_about_claims(*number, old);
+        } else if world.is_too_old
             && let Some(tag) = tag.take()
         {
             let (payment, is_submission) = work.old_payment();
@@ -305,6 +310,9 @@ impl Validator {
 
     pub fn take_archive_answer(&mut self, tag: u64, answer: ArchiveAnswer) {
         self.output.responses.extend(self.archive_queries.finish(tag).map(|request| request.answer(answer)));
+        for write in self.archive_queries.claims.remove(&tag).into_iter().flat_map(|it| it.resolve(answer)) {
+            self.shard_client.tell(ClientId(0), Op::Write(write));
+        }
     }
 
     pub fn learn(&mut self, route: &Route) {
@@ -477,6 +485,27 @@ mod tests {
     #[test]
     fn a_payment_that_waits_only_for_its_own_copy_blames_no_rival() {
         assert_eq!(reason_at_the_deadline(ShardReply::ParkedBehindCopy), Some(RetryReason::Overloaded));
+    }
+
+    #[test]
+    fn a_claim_whose_home_has_forgotten_its_payment_is_resolved_by_the_archive() {
+        let (coin, ticket) = (PaymentId([1; 32]).coin(0), Default::default());
+        let ends =
+            [ArchiveAnswer::Accepted, ArchiveAnswer::NeverAccepted, ArchiveAnswer::Unknown].map(|answer| {
+                let (mut validator, mut sent) = (beside_one_shard(), Vec::new());
+                validator.resolve(Now::ZERO, StaleTicket { coin, payment: PaymentId([2; 32]), ticket });
+                reply_to_all(&mut validator, Now::ZERO, ShardReply::TooOld);
+                let (tag, ..) = validator.take_archive_queries().pop().expect("the archive is asked");
+                validator.take_archive_answer(tag, answer);
+                validator.dispatch(Now::ZERO, None, |_, dispatch| {
+                    if let Dispatch::Requests { requests, .. } = dispatch {
+                        sent.extend(requests.into_iter().map(|it| it.op));
+                    }
+                });
+                sent
+            });
+        let [settle, release] = [Write::Settle { coin }, Write::Release { coin, ticket }].map(Op::Write);
+        assert_eq!(ends, [vec![settle], vec![release], vec![]]);
     }
 
     #[test]
