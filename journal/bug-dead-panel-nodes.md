@@ -1,20 +1,25 @@
-# Dead nodes stay on the archive's panel until an operator removes them
+# A dead node of the panel keeps the others from using stores that look like copies
 
-- **Outcome:** Not reached.
+- **Outcome:** Shown impossible.
 - **Test:** `remounted_stores_are_used_while_a_node_of_the_panel_is_dead`, which is expected to fail. It also shows that removing the node ends the wait.
 - **Cost:** None.
-- **Still open:** A node that restarts while half of the archive's panel is dead neither archives nor answers for old payments, until those nodes return or are removed or replaced. One dead node of the panel is
-  enough if every store has been remounted with new inode numbers. Payments wait in the spools, and `archive_unusable` names the nodes.
+- **Still open:** If every store has been remounted with new inode numbers while a node of the panel is dead, the other nodes cannot tell that from copies, and do not use the archive until that node returns or is removed.
+  They also wait if half of the panel and half of all nodes are dead, and all the others have restarted. `archive_unusable` names the nodes.
 
 ## How it showed
 
-An independent reviewer saw a restarted node wait, with three of six nodes dead. Another made the case of the remounted stores on purpose.
+An independent reviewer made the case of the remounted stores on purpose. The commoner case, [a restart while half of the panel is dead](bug-restart-beside-a-dead-panel.md), is fixed.
 
-## The cause
+## Why no fix exists
 
-A store must be [confirmed by most of the panel](bug-forked-archive.md) at each start, and by all of it [if every store looks like a copy](bug-trimming-into-copies.md). A node that the directory has only given up stays on the panel.
-A store is known by the inode, size and time of `archive.json`, so a reboot or a new device number changes nothing. Marks are read without confirmation, so shards still rejoin, but no new marks are written.
+Take three nodes, of which C is silent, and two histories. In the first, C is dead, and the stores are remounted with new inode numbers. In the second, C is cut off and has the true stores, and A and B have mounted complete copies by mistake.
+A and B read the same bytes, see new identities and each other's probes, and hear nothing from C. So they must act alike in both. If they use the stores, then in the second history they
+[trim their spools into copies](bug-trimming-into-copies.md), and the records are lost when the mistake is undone. Only C or an operator can tell the two apart, and waiting costs only time.
 
-## Why it is not simply fixed
+The same holds if half of the panel and half of all nodes are silent after every other node has restarted: the silent ones may be using another store, and those that are left may be on a clone.
 
-Nodes that have been given up could leave the panel. But the one node that still has the true stores would then lose its veto whenever it was down for the grace period, and records could be trimmed into copies.
+## Ideas that we rejected
+
+- **Nodes that have been given up leave the panel.** The second history then only needs C to be down for the grace period.
+- **Know a store by the time at which its manifest's inode last changed,** which a copy cannot keep. But file systems that renumber their files are often those that make that time up from the time of modification, which `cp -a` does keep.
+- **Write marks to such stores, but trim nothing.** Leaders could then compare their marks in different stores, which trades a wait for a possible wrong answer.

@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tollgate_admin::AlarmKind;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Store, names};
-use tollgate_client::FoundPayment;
+use tollgate_client::{FoundPayment, PaymentState};
 use tollgate_known_bug::known_bug_async;
+use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, Expiry, PaymentStatus, SignedPayment};
 use tollgate_topology::IdRange;
 
@@ -301,6 +302,24 @@ async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     for store in &stores {
         assert_eq!(cluster.payments_in(store).await, Some(1));
     }
+}
+
+#[tokio::test]
+async fn a_node_that_restarts_while_most_of_the_panel_is_dead_uses_the_archive() {
+    let mut cluster = TestCluster::start_as(Spec { validators: 4, ..spec(&[]) }).await;
+    let mint = cluster.short_lived_mints(1).await.remove(0);
+    cluster.wait_until_stores_are_known().await;
+    // Three of the panel's five die. Those that are left are no majority of all nodes either.
+    [2, 3, 4, 6].into_iter().for_each(|node| cluster.local.node_mut(node).kill());
+    cluster.local.node_mut(5).restart().unwrap();
+    assert_eq!(cluster.via(5).status(mint.id()).await.unwrap(), PaymentState::Accepted);
+
+    // After a power cut no node has passed, but most nodes are back.
+    cluster.local.kill_all();
+    [0, 1, 5, 6].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    let has_passed =
+        async || cluster.local.node(6).log_tail(1_000).contains("the panel is silent").then_some(());
+    eventually("the other nodes to confirm a store", has_passed).await;
 }
 
 /// Some file systems number their files anew at each mount.

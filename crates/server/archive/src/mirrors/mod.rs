@@ -91,6 +91,11 @@ impl Mirror {
         self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
 
+    /// Whether this is still the store that was confirmed, and what is read from it is believed.
+    pub async fn is_believed(&self) -> bool {
+        self.check_unchanged().await.is_ok() && !self.is_write_only()
+    }
+
     /// Call it once other nodes have seen a probe from [`Mirrors::leave_probe`].
     pub async fn confirm(&self, probe: LeftProbe) {
         if let (Err(_), Some(archive)) = (self.check_unchanged().await, self.opened()) {

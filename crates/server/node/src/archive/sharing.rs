@@ -10,6 +10,9 @@
 //! right if the archive is being moved. A store that has been replaced beside a known one is written to at once, but is
 //! believed only when the whole panel uses it and it [has no file of its own](super::compare).
 //!
+//! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
+//! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
+//!
 //! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
 //! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
 
@@ -17,7 +20,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::stream::{FuturesUnordered, StreamExt};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::stream::{self, FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
 use tollgate_directory::{Genesis, NodeRecord};
@@ -28,6 +32,8 @@ use crate::node::{Node, PeerCall};
 
 /// The panel is this many of the oldest nodes, taken from each zone in turn.
 const PANEL: usize = 5;
+/// How many other nodes are asked at a time, if the panel is silent.
+const OTHERS_AT_ONCE: usize = 8;
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// Without a limit, a mount that hangs would never count as lost.
 const PROBE_WITHIN: Duration = Duration::from_secs(30);
@@ -45,7 +51,7 @@ pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc
     let NodeArchive { stores, locations, known, health, .. } = &*node.archive;
     let (mut pause, mut was_alone) = (FIRST_RETRY, false);
     loop {
-        let (result, is_alone) = check(&node, number, &genesis).await;
+        let (result, is_alone) = check(&node, number, &genesis, pause == LONGEST_RETRY).await;
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
         // ended during the check, and a panel that then falls silent changes nothing.
         if result.is_ok() || (is_alone && was_alone) {
@@ -68,8 +74,9 @@ pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc
     }
 }
 
-/// Also returns whether the other nodes have a store that this one does not reach.
-async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Error>, bool) {
+/// Also returns whether the other nodes have a store that this one does not reach. Only a node that `has_waited`
+/// for the panel asks others, or each start of a large cluster would have every node ask every other.
+async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) -> (Result<(), Error>, bool) {
     let (stores, store) = (&node.archive.stores, &node.archive.stores.stores()[number]);
     let probing = async {
         node.archive.open(number, genesis).await?;
@@ -87,6 +94,17 @@ async fn check(node: &Node, number: usize, genesis: &Genesis) -> (Result<(), Err
         Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
         Ok(_) if answers.blind.is_empty() && store.check_unchanged().await.is_ok() => Ok(()),
+        Ok(left)
+            if answers.blind.is_empty()
+                && has_waited
+                && !is_replaced
+                && ask_everybody(node, number, left.probe).await =>
+        {
+            tracing::warn!(
+                "other nodes have confirmed store {number} of the archive, since the panel is silent"
+            );
+            adopt(&node.archive, number, left, false, &answers).await
+        }
         Ok(_) => {
             store.distrust();
             Err(answers.complaint())
@@ -195,19 +213,10 @@ fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
 
 /// `probe` is `None` if this node could not leave one. Unless it `needs_all`, a majority that has seen it is enough.
 async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: bool) -> Answers {
-    let request = borsh::to_vec(&PeerCall::CheckProbe(number as u32, probe)).expect("it is in memory");
     let view = node.view.borrow().clone();
-    let from = node.config.peer_ip();
-    let sees_probe = async |peer: &NodeRecord| -> Option<bool> {
-        if peer.id == node.id {
-            return probe.map(|_| true);
-        }
-        let call = tollgate_mesh::call(&node.identity, from, &peer.profile.peer_address, &request);
-        borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()?
-    };
     let mut asked = FuturesUnordered::new();
     for peer in panel(&view.nodes) {
-        let answer = sees_probe(peer);
+        let answer = ask(node, peer, number, probe);
         asked.push(async move { (peer.profile.name.clone(), answer.await) });
     }
     let mut answers = Answers { size: asked.len(), ..Answers::default() };
@@ -215,8 +224,8 @@ async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: 
         && let Some((name, answer)) = asked.next().await
     {
         match answer {
-            Some(true) => answers.seeing += 1,
-            Some(false) => answers.blind.push(name),
+            Some(Sight::Sees | Sight::SeesInConfirmedStore) => answers.seeing += 1,
+            Some(Sight::Blind) => answers.blind.push(name),
             None => answers.silent.push(name),
         }
     }
@@ -225,19 +234,62 @@ async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: 
     answers
 }
 
+/// Whether a node that has passed sees the probe, so that this is the very store that the panel confirmed. After a power
+/// cut none has. It is then enough that most of all nodes see it, in the store that this node has used before.
+async fn ask_everybody(node: &Node, number: usize, probe: Probe) -> bool {
+    let view = node.view.borrow().clone();
+    let mut peers = Vec::from_iter(view.nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+    // Each node begins at its own place, so that the first few are not asked by all.
+    peers.sort_by_key(|it| it.id < node.id);
+    let (is_known, size, mut seeing) = (node.archive.known.identity(number).is_some(), peers.len(), 0);
+    let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(node, peer, number, Some(probe))));
+    let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        seeing += usize::from(answer == Some(Sight::Sees));
+        if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
+            return true;
+        }
+    }
+    false
+}
+
+async fn ask(node: &Node, peer: &NodeRecord, number: usize, probe: Option<Probe>) -> Option<Sight> {
+    if peer.id == node.id {
+        return probe.map(|_| Sight::Sees);
+    }
+    let request = borsh::to_vec(&PeerCall::CheckProbe(number as u32, probe)).expect("it is in memory");
+    let call =
+        tollgate_mesh::call(&node.identity, node.config.peer_ip(), &peer.profile.peer_address, &request);
+    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()?
+}
+
+/// What a node whose store works makes of another's probe.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sight {
+    Blind,
+    Sees,
+    SeesInConfirmedStore,
+}
+
 impl NodeArchive {
     /// Whether another node's probe can be seen from here, or `None` if this node's store does not work either.
-    pub async fn sees(self: &Arc<Self>, number: u32, probe: Option<Probe>) -> Option<bool> {
+    pub async fn sees(self: &Arc<Self>, number: u32, probe: Option<Probe>) -> Option<Sight> {
         let this = self.clone();
         let look = async move {
-            let archive = this.stores.stores().get(number as usize)?.opened()?;
+            let store = this.stores.stores().get(number as usize)?;
+            let archive = store.opened()?;
             // Each store has its own, so that one which hangs leaves the others to be confirmed.
             let _permit = this.looks[number as usize].try_acquire().ok()?;
-            let Some(probe) = probe else { return archive.check_writable().await.ok().map(|()| false) };
+            let Some(probe) = probe else {
+                return archive.check_writable().await.ok().map(|()| Sight::Blind);
+            };
+            let was_believed = store.is_believed().await;
             let seen = archive.check_probe(probe).await;
             match archive.check_present().await.and(seen) {
-                Err(Error::NotShared { .. }) => Some(false),
-                seen => seen.ok().map(|()| true),
+                Err(Error::NotShared { .. }) => Some(Sight::Blind),
+                Err(_) => None,
+                Ok(()) if was_believed && store.is_believed().await => Some(Sight::SeesInConfirmedStore),
+                Ok(()) => Some(Sight::Sees),
             }
         };
         self.spawn(look).await.ok()?
