@@ -1,18 +1,20 @@
 //! How fast a stream is read while it is being refused.
 //!
-//! A refusal is cheap, but a client that answers each with a new copy can make the node do nothing else. So such a
-//! stream is read only a few times as fast as it is served, and the rest of its backlog waits in its own socket.
+//! A refusal is cheap, but a client that sends without end can make the node do nothing else. So refusing such a stream
+//! may cost only about half as much as serving it, and the rest of its backlog waits in its own socket.
 //!
-//! Reading only as fast as it is served would cost even less. But the [queue](crate::StreamQueue) could then not tell a
-//! flood from a stream that needs just its share, and would treat them alike.
+//! This is a last resort, since requests grow stale there. A client that waits for its answers is slowed much earlier, by
+//! [the pace of its refusals](crate::RefusalPace).
 
 use std::time::Duration;
 
-use tollgate_payment::{ClientResponse, RetryReason};
+use tollgate_payment::ClientResponse;
 
-/// Each payment that is served lets this many requests be read. Up to this ratio nothing waits in the socket, so every
-/// refusal is prompt. When a node is offered three times its capacity, a flood is served about a sixth of what it sends.
-const READ_PER_PAYMENT: i64 = 8;
+use crate::refusal_pace::is_for_excess;
+
+/// Each payment that is served lets this many requests be read. A client that resends every three seconds gets that far
+/// only when its undecided payments are over three minutes of work.
+const READ_PER_PAYMENT: i64 = 64;
 /// A look-up is so little work that it pays for hardly any refusals.
 const READ_PER_LOOK_UP: i64 = 2;
 /// One more may be read at this interval, so that a stream which is served nothing can start again.
@@ -39,9 +41,7 @@ impl Intake {
         }
         for answer in answers {
             match (answer.retry().map(|retry| retry.reason), answer) {
-                (Some(RetryReason::Overloaded | RetryReason::RateLimited), _) => {
-                    self.limited_until = now + LIMITED_FOR
-                }
+                (Some(reason), _) if is_for_excess(reason) => self.limited_until = now + LIMITED_FOR,
                 (_, ClientResponse::Submit(_)) => self.credit += READ_PER_PAYMENT,
                 _ => self.credit += READ_PER_LOOK_UP,
             }

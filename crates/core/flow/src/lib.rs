@@ -5,11 +5,13 @@
 //! 1. [`Intake`] says how fast its stream is read.
 //! 2. It waits in its [`StreamQueue`], which refuses it if that takes too long.
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
+//! 4. If it was refused, [`RefusalPace`] says when its client hears that.
 
 mod cause;
 mod demand;
 mod fair_queue;
 mod intake;
+mod refusal_pace;
 mod shared_rate;
 mod stream_queue;
 
@@ -17,5 +19,6 @@ pub use cause::{Cause, Refusals};
 pub use demand::Demand;
 pub use fair_queue::FairQueue;
 pub use intake::Intake;
+pub use refusal_pace::RefusalPace;
 pub use shared_rate::SharedRate;
 pub use stream_queue::{Served, StreamQueue, TaggedRequest, cost};

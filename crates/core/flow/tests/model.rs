@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use tollgate_flow::{FairQueue, Intake, StreamQueue};
+use tollgate_flow::{FairQueue, Intake, RefusalPace, StreamQueue};
 use tollgate_payment::{
     ClientRequest, ClientResponse, PaymentId, PaymentStatus, Retry, RetryReason, Verdict,
 };
@@ -22,10 +22,20 @@ struct Client {
     /// The payments in its socket.
     unread: usize,
     intake: Intake,
+    refusals: RefusalPace,
     accepted: usize,
     refused: usize,
     /// The last step in which a payment was refused, or was served after more than 100 ms.
     last_trouble_ms: u64,
+}
+
+impl Client {
+    /// Passes the answers through its stream. It sends a new copy for each refusal that comes out.
+    fn answer(&mut self, now: Duration, mut answers: Vec<(u64, ClientResponse)>) {
+        self.intake.note_answers(now, answers.iter().map(|(_, answer)| answer));
+        self.refusals.pace(now, &mut answers);
+        self.unread += answers.iter().filter(|(_, answer)| answer.retry().is_some()).count();
+    }
 }
 
 fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
@@ -52,9 +62,8 @@ fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
             queue.push(now, requests.len(), requests);
             while let Some((_, refused)) = queue.shed(now) {
                 assert!(refused.as_slice().iter().all(|(_, request)| !request.is_look_up()));
-                client.intake.note_answers(now, [&payment.1.deferred(OVERLOADED)]);
-                (client.unread, client.refused) =
-                    (client.unread + refused.len(), client.refused + refused.len());
+                client.answer(now, vec![(0, payment.1.deferred(OVERLOADED)); refused.len()]);
+                client.refused += refused.len();
                 client.last_trouble_ms = ms;
                 work -= REFUSAL_WORK * refused.len() as i64;
             }
@@ -66,7 +75,7 @@ fn run(rates: &[usize], stall_ms: Range<u64>, end_ms: u64) -> Vec<Client> {
                     true => ClientResponse::Status(PaymentStatus::NotFound),
                     false => ClientResponse::Submit(Verdict::Accepted),
                 };
-                client.intake.note_answers(now, [&answer]);
+                client.answer(now, vec![(0, answer)]);
                 client.accepted += usize::from(!served.request.1.is_look_up());
                 work -= if served.request.1.is_look_up() { LOOK_UP_WORK } else { PAYMENT_WORK };
                 if now - served.arrived > Duration::from_millis(100) {
@@ -106,13 +115,14 @@ fn the_backlog_of_a_long_stall_drains_nearly_as_fast_as_spare_capacity_allows() 
     // At seven tenths of capacity, a node that wasted nothing would need 7 s.
     for client in run(&[4; 7], 2000..5000, 20_000) {
         assert!(client.last_trouble_ms < 15_000 && client.unread == 0, "{}", client.last_trouble_ms);
+        assert_eq!(client.refusals.delayed(), 0);
     }
 }
 
 #[test]
-fn a_flood_that_waits_in_its_socket_still_gives_way_to_a_client_that_needs_most_of_the_node() {
+fn a_flood_that_is_held_back_still_gives_way_to_a_client_that_needs_most_of_the_node() {
     let clients = run(&[24, 100], 0..0, 10_000);
     assert_eq!(clients[0].refused, 0);
     assert!(clients[0].last_trouble_ms < 1000, "{}", clients[0].last_trouble_ms);
-    assert!(clients[1].unread > 100_000);
+    assert!(clients[1].unread + clients[1].refusals.delayed() > 100_000);
 }

@@ -9,9 +9,9 @@ use std::{mem, time::Duration};
 
 use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
-use tollgate_flow::Intake;
+use tollgate_flow::{Intake, RefusalPace};
 use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
@@ -42,6 +42,9 @@ struct RequestStream {
     replies: UnboundedReceiver<Vec<(Tag, ClientResponse)>>,
     credential_check: Interval,
     intake: Intake,
+    refusals: RefusalPace,
+    /// The memory of the refusals that wait, as a part of the client's quota for buffers.
+    refusal_bytes: Share<ClientId>,
     opened: Instant,
     /// The decoder keeps its buffer for as long as the stream lasts.
     largest_batch_bytes: usize,
@@ -53,17 +56,20 @@ struct RequestStream {
 }
 
 impl StreamSetup {
-    pub fn into_answers(self) -> BoxStream<'static, Result<v1::Answers, Status>> {
+    pub fn into_answers(mut self) -> BoxStream<'static, Result<v1::Answers, Status>> {
         let (replier, replies) = Replier::channel();
         let mut credential_check = interval(CREDENTIAL_CHECK_PERIOD);
         credential_check.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let held_bytes = Quota::new(self.limits.stream_bytes);
+        let refusal_bytes = self.buffers.split_off();
         let stream = RequestStream {
             opening: self,
             replier,
             replies,
             credential_check,
             intake: Intake::default(),
+            refusals: RefusalPace::default(),
+            refusal_bytes,
             opened: Instant::now(),
             largest_batch_bytes: 0,
             unanswered: 0,
@@ -81,11 +87,16 @@ impl StreamSetup {
 impl RequestStream {
     async fn next_answers(&mut self) -> Result<Option<v1::Answers>, Status> {
         loop {
-            if let Some(ending) = self.ending.take_if(|_| self.unanswered == 0) {
+            if self.ending.is_some() {
+                self.refusals.hurry();
+            }
+            if let Some(ending) = self.ending.take_if(|_| self.unanswered + self.refusals.delayed() == 0) {
                 return ending.map(|()| None);
             }
             let may_read = self.intake.may_read(self.opened.elapsed());
             let (open, has_room) = (self.ending.is_none(), self.has_room());
+            let refusals_due = self.opened + self.refusals.next_due().unwrap_or_default();
+            let mut answers = None;
             tokio::select! {
                 biased;
                 _ = self.credential_check.tick(), if open => {
@@ -95,7 +106,10 @@ impl RequestStream {
                 () = self.opening.stopping.cancelled(), if open => {
                     self.ending = Some(Err(Status::unavailable("this node is stopping; use another endpoint")));
                 }
-                Some(reply) = self.replies.recv() => return Ok(Some(self.gather(reply))),
+                Some(reply) = self.replies.recv() => answers = self.gather(reply),
+                () = async { sleep_until(refusals_due).await }, if self.refusals.delayed() > 0 => {
+                    answers = self.pace(Vec::new());
+                }
                 () = async { sleep(Intake::RETRY_AFTER).await }, if !may_read => {}
                 batch = self.opening.requests.message(), if open && has_room && may_read => {
                     self.ending = match batch {
@@ -104,6 +118,9 @@ impl RequestStream {
                         Err(status) => Some(Err(status)),
                     };
                 }
+            }
+            if answers.is_some() {
+                return Ok(answers);
             }
         }
     }
@@ -131,7 +148,7 @@ impl RequestStream {
         let missing = (self.largest_batch_bytes + answer_bytes).saturating_sub(self.opening.buffers.amount());
         if !self.opening.buffers.grow(missing) {
             // It ends at once, since waiting for the client to read its answers would keep the buffer.
-            self.unanswered = 0;
+            (self.unanswered, self.refusals) = Default::default();
             return Err(Status::resource_exhausted(SENDING_TOO_MUCH));
         }
         self.unanswered += requests.len();
@@ -144,7 +161,7 @@ impl RequestStream {
     }
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
-    fn gather(&mut self, mut answers: Vec<(Tag, ClientResponse)>) -> v1::Answers {
+    fn gather(&mut self, mut answers: Vec<(Tag, ClientResponse)>) -> Option<v1::Answers> {
         while answers.len() < MAX_BATCH_REQUESTS
             && let Ok(more) = self.replies.try_recv()
         {
@@ -154,6 +171,23 @@ impl RequestStream {
         self.intake.note_answers(self.opened.elapsed(), answers.iter().map(|(_, answer)| answer));
         self.unanswered -= answers.len();
         self.unanswered_look_ups -= look_ups;
-        v1::Answers { slowness_us: self.opening.service.slowness_us(), ..v1::Answers::pack(answers) }
+        self.pace(answers)
+    }
+
+    /// Returns the answers to send now, if there are any. Refusals wait only in the first half of the client's quota, which
+    /// leaves the other for what its streams cannot do without.
+    fn pace(&mut self, mut answers: Vec<(Tag, ClientResponse)>) -> Option<v1::Answers> {
+        self.refusals.pace(self.opened.elapsed(), &mut answers);
+        let missing = self.refusals.bytes().saturating_sub(self.refusal_bytes.amount());
+        let has_room =
+            missing == 0 || (!self.refusal_bytes.is_quota_half_full() && self.refusal_bytes.grow(missing));
+        if !has_room {
+            self.refusals.hurry();
+        }
+        if self.refusals.bytes() < self.refusal_bytes.amount() {
+            self.refusal_bytes.split_off_all_but(self.refusals.bytes());
+        }
+        let slowness_us = self.opening.service.slowness_us();
+        (!answers.is_empty()).then(|| v1::Answers { slowness_us, ..v1::Answers::pack(answers) })
     }
 }

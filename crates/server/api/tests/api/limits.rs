@@ -331,3 +331,22 @@ async fn a_stream_is_read_although_what_it_has_announced_is_half_of_the_clients_
     let asked = timeout(Duration::from_secs(20), api.next_asked()).await;
     assert_eq!(asked.expect("the stream is never read again").0, [submission(2, 60_000)]);
 }
+
+/// The batch is more than may be refused at once. The smaller quota has no room for refusals to wait.
+#[tokio::test]
+async fn refusals_that_have_to_wait_all_arrive_though_nothing_is_served() {
+    let overloaded = ClientResponse::Submit(Verdict::Retry(Retry::new(RetryReason::Overloaded, 100)));
+    for stream_buffer_bytes_per_client in [128 << 20, 1_400_000] {
+        let limits = Limits { stream_buffer_bytes_per_client, ..Limits::default() };
+        let mut api = TestServer::with_limits(limits).await;
+        let (requests, mut answers) = api.stream().await;
+        requests.send((0..16_000).map(|tag| submission(tag, 10))).await.unwrap();
+        api.next_asked().await.1.send((0..16_000).map(|tag| (tag, overloaded)).collect());
+        let mut heard = answers.next().await.unwrap();
+        assert!(heard.len() < 16_000 || stream_buffer_bytes_per_client < 2 << 20, "none had to wait");
+        while heard.len() < 16_000 {
+            heard.extend(answers.next().await.unwrap());
+        }
+        assert_eq!(heard, Vec::from_iter((0..16_000).map(|tag| (tag, overloaded))));
+    }
+}
