@@ -6,11 +6,14 @@
 //! 2. It waits in its [`StreamQueue`], which refuses it if that takes too long.
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
 //! 4. If it was refused, [`RefusalPace`] says when its client hears that.
+//!
+//! Between nodes, a [`LinkQueue`] says what a congested link carries next.
 
 mod cause;
 mod demand;
 mod fair_queue;
 mod intake;
+mod link_queue;
 mod refusal_pace;
 mod shared_rate;
 mod stream_queue;
@@ -19,6 +22,7 @@ pub use cause::{Cause, Refusals};
 pub use demand::Demand;
 pub use fair_queue::FairQueue;
 pub use intake::Intake;
+pub use link_queue::{LinkQueue, LinkTraffic};
 pub use refusal_pace::RefusalPace;
 pub use shared_rate::SharedRate;
 pub use stream_queue::{Served, StreamQueue, TaggedRequest, cost};

@@ -1,8 +1,11 @@
 //! Everything that one lane can say to another.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::Written;
-use tollgate_ledger::{Divergence, Requester, ShardAudit, ShardReply, ShardRequest};
+use tollgate_flow::LinkTraffic;
+use tollgate_ledger::{Divergence, Op, Requester, ShardAudit, ShardReply, ShardRequest, Write};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
 
@@ -132,6 +135,24 @@ impl LaneMessage {
         }
     }
 
+    /// The message in parts that each have one kind of traffic, for a link that is congested.
+    pub fn by_traffic(self) -> Vec<(LinkTraffic, Self)> {
+        let other = LinkTraffic::other(self.may_relay(), self.lane_key());
+        match self {
+            Self::Requests { group, from, requests } => {
+                let mut parts = BTreeMap::<_, Vec<_>>::new();
+                for request in requests {
+                    parts.entry(traffic_of(&request.op).unwrap_or(other)).or_default().push(request);
+                }
+                let part = |(traffic, requests)| (traffic, Self::Requests { group, from, requests });
+                parts.into_iter().map(part).collect()
+            }
+            Self::Probe { .. } | Self::Route { .. } => vec![(LinkTraffic::Probes, self)],
+            Self::Recall { .. } | Self::Recalled { .. } => vec![(LinkTraffic::LookUps, self)],
+            _ => vec![(other, self)],
+        }
+    }
+
     /// Whether it may go by way of another node. Replicas have few partners, and talk to them directly.
     pub fn may_relay(&self) -> bool {
         matches!(
@@ -145,5 +166,18 @@ impl LaneMessage {
                 | Self::Locate { .. }
                 | Self::Located(..)
         )
+    }
+}
+
+/// `None` for a request that ends or renews a claim.
+fn traffic_of(op: &Op) -> Option<LinkTraffic> {
+    match op {
+        Op::Write(Write::Commit { claimed, .. }) if !claimed.is_empty() => Some(LinkTraffic::Commits),
+        Op::Grant(_) | Op::CommitOffer { .. } => Some(LinkTraffic::Commits),
+        Op::Write(Write::Claim { .. } | Write::Commit { .. }) | Op::Offer(_) | Op::DryRun(_) => {
+            Some(LinkTraffic::NewWork)
+        }
+        Op::Read(_) => Some(LinkTraffic::LookUps),
+        Op::Write(_) | Op::Renew { .. } | Op::Withdraw { .. } => None,
     }
 }

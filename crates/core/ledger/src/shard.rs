@@ -186,6 +186,11 @@ impl<H: History> Shard<H> {
         self.look_at_claims(now)
     }
 
+    /// Tells a leader how slow its node is, so that it does not take that for a queue.
+    pub fn set_slowness(&mut self, slowness: Duration) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.drain.slowness = slowness);
+    }
+
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {

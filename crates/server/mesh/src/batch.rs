@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tollgate_flow::LinkTraffic;
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
@@ -47,6 +48,27 @@ impl<'a> SendBatch<'a> {
 
     /// Queues what `write` appends. It runs under the outbox's lock, so it should only copy or encode.
     pub fn send(&mut self, to: NodeId, lane_key: u8, options: SendOptions, write: impl FnOnce(&mut Vec<u8>)) {
+        self.send_as(LinkTraffic::other(options.may_relay, lane_key), to, lane_key, options, write);
+    }
+
+    /// Whether messages to this node may have to wait, so that it is worth telling their kinds of traffic apart. On a grid
+    /// they may take either relay.
+    pub fn is_congested(&self, to: NodeId) -> bool {
+        let is_congested = |node| self.peer(node).is_some_and(Peer::is_congested);
+        is_congested(to)
+            || (self.hub.chooser.using_grid()
+                && self.peer_table.grid.corners(self.hub.config.node, to).any(is_congested))
+    }
+
+    /// Like [`Self::send`], for a message whose kind of traffic is known.
+    pub fn send_as(
+        &mut self,
+        traffic: LinkTraffic,
+        to: NodeId,
+        lane_key: u8,
+        options: SendOptions,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
         let (kind, class) = match options {
             SendOptions { urgent: false, .. } => (FrameKind::Lazy, Class::Lazy),
             SendOptions { may_relay: true, .. } => (FrameKind::Urgent, Class::Request),
@@ -54,19 +76,21 @@ impl<'a> SendBatch<'a> {
         };
         let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
         let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
-        self.sent += u64::from(self.push(hop, header, class, write));
+        self.sent += u64::from(self.push(hop, header, (class, traffic), write));
     }
 
     /// Passes on another node's frame.
     pub(crate) fn relay(&mut self, header: FrameHeader, payload: &[u8]) {
         let class = if header.kind == FrameKind::Lazy { Class::Lazy } else { Class::Request };
-        let queued = self.push(header.to, header, class, |bytes| bytes.extend_from_slice(payload));
+        let traffic = LinkTraffic::Relayed(header.lane_key);
+        let queued = self.push(header.to, header, (class, traffic), |bytes| bytes.extend_from_slice(payload));
         self.relayed += u64::from(queued && header.kind.is_message());
     }
 
     /// Sends a probe or an echo.
     pub(crate) fn signal(&mut self, kind: FrameKind, relay: NodeId, to: NodeId) {
-        self.push(relay, FrameHeader::signal(kind, self.hub.config.node, to), Class::Request, |_| {});
+        let header = FrameHeader::signal(kind, self.hub.config.node, to);
+        self.push(relay, header, (Class::Request, LinkTraffic::Probes), |_| {});
     }
 
     pub(crate) fn peer(&self, node: NodeId) -> Option<&Peer> {
@@ -110,10 +134,10 @@ impl<'a> SendBatch<'a> {
         &mut self,
         hop: NodeId,
         header: FrameHeader,
-        class: Class,
+        class: (Class, LinkTraffic),
         write: impl FnOnce(&mut Vec<u8>),
     ) -> bool {
-        match self.peer(hop).map_or(PushOutcome::Dropped, |peer| peer.push(header, class, write)) {
+        match self.peer(hop).map_or(PushOutcome::Dropped, |peer| peer.push(self.now, header, class, write)) {
             PushOutcome::List(class) => self.to_list.push((hop, class)),
             PushOutcome::AlreadyListed => {}
             PushOutcome::Dropped => {

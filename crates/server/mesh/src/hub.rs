@@ -172,15 +172,28 @@ impl Hub {
         take(&mut self.pacer.lock(), now, round);
         // Read after the round is taken, so that it is no older than the table of any sender in that round.
         let peer_table = self.peer_table();
+        let mut dropped = 0;
         for peer in round.drain(..).filter_map(|(_, node)| peer_table.peers.get(&node)) {
-            match peer.flush() {
-                Flush::Write(link, frames) => {
-                    link.keepalive.lock().wrote_messages();
-                    self.write(&link, peer.node, frames);
+            let write = |link: &Link, frames| {
+                link.keepalive.lock().wrote_messages();
+                self.write(link, peer.node, frames);
+            };
+            // This ends when the backlog is empty or the socket is full.
+            loop {
+                match peer.flush(now, &mut dropped) {
+                    Flush::WritePart(link, frames) => {
+                        write(&link, frames);
+                        continue;
+                    }
+                    Flush::Write(link, frames) => write(&link, frames),
+                    Flush::Dial(address) => self.spawn(self.clone().dial(peer.clone(), address)),
+                    Flush::Nothing => {}
                 }
-                Flush::Dial(address) => self.spawn(self.clone().dial(peer.clone(), address)),
-                Flush::Nothing => {}
+                break;
             }
+        }
+        if dropped > 0 {
+            self.stats.lock().messages_dropped += dropped;
         }
         self.chooser.review(now, &peer_table.grid);
     }

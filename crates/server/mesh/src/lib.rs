@@ -7,6 +7,7 @@
 //!   A lane that joins a [`Round`] writes it on its own thread.
 //! - A flush is one write on the pair's one `link`, which is dialled on demand, opened by a `handshake`
 //!   with certificates on both sides, and watched by its `keepalive`.
+//! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above

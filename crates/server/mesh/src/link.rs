@@ -27,6 +27,10 @@ use tokio_rustls::TlsStream;
 use crate::{handshake::invalid, keepalive::Keepalive};
 
 const READ_BYTES: usize = 64 << 10;
+/// The kernel takes no more while it has this much that it has not sent. It would otherwise take megabytes, which are
+/// seconds on a narrow link, and in which nothing can overtake.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 32 << 10;
 
 pub struct Link {
     tls: Mutex<rustls::Connection>,
@@ -49,6 +53,9 @@ impl Link {
                 (socket, tls.into())
             }
         };
+        // Without this the link still works, so an error is ignored.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES);
         // It holds one outbox at most.
         tls.set_buffer_limit(None);
         let (reader, socket) = socket.into_split();

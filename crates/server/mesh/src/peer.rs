@@ -5,12 +5,15 @@ use std::{mem, sync::Arc, time::Duration};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use parking_lot::Mutex;
+use tollgate_flow::{LinkQueue, LinkTraffic};
 use tollgate_topology::{NodeId, Now, Slowness};
 
 use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
 
 /// An outbox takes no further message once it holds this much.
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
+/// A congested link is written in parts of about this size, since nothing can overtake what has been written.
+const SLICE_BYTES: usize = 16 << 10;
 /// The most room that an empty outbox starts with.
 const MAX_RESERVED_BYTES: usize = 64 << 10;
 /// The pauses between failed dials.
@@ -32,6 +35,8 @@ struct PeerState {
     address: String,
     outbox: Vec<u8>,
     messages: u64,
+    /// The frames that came while the link was congested. They go after the outbox.
+    backlog: LinkQueue<Vec<u8>>,
     /// The strongest reason to flush that the pacer has been told of.
     listed: Option<Class>,
     chosen: Option<ChosenLink>,
@@ -39,6 +44,12 @@ struct PeerState {
     dialling: bool,
     /// Why the last dial failed and the pauses to come, until there is a link again.
     failure: Option<(String, ExponentialBackoff)>,
+}
+
+impl PeerState {
+    fn is_congested(&self) -> bool {
+        !self.backlog.is_empty() || self.chosen.as_ref().is_some_and(|chosen| chosen.link.is_congested())
+    }
 }
 
 struct ChosenLink {
@@ -57,6 +68,8 @@ pub enum PushOutcome {
 /// What the flusher must do.
 pub enum Flush {
     Write(Arc<Link>, Vec<u8>),
+    /// A part of the backlog. The flusher must come back for the rest.
+    WritePart(Arc<Link>, Vec<u8>),
     Dial(String),
     Nothing,
 }
@@ -82,16 +95,32 @@ impl Peer {
         self.state.lock().address = address;
     }
 
-    pub fn push(&self, header: FrameHeader, class: Class, write: impl FnOnce(&mut Vec<u8>)) -> PushOutcome {
-        let mut state = self.state.lock();
-        if state.outbox.len() >= MAX_OUTBOX_BYTES {
+    pub fn is_congested(&self) -> bool {
+        self.state.lock().is_congested()
+    }
+
+    pub fn push(
+        &self,
+        now: Now,
+        header: FrameHeader,
+        (class, traffic): (Class, LinkTraffic),
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> PushOutcome {
+        let state = &mut *self.state.lock();
+        let (is_congested, mut frame) = (state.is_congested(), Vec::new());
+        if !is_congested && state.outbox.len() >= MAX_OUTBOX_BYTES {
             return PushOutcome::Dropped;
         }
-        if !header.append(&mut state.outbox, write) {
+        if !header.append(if is_congested { &mut frame } else { &mut state.outbox }, write) {
             tracing::error!(to = %header.to, "dropped a message that is too long to send");
             return PushOutcome::Dropped;
         }
-        state.messages += u64::from(header.kind.is_message());
+        frame.shrink_to_fit();
+        if !is_congested {
+            state.messages += u64::from(header.kind.is_message());
+        } else if !state.backlog.push(now, traffic, frame.len(), frame) {
+            return PushOutcome::Dropped;
+        }
         if state.listed >= Some(class) {
             return PushOutcome::AlreadyListed;
         }
@@ -99,17 +128,25 @@ impl Peer {
         PushOutcome::List(class)
     }
 
-    pub fn flush(&self) -> Flush {
+    /// Adds to `dropped` the messages that have gone stale.
+    pub fn flush(&self, now: Now, dropped: &mut u64) -> Flush {
         let state = &mut *self.state.lock();
         state.listed = None;
-        if state.outbox.is_empty() {
+        *dropped += state.backlog.drop_stale(now) as u64;
+        if state.outbox.is_empty() && state.backlog.is_empty() {
             return Flush::Nothing;
         }
         if let Some(chosen) = state.chosen.as_ref().filter(|chosen| !chosen.link.is_congested()) {
             state.messages = 0;
+            while state.outbox.len() < SLICE_BYTES
+                && let Some(frame) = state.backlog.pop()
+            {
+                state.outbox.extend(frame);
+            }
             // The next outbox is likely to be as large, and growing it step by step would copy it repeatedly.
             let next = Vec::with_capacity(state.outbox.len().min(MAX_RESERVED_BYTES).next_power_of_two());
-            return Flush::Write(chosen.link.clone(), mem::replace(&mut state.outbox, next));
+            let write = if state.backlog.is_empty() { Flush::Write } else { Flush::WritePart };
+            return write(chosen.link.clone(), mem::replace(&mut state.outbox, next));
         }
         // Senders need not list it again: whoever ends the congestion or the dial will.
         state.listed = Some(Class::Replication);
@@ -142,7 +179,7 @@ impl Peer {
         let backoff = pauses.next().expect("the pauses never end");
         state.failure = Some((error, pauses));
         state.outbox = Vec::new();
-        (mem::take(&mut state.messages), backoff)
+        (mem::take(&mut state.messages) + mem::take(&mut state.backlog).len() as u64, backoff)
     }
 
     pub fn dial_ended(&self) {

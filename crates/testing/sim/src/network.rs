@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use tollgate_flow::LinkQueue;
 use tollgate_lane::LaneMessage;
 use tollgate_ledger::{Op, Write};
 use tollgate_mesh::Grid;
@@ -13,6 +14,8 @@ use crate::world::{Event, World};
 
 /// The share of messages that are encoded and decoded, to test the wire format. The rest skip that for speed.
 const ENCODED_SHARE: f64 = 0.03;
+/// How long a narrow link takes to send what its buffers hold. The mesh's take about this at 400 kB/s.
+const LINK_BUFFER: Duration = Duration::from_millis(150);
 
 /// What happens to messages while no fault is aimed at them.
 #[derive(Debug, Clone, Copy)]
@@ -89,24 +92,25 @@ impl Cut {
     }
 }
 
-/// Each link between two nodes carries only so many bytes a second, in the order in which they were sent.
+/// Each link between two nodes carries only so many bytes a second. As in the mesh, it first fills a buffer in which
+/// nothing can be reordered, and the rest waits in a [`LinkQueue`].
 pub struct NarrowLinks {
     bytes_per_s: u32,
-    busy_until: BTreeMap<(NodeId, NodeId), Duration>,
+    links: BTreeMap<(NodeId, NodeId), NarrowLink>,
+}
+
+#[derive(Default)]
+struct NarrowLink {
+    busy_until: Duration,
+    waiting: LinkQueue<Packet>,
+    /// Whether an [`Event::LinkHasRoom`] is planned.
+    is_congested: bool,
 }
 
 impl NarrowLinks {
     #[cfg(test)]
     pub fn new(bytes_per_s: u32) -> Self {
-        Self { bytes_per_s, busy_until: BTreeMap::new() }
-    }
-
-    /// How long the message takes to get onto its link, behind those that are waiting already.
-    fn enqueue(&mut self, now: Duration, link: (NodeId, NodeId), message: &LaneMessage) -> Duration {
-        let bytes = borsh::object_length(message).expect("a message has a length");
-        let until = self.busy_until.entry(link).or_default();
-        *until = now.max(*until) + Duration::from_secs(bytes as u64) / self.bytes_per_s;
-        *until - now
+        Self { bytes_per_s, links: BTreeMap::new() }
     }
 }
 
@@ -168,9 +172,42 @@ impl World {
         if sender != receiver && (is_cut || self.rng.chance(conditions.lost_share)) {
             return;
         }
-        let (now, links) =
-            (self.event_queue.now(), self.narrow_links.as_mut().filter(|_| sender != receiver));
-        let queued = links.map_or(Duration::ZERO, |it| it.enqueue(now, (sender, receiver), &packet.message));
+        match self.narrow_links.as_mut().filter(|_| sender != receiver) {
+            None => self.carry(packet, Duration::ZERO),
+            Some(narrow) => {
+                let link = narrow.links.entry((sender, receiver)).or_default();
+                if !link.is_congested {
+                    return self.fill_link((sender, receiver), Some(packet));
+                }
+                for (traffic, message) in packet.message.by_traffic() {
+                    let (now, bytes) = (self.event_queue.now(), length(&message));
+                    link.waiting.push(now, traffic, bytes, Packet { message, ..packet });
+                }
+            }
+        }
+    }
+
+    /// Gives a narrow link this packet, and then those that wait, until its buffer is full.
+    pub fn fill_link(&mut self, ends: (NodeId, NodeId), mut first: Option<Packet>) {
+        let now = self.event_queue.now();
+        while let Some(NarrowLinks { bytes_per_s, links }) = &mut self.narrow_links {
+            let link = links.entry(ends).or_default();
+            link.is_congested = link.busy_until > now + LINK_BUFFER;
+            if link.is_congested {
+                return self.event_queue.plan(link.busy_until - now - LINK_BUFFER, Event::LinkHasRoom(ends));
+            }
+            link.waiting.drop_stale(now);
+            let Some(packet) = first.take().or_else(|| link.waiting.pop()) else { return };
+            let takes = Duration::from_secs(length(&packet.message) as u64) / *bytes_per_s;
+            link.busy_until = now.max(link.busy_until) + takes;
+            let queued = link.busy_until - now;
+            self.carry(packet, queued);
+        }
+    }
+
+    /// Plans the arrival of a packet that is on its link after this delay.
+    fn carry(&mut self, packet: Packet, queued: Duration) {
+        let conditions = self.mix.conditions;
         // Claims must end within 10 s of the storm, so a claim is never delayed past the storm. Other messages may be.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
         let copy = self.rng.chance(conditions.copied_share).then(|| (packet.clone(), 5.0));
@@ -201,6 +238,10 @@ impl World {
             }),
         }
     }
+}
+
+fn length(message: &LaneMessage) -> usize {
+    borsh::object_length(message).expect("a message has a length")
 }
 
 /// A batch of requests or of replies, as one message for each.

@@ -37,6 +37,7 @@ const MAX_EVENTS: u64 = 10_000_000;
 
 pub enum Event {
     Arrive(Packet),
+    LinkHasRoom((NodeId, NodeId)),
     Poll(LaneAddress),
     WorkDisk(LaneAddress, DiskQueue),
     Ask(ClientRequest<Payment>),
@@ -188,6 +189,7 @@ impl World {
     fn happen(&mut self, event: Event) {
         match event {
             Event::Arrive(packet) => self.arrive(packet),
+            Event::LinkHasRoom(ends) => self.fill_link(ends, None),
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
             Event::Horizon(event) => self.take_horizon_event(*event),

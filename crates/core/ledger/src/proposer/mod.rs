@@ -10,6 +10,7 @@ mod backlog;
 mod capacity;
 mod contest;
 mod crowding;
+mod drain;
 mod offered;
 mod pace;
 mod parking;
@@ -18,7 +19,7 @@ mod timekeeper;
 mod turn;
 mod warm;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hashbrown::HashSet;
@@ -33,6 +34,7 @@ use self::capacity::Capacity;
 pub(crate) use self::capacity::Ceiling;
 use self::contest::{Contests, SlowedTicket};
 use self::crowding::QueuedClaims;
+use self::drain::Drain;
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
 use self::pace::LogPace;
@@ -136,6 +138,7 @@ pub(crate) struct Proposer {
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
+    pub drain: Drain,
     pace: LogPace,
     last_claim: Option<Ticket>,
     /// The coins that queued writes would take and for whom, and the payments that they would accept.
@@ -144,6 +147,8 @@ pub(crate) struct Proposer {
     claiming: QueuedClaims,
     /// The coins that queued writes would settle.
     settling: Table<CoinId>,
+    /// The tickets whose Aborts are queued.
+    aborting: BTreeSet<(PaymentId, Ticket)>,
     parking: Parking,
     contests: Contests,
     backlog: Backlog,
@@ -174,12 +179,14 @@ impl Proposer {
             entries: VecDeque::new(),
             proposed: 0,
             queued_bytes: 0,
+            drain: Drain::default(),
             pace: LogPace::default(),
             last_claim: None,
             taking: Table::default(),
             accepting: Table::default(),
             claiming: QueuedClaims::default(),
             settling: Table::default(),
+            aborting: BTreeSet::new(),
             parking: Parking::default(),
             contests: Contests::default(),
             backlog: Backlog::default(),
@@ -286,6 +293,13 @@ impl Proposer {
                     Some(coin) => (Awaited::Coin(coin), wait, reply),
                     None => return pending.caller.reply(&mut self.replies, reply),
                 }
+            }
+            // Each replica of each input's shard may ask for the same Abort, again and again while the log is slow.
+            Ok(())
+                if let Write::Abort { payment, ticket } = pending.write
+                    && self.aborting.contains(&(payment, ticket)) =>
+            {
+                (Awaited::Abort(payment), patience, ShardReply::Busy(RetryReason::Overloaded))
             }
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for. But copies must not
@@ -420,7 +434,8 @@ impl Proposer {
             _ => 4,
         };
         let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
-        (is_new && self.queued_bytes >= share * room).then_some(RetryReason::Overloaded)
+        let is_backed_up = share == 1 && self.drain.is_backed_up(self.queued_bytes);
+        (is_new && (is_backed_up || self.queued_bytes >= share * room)).then_some(RetryReason::Overloaded)
     }
 
     fn enqueue(&mut self, range: IdRange, pending: PendingWrite) {
@@ -435,6 +450,9 @@ impl Proposer {
             self.claiming.push(input.coin, ticket);
             self.contests.note_holder(&pending);
             self.last_claim = Some(ticket);
+        }
+        if let Write::Abort { payment, ticket } = pending.write {
+            self.aborting.insert((payment, ticket));
         }
         self.queued_bytes += pending.write.size_bytes();
         self.capacity.note_queued(&pending.write);
@@ -492,7 +510,9 @@ impl Proposer {
         self.warm_oldest(state.range(), count);
         for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
-            self.queued_bytes -= pending.write.size_bytes();
+            let bytes = pending.write.size_bytes();
+            self.queued_bytes -= bytes;
+            self.drain.note_applied(bytes);
             self.capacity.note_applied(&pending.write);
             match self.apply_write(state, &pending.write, &tags) {
                 ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
@@ -535,6 +555,10 @@ impl Proposer {
             }
             Write::Release { coin, ticket } => self.contests.note_release(coin, ticket),
             Write::Claim { input, .. } => self.claiming.pop(&input.coin),
+            Write::Abort { payment, ticket } => {
+                self.aborting.remove(&(payment, ticket));
+                self.parking.wake(Awaited::Abort(payment), &mut self.backlog);
+            }
             _ => {}
         }
         // Use the whole range of IDs, since a split may have narrowed the shard's range since the write was queued.
@@ -581,6 +605,7 @@ impl Proposer {
 
     pub fn expire(&mut self, now: Now) {
         self.pace.tick(now, !self.queue.is_empty());
+        self.drain.tick(now, self.queued_bytes);
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {

@@ -1,4 +1,4 @@
-//! Requests that wait at the leader: for a coin to be decided, or for a parent to arrive.
+//! Requests that wait at the leader: for a coin to be decided, for a parent to arrive, or for an Abort to be applied.
 
 use std::cmp::Reverse;
 use std::collections::btree_map::{BTreeMap, Entry};
@@ -16,6 +16,8 @@ const OVERHEAD_BYTES: usize = 256;
 pub(super) enum Awaited {
     Coin(CoinId),
     Parent(PaymentId),
+    /// An Abort of this payment that is already queued.
+    Abort(PaymentId),
 }
 
 pub(super) struct Parked {
@@ -49,7 +51,7 @@ impl Parking {
     pub fn coins(&self) -> impl Iterator<Item = CoinId> {
         self.waiting.keys().map_while(|awaited| match awaited {
             Awaited::Coin(coin) => Some(*coin),
-            Awaited::Parent(_) => None,
+            Awaited::Parent(_) | Awaited::Abort(_) => None,
         })
     }
 

@@ -3,7 +3,7 @@
 use tollgate_ledger::{Op, ShardReply, Ticket, Write};
 use tollgate_payment::RetryReason;
 
-use crate::support::{TestLeader, claim, commit, is_claimed, pay, release};
+use crate::support::{TestLeader, abort, claim, commit, is_claimed, pay, release};
 
 #[test]
 fn a_crowded_claim_takes_no_more_tickets_but_the_oldest() {
@@ -48,4 +48,15 @@ fn a_parked_write_is_told_whether_it_waits_for_a_rival_or_for_its_own_copy() {
     assert_eq!(leader.first_reply(commit(&payment, 1)), None);
     assert_eq!(leader.first_reply(commit(&rival, 2)), Some(ShardReply::Parked { for_parent: false }));
     assert_eq!(leader.first_reply(commit(&payment, 3)), Some(ShardReply::ParkedBehindCopy));
+}
+
+#[test]
+fn copies_of_an_abort_are_logged_once_and_all_answered() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(1), 1);
+    let before = leader.shard.stats().writes;
+    let calls = [5, 5, 6, 5].map(|ticket| leader.send(abort(&payment, ticket), true));
+    leader.round();
+    assert!(calls.iter().all(|&call| matches!(leader.reply(call), Some(ShardReply::Dead { .. }))));
+    assert_eq!(leader.shard.stats().writes, before + 2);
 }

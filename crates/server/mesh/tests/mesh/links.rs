@@ -114,6 +114,28 @@ async fn a_receiver_that_keeps_its_messages_holds_the_sender_back() {
     .await;
 }
 
+/// The sender and the proxy share one thread and one timer, so on any machine it sends 16 times what the link carries.
+#[tokio::test]
+async fn on_a_narrow_link_a_small_message_overtakes_other_traffic() {
+    const PIECES: usize = 128;
+    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
+    b.proxy.narrow();
+    a.reach(&b, REPLICATION).await;
+    for _ in 0..PIECES {
+        a.mesh.send(b.id, 1, REPLICATION, |bytes| bytes.extend([0; 64 << 10]));
+        sleep(Duration::from_millis(1)).await;
+    }
+    a.mesh.send(b.id, 2, REPLICATION, |bytes| bytes.extend(b"heartbeat"));
+    let mut lane_keys = Vec::new();
+    until("the small one arrives", || {
+        lane_keys.extend(b.take_messages().iter().map(|got| got.lane_key));
+        lane_keys.contains(&2)
+    })
+    .await;
+    let ahead = lane_keys.iter().take_while(|&&key| key != 2).filter(|&&key| key == 1).count();
+    assert!(ahead < PIECES / 4, "{ahead} pieces came first");
+}
+
 #[tokio::test]
 async fn a_stranger_is_answered_at_the_address_that_it_gave() {
     let (authority, [a]) = cluster(MeshRouting::Direct).await;

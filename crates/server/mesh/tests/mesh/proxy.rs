@@ -5,22 +5,26 @@ use std::{
     future::pending,
     net::{IpAddr, SocketAddr},
     sync::Arc,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::{
-    io::copy,
+    io::{self, AsyncReadExt, AsyncWriteExt, copy},
     net::{
         TcpListener, TcpStream,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     sync::watch,
+    time::sleep,
 };
 
 pub struct Proxy {
     pub address: String,
     cut_off: watch::Sender<BTreeSet<IpAddr>>,
     connections: Arc<Mutex<BTreeMap<IpAddr, usize>>>,
+    is_narrow: Arc<AtomicBool>,
 }
 
 impl Proxy {
@@ -30,15 +34,20 @@ impl Proxy {
             address: format!("localhost:{}", listener.local_addr().unwrap().port()),
             cut_off: watch::Sender::default(),
             connections: Arc::default(),
+            is_narrow: Arc::default(),
         };
         let (cut_off, connections) = (proxy.cut_off.clone(), proxy.connections.clone());
+        let is_narrow = proxy.is_narrow.clone();
         tokio::spawn(async move {
             while let Ok((near, source)) = listener.accept().await {
                 *connections.lock().entry(source.ip()).or_default() += 1;
                 let Ok(far) = TcpStream::connect(target).await else { continue };
                 // A task for each direction: in one task, a busy direction starves the other.
                 let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
-                tokio::spawn(forward(near_in, far_out, source.ip(), cut_off.subscribe()));
+                match is_narrow.load(Relaxed) {
+                    true => drop(tokio::spawn(trickle(near_in, far_out))),
+                    false => drop(tokio::spawn(forward(near_in, far_out, source.ip(), cut_off.subscribe()))),
+                }
                 tokio::spawn(forward(far_in, near_out, source.ip(), cut_off.subscribe()));
             }
         });
@@ -48,6 +57,11 @@ impl Proxy {
     /// Silences, for good, every connection that `source` makes before [`Proxy::heal`].
     pub fn cut(&self, source: IpAddr) {
         self.cut_off.send_modify(|sources| _ = sources.insert(source));
+    }
+
+    /// Connections that are made from now on pass only 4 KiB towards the target for each sleep of a millisecond.
+    pub fn narrow(&self) {
+        self.is_narrow.store(true, Relaxed);
     }
 
     pub fn heal(&self) {
@@ -71,4 +85,13 @@ async fn forward(
         _ = copy(&mut from, &mut to) => return,
     }
     pending().await
+}
+
+async fn trickle(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) -> io::Result<()> {
+    let mut buffer = [0; 4 << 10];
+    while let count @ 1.. = from.read(&mut buffer).await? {
+        to.write_all(&buffer[..count]).await?;
+        sleep(Duration::from_millis(1)).await;
+    }
+    Ok(())
 }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
 
@@ -40,7 +39,5 @@ fn surge(script: &mut AttackScript) {
 
 #[test]
 fn claims_end_during_a_surge_on_narrow_links() {
-    known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || {
-        (0..8).for_each(|seed| run(seed, surge))
-    });
+    (0..8).for_each(|seed| run(seed, surge));
 }

@@ -1,0 +1,137 @@
+//! The messages that wait for a link between two nodes which cannot carry them all.
+//!
+//! In one queue, heartbeats and the writes that end claims would wait behind payments, and behind the copies that their
+//! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link equally by
+//! bytes. A kind that needs little then hardly waits. What its sender will repeat anyway is dropped once it is stale.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+/// About half of the time after which a request is sent again.
+const STALE_AFTER: Duration = Duration::from_millis(500);
+/// With this much in all, a message is taken only if its own queue stays short.
+const FULL_BYTES: usize = 16 << 20;
+const SHORT_QUEUE_BYTES: usize = 16 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LinkTraffic {
+    /// Requests that start a payment.
+    NewWork,
+    /// Requests that finish a payment which holds claims.
+    Commits,
+    /// Questions about who leads, and their answers.
+    Probes,
+    /// Queries for a status or a coin. They may be late, but should not be lost.
+    LookUps,
+    /// What another node has asked this one to pass on. A relay cannot tell what that is, and the sender has another path.
+    Relayed(u8),
+    /// Anything else that may be relayed: replies, and the writes that end claims. It has the message's lane key.
+    Relayable(u8),
+    /// Replication, and whatever else goes directly. By the lane key, a shard that is catching up delays few others.
+    Direct(u8),
+}
+
+impl LinkTraffic {
+    /// For a message of which no more is known.
+    pub fn other(may_relay: bool, lane_key: u8) -> Self {
+        if may_relay { Self::Relayable(lane_key) } else { Self::Direct(lane_key) }
+    }
+
+    fn goes_stale(self) -> bool {
+        matches!(self, Self::NewWork | Self::Commits | Self::Probes | Self::Relayed(_))
+    }
+}
+
+/// Self-clocked fair queuing. Messages of one kind stay in order.
+pub struct LinkQueue<T> {
+    /// None is empty.
+    queues: BTreeMap<LinkTraffic, Queue<T>>,
+    /// The virtual time, in bytes, at which the last message that left was finished.
+    clock: usize,
+    bytes: usize,
+}
+
+struct Queue<T> {
+    /// Each has the time at which it came, and its size.
+    messages: VecDeque<(Duration, usize, T)>,
+    /// The virtual time at which the first one starts.
+    start: usize,
+    bytes: usize,
+}
+
+impl<T> Default for LinkQueue<T> {
+    fn default() -> Self {
+        Self { queues: BTreeMap::new(), clock: 0, bytes: 0 }
+    }
+}
+
+impl<T> LinkQueue<T> {
+    pub fn is_empty(&self) -> bool {
+        self.queues.is_empty()
+    }
+
+    /// How many messages wait.
+    pub fn len(&self) -> usize {
+        self.queues.values().map(|queue| queue.messages.len()).sum()
+    }
+
+    /// Returns whether there was room.
+    pub fn push(&mut self, now: Duration, traffic: LinkTraffic, bytes: usize, message: T) -> bool {
+        let own = self.queues.get(&traffic).map_or(0, |queue| queue.bytes);
+        if self.bytes >= FULL_BYTES && own + bytes > SHORT_QUEUE_BYTES {
+            return false;
+        }
+        let new = || Queue { messages: VecDeque::new(), start: self.clock, bytes: 0 };
+        let queue = self.queues.entry(traffic).or_insert_with(new);
+        queue.messages.push_back((now, bytes, message));
+        queue.bytes += bytes;
+        self.bytes += bytes;
+        true
+    }
+
+    /// Returns how many messages it dropped.
+    pub fn drop_stale(&mut self, now: Duration) -> usize {
+        let mut dropped = 0;
+        self.queues.retain(|traffic, queue| {
+            let is_stale =
+                |(came, ..): &mut (Duration, _, _)| traffic.goes_stale() && *came + STALE_AFTER < now;
+            while let Some((_, bytes, _)) = queue.messages.pop_front_if(is_stale) {
+                queue.bytes -= bytes;
+                self.bytes -= bytes;
+                dropped += 1;
+            }
+            !queue.messages.is_empty()
+        });
+        dropped
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let finish = |queue: &Queue<T>| queue.start + queue.messages[0].1;
+        let (&traffic, queue) = self.queues.iter_mut().min_by_key(|(_, queue)| finish(queue))?;
+        let (_, bytes, message) = queue.messages.pop_front().expect("no queue is empty");
+        queue.start += bytes;
+        queue.bytes -= bytes;
+        self.bytes -= bytes;
+        self.clock = self.clock.max(queue.start);
+        if queue.messages.is_empty() {
+            self.queues.remove(&traffic);
+        }
+        Some(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_message_passes_a_full_link_and_only_what_will_be_repeated_goes_stale() {
+        let (mut queue, now) = (LinkQueue::default(), Duration::ZERO);
+        assert!(queue.push(now, LinkTraffic::NewWork, 300, "payment"));
+        assert!(queue.push(now, LinkTraffic::LookUps, 300, "status"));
+        let pieces = (0..100).filter(|_| queue.push(now, LinkTraffic::Direct(1), 1 << 20, "piece")).count();
+        assert!(queue.push(now, LinkTraffic::Direct(2), 100, "heartbeat"));
+        assert_eq!((pieces, queue.drop_stale(2 * STALE_AFTER)), (16, 1));
+        assert_eq!([queue.pop(), queue.pop(), queue.pop()], ["heartbeat", "status", "piece"].map(Some));
+    }
+}
