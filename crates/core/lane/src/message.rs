@@ -78,7 +78,7 @@ pub enum LaneMessage {
         asker: Requester,
         payments: Vec<(u64, PaymentId)>,
     },
-    /// Those of the statuses that can never change, and so need no leader.
+    /// Those of the statuses that can never change, and so need no leader. It has `Elsewhere` for the others.
     Recalled {
         asker: Requester,
         replies: Vec<(u64, ShardReply)>,

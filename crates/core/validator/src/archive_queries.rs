@@ -13,8 +13,8 @@ use tollgate_topology::ClientId;
 use crate::attempt::retry_later;
 
 /// The most queries that may be with the archive. A client may have only as many as are still free, which leaves room
-/// for others. That is more than a stream may have unanswered, so a stream that asks too fast is slowed and not refused.
-const MAX_QUERIES: usize = 1 << 16;
+/// for others. The node holds streams' look-ups back by the same rule at half of this, so those are slowed and not refused.
+const MAX_QUERIES: usize = 1 << 18;
 /// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
 /// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
 const SHORT_OF_ROOM: u64 = 2048;
@@ -131,12 +131,12 @@ mod tests {
         let mut fill = |client| {
             numbers
                 .by_ref()
-                .take(100_000)
+                .take(400_000)
                 .filter(|&it| queries.ask(it, of(client), PaymentId([0; 32])))
                 .count()
         };
-        assert_eq!([fill(1), fill(2), fill(1)], [32_768, 16_384, 0]);
-        (0..300_000).for_each(|number| _ = queries.finish(number));
+        assert_eq!([fill(1), fill(2), fill(1)], [131_072, 65_536, 0]);
+        (0..1_200_000).for_each(|number| _ = queries.finish(number));
         assert!(queries.by_client.is_empty());
     }
 
@@ -145,16 +145,14 @@ mod tests {
     fn a_client_with_three_full_streams_is_refused_no_old_status() {
         let mut queries = ArchiveQueries::default();
         let refused = (0..3 << 14).filter(|&it| !queries.ask(it, of(1), PaymentId([0; 32]))).count();
-        tollgate_known_bug::known_bug("many-old-statuses-at-one-lane", "were refused", || {
-            assert_eq!(refused, 0, "old statuses were refused")
-        });
+        assert_eq!(refused, 0, "old statuses were refused");
     }
 
     /// Four times as much is asked as the archive can answer, and new queries always come right after the answers.
     #[test]
     fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
         let (mut queries, mut numbers, mut admitted) = (ArchiveQueries::default(), 0.., [0; 2]);
-        for _ in 0..16 * 5000 {
+        for _ in 0..16 * 20_000 {
             for (number, ..) in queries.unsent.drain(..queries.unsent.len().min(8)).collect::<Vec<_>>() {
                 queries.finish(number);
             }

@@ -23,6 +23,9 @@ const SLOW_PERIODS: u32 = 3;
 /// shard is no sign that it can go: everything that was refused is about to come back.
 const LIMIT_LINGERS: Duration = Duration::from_secs(1);
 
+/// A member counts as heard for this long after it has replied to a status query.
+const MEMBER_HEARD_FOR: Duration = Duration::from_secs(1);
+
 /// A congested shard may have as many calls outstanding as it answered in the last period, plus this many. Every
 /// validator adds its own to the shard's queue, and a cluster has about as many validators as shards.
 pub(crate) fn spare_calls(shards: usize) -> usize {
@@ -47,6 +50,8 @@ pub(crate) struct ShardHealth {
     detour: Option<(NodeId, Now)>,
     /// The members that have been detours. Each gets a turn before any gets a second.
     tried: Vec<NodeId>,
+    /// The members that have lately replied to status queries, and when each last did.
+    members: Vec<(NodeId, Now)>,
     period: Period,
     slow_periods: u32,
     /// How many calls the shard is known to finish in a period, if it is congested.
@@ -92,6 +97,15 @@ impl ShardHealth {
         self.period.replies += replies.replies;
         self.period.writes += replies.writes;
         self.period.slow_writes += replies.slow_writes;
+    }
+
+    pub fn hear_member(&mut self, now: Now, member: NodeId) {
+        self.members.retain(|&(other, at)| other != member && now < at + MEMBER_HEARD_FOR);
+        self.members.push((member, now));
+    }
+
+    pub fn heard_members(&self, now: Now) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(move |(_, at)| now < *at + MEMBER_HEARD_FOR).map(|&(member, _)| member)
     }
 
     /// Returns whether a probe may go out now, and if so counts it.

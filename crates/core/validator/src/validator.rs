@@ -25,7 +25,7 @@ use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect, LateGrant};
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
 const LONGEST_COMMIT_ORDER: Duration = Duration::from_millis(100);
-/// If this many status queries wait in vain for a shard that is down, no more are let wait for it. They would use up
+/// If this many status queries wait in vain for a shard that is down, no more are let wait in vain. They would use up
 /// their streams' room for look-ups, and so hold up payments on other shards.
 const MOST_FUTILE_STATUSES: usize = 256;
 
@@ -234,14 +234,27 @@ impl Validator {
         }
     }
 
-    /// Takes the final statuses that some member of a shard has given.
-    pub fn take_recalled(&mut self, now: Now, replies: Vec<(u64, ShardReply)>) {
+    /// Takes the final statuses that a member of a shard has given, and `Elsewhere` for those that it cannot tell.
+    pub fn take_recalled(&mut self, now: Now, member: NodeId, replies: Vec<(u64, ShardReply)>) {
         for (call, reply) in replies {
-            let purpose = self.shard_client.take_recalled(call);
-            if let Some(purpose) = purpose.filter(|it| is_wanted(&self.tasks, it)) {
+            if reply == ShardReply::Elsewhere {
+                self.take_denial(now, member, call);
+            } else if let Some(purpose) = self.shard_client.take_recalled(now, member, call)
+                && is_wanted(&self.tasks, &purpose)
+            {
                 reached("validator: a member gave a status");
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
             }
+        }
+    }
+
+    /// A query that no member can answer would wait for a leader until its deadline. A swamped shard has no room for that.
+    fn take_denial(&mut self, now: Now, member: NodeId, call: u64) {
+        if let Some((group, purpose)) = self.shard_client.take_denial(now, member, call)
+            && self.swamped.contains_key(&group)
+            && is_wanted(&self.tasks, &purpose)
+        {
+            self.advance(now, purpose.place, |work, world| work.give_up(RetryReason::NoMajority, world));
         }
     }
 
@@ -395,8 +408,10 @@ impl Validator {
         }
         let with_room = |group: GroupId| {
             let room = MOST_FUTILE_STATUSES.saturating_sub(waiting.get(&group).copied().unwrap_or(0));
-            (self.swamped.contains_key(&group) || (futile.contains(&group) && room == 0))
-                .then_some((group, room))
+            let is_swamped = self.swamped.contains_key(&group) || (futile.contains(&group) && room == 0);
+            // While a member is heard, no query waits for long.
+            let is_heard = self.shard_client.hears_a_member(now, group);
+            is_swamped.then_some((group, if is_heard { usize::MAX } else { room }))
         };
         self.swamped = self.shard_client.down(now).filter_map(with_room).collect();
     }

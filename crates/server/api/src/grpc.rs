@@ -16,6 +16,7 @@ use tonic::{Request, Response, Status, Streaming, server::NamedService};
 use tonic_health::ServingStatus;
 
 use crate::feed::FeedService;
+use crate::look_up_room::LookUpRoom;
 use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
@@ -32,6 +33,7 @@ struct Grpc {
     limits: Limits,
     streams: Quota<ClientId>,
     stream_buffers: Quota<ClientId>,
+    look_ups: LookUpRoom,
     stopping: CancellationToken,
 }
 
@@ -56,8 +58,15 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
     let feed = FeedServer::new(FeedService::new(service.clone(), limits, stopping.clone()));
     let streams = Quota::new(limits.streams_per_client);
     let stream_buffers = Quota::new(limits.stream_buffer_bytes_per_client);
-    let ours =
-        TollgateServer::new(Grpc { service: service.clone(), limits, streams, stream_buffers, stopping });
+    let look_ups = LookUpRoom::new(limits.look_ups);
+    let ours = TollgateServer::new(Grpc {
+        service: service.clone(),
+        limits,
+        streams,
+        stream_buffers,
+        look_ups,
+        stopping,
+    });
     // This is an interceptor, so that a caller without a credential is refused before any message is read.
     let authenticate = |scope, or_else| {
         let service = service.clone();
@@ -192,6 +201,7 @@ impl Tollgate for Grpc {
             token: token(&request).map(String::from),
             meter: meter(&request),
             buffers: self.stream_buffers.no_bytes_for(caller.client, memory),
+            look_ups: self.look_ups.for_stream(caller.client),
             requests: request.into_inner(),
         };
         Ok(Response::new(opening.into_answers()))

@@ -13,6 +13,7 @@ mod feed;
 mod grpc;
 mod http;
 mod linger;
+mod look_up_room;
 mod lookup;
 mod memory;
 mod meter;

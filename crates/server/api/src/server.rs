@@ -65,6 +65,8 @@ pub struct Limits {
     pub stream_requests: usize,
     /// The same for look-ups alone, which the node does not refuse for being too many.
     pub stream_look_ups: usize,
+    /// A stream's look-ups wait while its client's unanswered ones, and those of all streams, would add up to more.
+    pub look_ups: usize,
     /// A stream is also not read while the node holds this many bytes of its payments.
     pub stream_bytes: usize,
     /// For what one client's streams keep between batches: their buffers, and the answers that they owe.
@@ -100,6 +102,7 @@ impl Default for Limits {
             feeds_per_client: 32,
             stream_requests: 1 << 17,
             stream_look_ups: 1 << 14,
+            look_ups: 1 << 17,
             stream_bytes: 64 << 20,
             stream_buffer_bytes_per_client: 128 << 20,
             body_bytes_per_client: 256 << 20,

@@ -11,12 +11,13 @@ use futures::{StreamExt, stream::BoxStream};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
-use tollgate_flow::{Intake, RefusalPace};
+use tollgate_flow::{Intake, RefusalPace, TaggedRequest};
 use tollgate_payment::ClientResponse;
 use tollgate_proto::{MAX_BATCH_REQUESTS, Tag, v1};
 use tollgate_topology::ClientId;
 use tonic::{Status, Streaming};
 
+use crate::look_up_room::OpenLookUps;
 use crate::meter::{Meter, SENDING_TOO_MUCH};
 use crate::quota::{Quota, Share, keep_with};
 use crate::{Caller, Limits, Replier, Service};
@@ -32,6 +33,7 @@ pub(crate) struct StreamSetup {
     pub token: Option<String>,
     pub meter: Meter,
     pub buffers: Share<ClientId>,
+    pub look_ups: OpenLookUps,
     pub requests: Streaming<v1::Questions>,
     pub _share: Share<ClientId>,
 }
@@ -50,6 +52,8 @@ struct RequestStream {
     largest_batch_bytes: usize,
     unanswered: usize,
     unanswered_look_ups: usize,
+    /// A batch that has been read, and whose look-ups the node has no room for yet, with their number.
+    waiting: Option<(Vec<TaggedRequest>, usize)>,
     held_bytes: Quota<()>,
     /// Once set, nothing more is read, and the stream ends in this way when all is answered.
     ending: Option<Result<(), Status>>,
@@ -74,6 +78,7 @@ impl StreamSetup {
             largest_batch_bytes: 0,
             unanswered: 0,
             unanswered_look_ups: 0,
+            waiting: None,
             held_bytes,
             ending: None,
         };
@@ -93,7 +98,8 @@ impl RequestStream {
             if let Some(ending) = self.ending.take_if(|_| self.unanswered + self.refusals.delayed() == 0) {
                 return ending.map(|()| None);
             }
-            let may_read = self.intake.may_read(self.opened.elapsed());
+            self.pass_on();
+            let may_read = self.intake.may_read(self.opened.elapsed()) && self.waiting.is_none();
             let (open, has_room) = (self.ending.is_none(), self.has_room());
             let refusals_due = self.opened + self.refusals.next_due().unwrap_or_default();
             let mut answers = None;
@@ -152,12 +158,20 @@ impl RequestStream {
             return Err(Status::resource_exhausted(SENDING_TOO_MUCH));
         }
         self.unanswered += requests.len();
-        self.unanswered_look_ups += requests.iter().filter(|(_, request)| request.is_look_up()).count();
+        let look_ups = requests.iter().filter(|(_, request)| request.is_look_up()).count();
+        self.unanswered_look_ups += look_ups;
         self.intake.note_read(requests.len());
-        if !requests.is_empty() {
+        self.waiting = (!requests.is_empty()).then_some((requests, look_ups));
+        Ok(())
+    }
+
+    /// A stream that is ending does not wait for room, so that a node can stop in time.
+    fn pass_on(&mut self) {
+        let is_ending = matches!(self.ending, Some(Err(_)));
+        let fits = |(_, look_ups): &mut (_, usize)| self.opening.look_ups.add(*look_ups, is_ending);
+        if let Some((requests, _)) = self.waiting.take_if(fits) {
             self.opening.service.ask(self.opening.caller, requests, self.replier.clone());
         }
-        Ok(())
     }
 
     /// Adds whatever else is ready, so that batches grow with the load and cost an idle stream nothing.
@@ -171,6 +185,7 @@ impl RequestStream {
         self.intake.note_answers(self.opened.elapsed(), answers.iter().map(|(_, answer)| answer));
         self.unanswered -= answers.len();
         self.unanswered_look_ups -= look_ups;
+        self.opening.look_ups.remove(look_ups);
         self.pace(answers)
     }
 

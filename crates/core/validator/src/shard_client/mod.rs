@@ -72,6 +72,8 @@ struct Outstanding<T> {
     resend_at: Now,
     /// When to ask the members too, if this is a status query.
     recall_at: Now,
+    /// The members that cannot tell that status, as a bit for each place in the membership.
+    denied_by: u16,
     sent: Now,
     /// Since when the shard has owed a reply. That is when the call was sent, except for an Offer, which is owed
     /// nothing until its claims are granted. So a slow input does not make the home look slow. An abandoned Claim is
@@ -174,6 +176,7 @@ impl<T: Copy> ShardClient<T> {
             began: now,
             resend_at,
             recall_at: now + SUSPECT_AFTER,
+            denied_by: 0,
             sent: now,
             owed_since,
             copied,

@@ -1,14 +1,14 @@
 //! Asking a shard's members for the status of a payment, when its leader is late with the answer.
 //!
 //! `Accepted` and `TooOld` never change, so any replica that has applied enough may say them, with no leader and no
-//! quorum. Any other status is left to the leader.
+//! quorum. Any other status is left to the leader, and the member says that it cannot tell.
 
 use std::collections::BTreeMap;
 
 use tollgate_ledger::{Op, Read};
 use tollgate_payment::PaymentId;
 use tollgate_topology::timeouts::RESEND_AFTER;
-use tollgate_topology::{Now, Route};
+use tollgate_topology::{GroupId, NodeId, Now, Route};
 
 use super::{Dispatch, FULL_MESSAGE_BYTES, Outstanding, ShardClient, find, place_of};
 
@@ -43,8 +43,27 @@ impl<T: Copy> ShardClient<T> {
     }
 
     /// Ends a status query that a member has answered. That says nothing of the health of the shard's leader.
-    pub fn take_recalled(&mut self, call: u64) -> Option<T> {
-        find(&mut self.calls, call)?.status_of()?;
+    pub fn take_recalled(&mut self, now: Now, member: NodeId, call: u64) -> Option<T> {
+        let payment = find(&mut self.calls, call)?.status_of()?;
+        if let Some(health) = self.healths.get_mut(&self.map.route(payment.prefix()).group) {
+            health.hear_member(now, member);
+        }
         Some(self.calls.remove(place_of(call)).purpose)
+    }
+
+    /// Records that a member cannot tell a status. Returns the shard and the query if no member that is heard can.
+    pub fn take_denial(&mut self, now: Now, member: NodeId, call: u64) -> Option<(GroupId, T)> {
+        let call = find(&mut self.calls, call)?;
+        let route = self.map.route(call.status_of()?.prefix());
+        let health = self.healths.get_mut(&route.group)?;
+        health.hear_member(now, member);
+        let bit = |node| route.membership.nodes().position(|it| it == node).map_or(0, |at| 1 << (at % 16));
+        call.denied_by |= bit(member);
+        let is_futile = health.heard_members(now).all(|node| bit(node) & !call.denied_by == 0);
+        is_futile.then_some((route.group, call.purpose))
+    }
+
+    pub fn hears_a_member(&self, now: Now, group: GroupId) -> bool {
+        self.healths.get(&group).is_some_and(|health| health.heard_members(now).next().is_some())
     }
 }

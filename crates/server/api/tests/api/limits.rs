@@ -350,3 +350,19 @@ async fn refusals_that_have_to_wait_all_arrive_though_nothing_is_served() {
         assert_eq!(heard, Vec::from_iter((0..16_000).map(|tag| (tag, overloaded))));
     }
 }
+
+#[tokio::test]
+async fn look_ups_wait_while_all_of_a_clients_streams_together_have_too_many() {
+    let mut api = TestServer::with_limits(Limits { look_ups: 8, ..Limits::default() }).await;
+    let status = |tag| (tag, ClientRequest::Status(ID));
+    let ((first, _answers), (second, _more_answers)) = (api.stream().await, api.stream().await);
+    first.send((0..4).map(status)).await.unwrap();
+    let (_, replier) = api.next_asked().await;
+    second.send([submission(8, 10)]).await.unwrap();
+    assert_eq!(api.next_asked().await.0, [submission(8, 10)]);
+    second.send([status(9)]).await.unwrap();
+    assert!(api.hears_nothing().await);
+
+    replier.send(vec![(0, ClientResponse::Status(PaymentStatus::Accepted))]);
+    assert_eq!(api.next_asked().await.0, [status(9)]);
+}

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
 use tollgate_ledger::UploadOutcome;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
@@ -59,6 +58,23 @@ fn an_acked_payment_is_reported_late_and_not_refused_as_overloaded() {
 
 /// A stream is not read while 16,384 of its look-ups are unanswered, so its payments on other shards would wait too.
 #[test]
+fn queries_that_a_surviving_follower_cannot_answer_do_not_pile_up() {
+    run(0, |script| {
+        let ([leader, other, _], [asked, ..]) = (script.members(), script.outsiders::<3>());
+        let mut unknown = script.pay(leader);
+        unknown.0[31] ^= 1;
+        [leader, other].into_iter().for_each(|node| script.world.crash(script.server(node)));
+        for _ in 0..700 {
+            (0..60).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
+            script.wait(TURN);
+        }
+        let unanswered = script.world.clients.calls.len();
+        assert!(unanswered < 2000, "after 7 s, {unanswered} queries are unanswered");
+    });
+}
+
+/// The same when no member is left to say that it cannot tell.
+#[test]
 fn queries_for_a_dead_shard_do_not_pile_up() {
     run(0, |script| {
         let (members, [asked, ..]) = (script.members::<3>(), script.outsiders::<3>());
@@ -114,7 +130,7 @@ fn a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer() 
 #[test]
 fn a_follower_answers_among_many_queries_that_it_cannot_answer() {
     let is_refused = run(0, |script| is_refused_among_futile_queries(script, 20));
-    known_bug("statuses-crowded-out", "was refused", || assert!(!is_refused, "an acked payment was refused"));
+    assert!(!is_refused, "an acked payment was refused");
 }
 
 /// The one follower that is left has not applied the payment. The checkers would catch a `not_found`.
