@@ -1,9 +1,8 @@
-# What ends a claim queues behind new work on narrow links
+# What ends a claim queued behind new work on narrow links
 
-- **Outcome:** Not reached.
-- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, expected to fail. Its links are a model, so a fix in the mesh needs a test there too.
-- **Cost:** None.
-- **Still open:** If clients ask for much more than the links between nodes can carry, and keep resending, claims can last far longer than 10 s, and acks can stay rare after the surge. No answer is wrong.
+- **Outcome:** Fixed.
+- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`.
+- **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
 
 ## How it showed
 
@@ -11,9 +10,30 @@ The independent checker sent over twice what links of 400 kB/s could carry. A cl
 
 ## The cause
 
-This is from reading. Two nodes share one link, whose outbox is a single queue of up to 16 MiB: 40 s at that rate. Heartbeats, Aborts, Settles and Releases wait in it behind payments that
-have long passed their deadline. A fix needs the mesh to send those first and to drop stale requests, and to keep little in the kernel's buffer, where nothing can be reordered.
+There were three queues, each in order of arrival, and none bounded in time.
 
-## Review
+1. A link's outbox held up to 16 MiB. Acknowledgements waited in it behind requests and their copies, for up to 18 s in the simulator, so leaders lost their majority, and every election caused more copies.
+2. The kernel held another megabyte, as we saw on real nodes.
+3. A leader queued up to 4 MiB of writes, and a claim passes through such a queue up to three times. Every copy of an Abort was logged too.
 
-An independent reviewer ran the test. It fails because a claim outlasts 10 s, with no fault but the narrow links.
+## The fix
+
+1. A congested link has a [fair queue](../crates/core/flow/src/link_queue.rs) for each kind of traffic, and drops stale requests.
+2. The kernel may hold 32 KiB that it has not sent (`TCP_NOTSENT_LOWAT`).
+3. A leader refuses new payments while its queue [would take over a second to drain](../crates/core/ledger/src/proposer/drain.rs), and parks the copies of a queued Abort.
+
+## Attempts that failed
+
+These are the longest claims of the test's eight seeds. All rows have the rule for Aborts.
+
+| fair queues | the leader's limit | longest claim, s |
+| --- | --- | --- |
+| no | none | 17 to 38 |
+| no | one second | 13 to 40 |
+| yes | none | 19 to 25 |
+| yes | two seconds | 8.7 to 9.5 |
+| **yes** | **one second** | 5.4 to 6.1 |
+
+## Changed tests
+
+The test itself is the same, but the simulator's narrow links were one queue, as the mesh's were. They now have a buffer of 150 ms and then the mesh's own `LinkQueue`. Their rate is the same.

@@ -1,9 +1,9 @@
-# A client with about 31,000 old statuses waiting at one lane is refused more
+# A client with about 31,000 old statuses waiting at one lane was refused more
 
-- **Outcome:** Not reached.
-- **Test:** `a_client_with_three_full_streams_is_refused_no_old_status`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A client that has about 31,000 statuses of old payments waiting at one lane, which takes several streams, is told `archive_unavailable` for further ones although nothing has failed.
+- **Outcome:** Partly fixed.
+- **Test:** `a_client_with_three_full_streams_is_refused_no_old_status` and `look_ups_wait_while_all_of_a_clients_streams_together_have_too_many`. `a_client_with_ten_http_batches_is_refused_no_old_status` is expected to fail.
+- **Cost:** A lane may hold four times as many queries for the archive. A client with 65,536 unanswered look-ups on its streams has its next batch of look-ups delayed, with the payments in it and behind it.
+- **Still open:** A client that has about 130,000 requests about old payments waiting at one lane, sent over HTTP or as resubmissions, is told `archive_unavailable` for further ones although nothing has failed. Status queries on streams are slowed instead, unless eight or more clients send such floods together.
 
 ## How it showed
 
@@ -11,8 +11,15 @@ It is the bound that [the fix for refused statuses](bug-old-statuses-refused.md)
 
 ## The cause
 
-A lane bounds the memory of waiting requests by refusing them. Only a single stream is slowed instead.
+A lane bounds the memory of waiting requests by refusing them. Only a single stream was slowed instead.
 
 ## The fix
 
-None yet. The node could stop reading all of a client's streams while they have too many unanswered look-ups together.
+A stream's batch now waits, and the stream is not read, while its client has as many look-ups unanswered on streams as are still free of 131,072. The lane's rule is the same with twice that number, so streams do not reach it.
+A client that has none unanswered may always pass one batch on, so by our arithmetic seven more clients with full batches, all for one lane, can still reach it.
+
+HTTP batches are not held back. At the archive's 2,000 reads a second, the bound is over a minute of waiting, and an HTTP request is ended after 20 s. A resubmission cannot be told from a new payment before its home has answered.
+
+## Changed tests
+
+`a_client_that_asks_without_end_leaves_room_for_another` and `under_overload_a_retry_has_about_the_chance_of_a_new_query` have four times the numbers, as the bound has. They assert the same shares.

@@ -1,15 +1,17 @@
-# Queries that no follower can answer crowd out those that one can
+# Queries that no follower could answer crowded out those that one could
 
-- **Outcome:** Not reached.
-- **Test:** `a_follower_answers_among_many_queries_that_it_cannot_answer`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** While a shard has no leader, and a lane gets over about 85 status queries a second that no follower can answer, it also refuses some that a follower could, even if most of the shard's nodes are connected. No answer is false.
+- **Outcome:** Fixed.
+- **Test:** `a_follower_answers_among_many_queries_that_it_cannot_answer`. `queries_that_a_surviving_follower_cannot_answer_do_not_pile_up` guards the limit's purpose.
+- **Cost:** A member now replies to every status query that it is asked, with 9 bytes for each that it cannot tell (wire version 20).
 
 ## The cause
 
-[Only 256 queries may wait](bug-statuses-fill-a-stream.md) for such a shard, each for 3 s, and a validator cannot tell beforehand which of them a follower will answer.
-We keep that limit, since without it the queries hold up payments on other shards.
+[Only 256 queries could wait](bug-statuses-fill-a-stream.md) for a shard that was down, each for 3 s, and a validator could not tell beforehand which of them a follower would answer.
+Above about 85 futile queries a second, it refused the rest too.
 
-## A fix to try
+## The fix
 
-Have a follower say at once that it cannot tell, and refuse a query as soon as every member that is heard has said so.
+A member says at once that it cannot tell. Once a shard is swamped, a query is refused as soon as every member that was heard in the last second has said so. It then waits about
+200 ms and not 3 s, so no limit is needed, and every query reaches the members. The limit of 256 stays for a shard none of whose members is heard, where nothing could be answered anyway.
+
+A member that needs over a second to reply does not count as heard, so a swamped validator may refuse a status that only such a member knows.

@@ -29,5 +29,4 @@ In the independent checker's schedule `overload`, six nodes share one core, and 
 95,000 payments after 75 s, and f27bd9e 153,000. Its backlog was gone about a minute later than f27bd9e's, which was past the checker's limit for recovery. No answer was
 wrong, and every request was answered in the end. A run of 79912c2, on a core that also served the disk's interrupts, was worse: a claim lasted 18.4 s. [The checker's entry](independent-checks.md) has both.
 
-We have not found the cause. One run each of 3be80f1 and 15de2d9 kept every promise, which points to a later commit. But a run of the older 06356b8 was still in its audit after 400 s, when we
-stopped it, so chance may matter as much as the code. The simulator does not model a node's processor time, so no test shows this yet.
+Further runs showed that f27bd9e fails in the same way, in one run of two. [The cause was a pile of stale copies](bug-stale-copies-pile-up.md).

@@ -2,7 +2,7 @@
 
 - **Decision:** A node is patient with a queue until it is plainly too old, and only then keeps it short. A stream that is being refused is
   read at most eight times as fast as it is served. Look-ups have their own queue, and are never shed.
-- **Status:** In use. It replaces the rules on refusing in [admission.md](admission.md), and completes [flow.md](flow.md).
+- **Status:** In use. It replaces the rules on refusing in [admission.md](admission.md), and completes [flow.md](flow.md). The ratio of eight now paces refusals, and [no longer reading](bug-stale-copies-pile-up.md).
 - **Key figure:** After 3 s of starvation, clients that resend everything had a normal p99 in 6 s. Offered three times its capacity, a cluster refused within 61 ms at p99 in ten runs of eleven.
 - **What lost:** Reading a stream only as fast as it is served, refusing on arrival after 100 ms, and dropping a flood's backlog or refusing it for backpressure.
 

@@ -148,6 +148,16 @@ mod tests {
         assert_eq!(refused, 0, "old statuses were refused");
     }
 
+    /// Nothing holds these back before they reach the lane.
+    #[test]
+    fn a_client_with_ten_http_batches_is_refused_no_old_status() {
+        let mut queries = ArchiveQueries::default();
+        let refused = (0..10 << 14).filter(|&it| !queries.ask(it, of(1), PaymentId([0; 32]))).count();
+        tollgate_known_bug::known_bug("many-old-statuses-at-one-lane", "were refused", || {
+            assert_eq!(refused, 0, "old statuses were refused")
+        });
+    }
+
     /// Four times as much is asked as the archive can answer, and new queries always come right after the answers.
     #[test]
     fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
