@@ -15,3 +15,8 @@ A member says at once that it cannot tell. Once a shard is swamped, a query is r
 200 ms and not 3 s, so no limit is needed, and every query reaches the members. The limit of 256 stays for a shard none of whose members is heard, where nothing could be answered anyway.
 
 A member that needs over a second to reply does not count as heard, so a swamped validator may refuse a status that only such a member knows.
+
+## Attempts that failed
+
+The first version refused a lone query after a quiet spell, when the member that could not tell was the first to reply, and so the only one heard.
+`a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer` caught that. Nothing is now refused early until members have been replying for a second.

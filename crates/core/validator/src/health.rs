@@ -52,6 +52,8 @@ pub(crate) struct ShardHealth {
     tried: Vec<NodeId>,
     /// The members that have lately replied to status queries, and when each last did.
     members: Vec<(NodeId, Now)>,
+    /// Since when that list has not been empty.
+    members_heard_since: Now,
     period: Period,
     slow_periods: u32,
     /// How many calls the shard is known to finish in a period, if it is congested.
@@ -100,8 +102,16 @@ impl ShardHealth {
     }
 
     pub fn hear_member(&mut self, now: Now, member: NodeId) {
+        if self.heard_members(now).next().is_none() {
+            self.members_heard_since = now;
+        }
         self.members.retain(|&(other, at)| other != member && now < at + MEMBER_HEARD_FOR);
         self.members.push((member, now));
+    }
+
+    /// Whether members have been replying for long enough that one which is not heard is silent, and not just the slower.
+    pub fn knows_who_is_silent(&self, now: Now) -> bool {
+        now >= self.members_heard_since + MEMBER_HEARD_FOR
     }
 
     pub fn heard_members(&self, now: Now) -> impl Iterator<Item = NodeId> {

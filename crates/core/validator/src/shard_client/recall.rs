@@ -60,7 +60,7 @@ impl<T: Copy> ShardClient<T> {
         let bit = |node| route.membership.nodes().position(|it| it == node).map_or(0, |at| 1 << (at % 16));
         call.denied_by |= bit(member);
         let is_futile = health.heard_members(now).all(|node| bit(node) & !call.denied_by == 0);
-        is_futile.then_some((route.group, call.purpose))
+        (is_futile && health.knows_who_is_silent(now)).then_some((route.group, call.purpose))
     }
 
     pub fn hears_a_member(&self, now: Now, group: GroupId) -> bool {
