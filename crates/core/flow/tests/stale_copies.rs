@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tollgate_flow::{Intake, RefusalPace, StreamQueue};
+use tollgate_known_bug::known_bug;
 use tollgate_payment::{ClientRequest, ClientResponse, Retry, RetryReason, Verdict};
 
 /// The node's work in each millisecond is enough for one payment. A copy of an accepted one costs as much.
@@ -12,19 +13,18 @@ const PAYMENT_WORK: i64 = 100;
 const REFUSAL_WORK: i64 = 1;
 const RESEND_AFTER_MS: u64 = 3000;
 const SURGE_MS: u64 = 16_000;
-const SURGE_PER_MS: u64 = 5;
-const PAYMENTS: u64 = SURGE_MS * SURGE_PER_MS;
 
 /// Returns the longest that a request lay unread, and when all were decided and read, in milliseconds.
-fn surge() -> (u64, u64) {
+fn surge(per_ms: u64) -> (u64, u64) {
+    let payments = SURGE_MS * per_ms;
     let (mut intake, mut refusals, mut queue) =
         (Intake::default(), RefusalPace::default(), StreamQueue::default());
     let (mut timers, mut socket) = (VecDeque::new(), VecDeque::new());
-    let (mut is_accepted, mut work, mut longest_unread_ms) = (vec![false; PAYMENTS as usize], 0, 0);
+    let (mut is_accepted, mut work, mut longest_unread_ms) = (vec![false; payments as usize], 0, 0);
     let request = ClientRequest::Submit(Bytes::from_static(&[0; 256]));
     for ms in 0.. {
         let now = Duration::from_millis(ms);
-        (ms * SURGE_PER_MS..PAYMENTS.min((ms + 1) * SURGE_PER_MS)).for_each(|it| timers.push_front((ms, it)));
+        (ms * per_ms..payments.min((ms + 1) * per_ms)).for_each(|it| timers.push_front((ms, it)));
         while let Some((_, payment)) = timers.pop_front_if(|(at, _)| *at <= ms) {
             if !is_accepted[payment as usize] {
                 socket.push_back((ms, payment));
@@ -63,8 +63,16 @@ fn surge() -> (u64, u64) {
 /// A node that wasted nothing, not even on refusals, would need a millisecond for each payment.
 #[test]
 fn copies_do_not_pile_up_unread_after_a_surge_of_five_times_the_capacity() {
-    let (longest_unread_ms, ended_ms) = surge();
+    let (longest_unread_ms, ended_ms) = surge(5);
     println!("unread for up to {longest_unread_ms} ms, and all done after {ended_ms} ms");
     assert!(longest_unread_ms < RESEND_AFTER_MS, "a request lay unread for {longest_unread_ms} ms");
-    assert!(ended_ms < PAYMENTS * 3 / 2, "the surge took {ended_ms} ms");
+    assert!(ended_ms < 5 * SURGE_MS * 3 / 2, "the surge took {ended_ms} ms");
+}
+
+#[test]
+fn copies_do_not_pile_up_unread_after_a_surge_of_twenty_times_the_capacity() {
+    let (longest_unread_ms, _) = surge(20);
+    known_bug("stale-copies-pile-up", "lay unread", || {
+        assert!(longest_unread_ms < RESEND_AFTER_MS, "a request lay unread for {longest_unread_ms} ms")
+    });
 }
