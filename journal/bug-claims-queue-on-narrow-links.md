@@ -1,8 +1,9 @@
 # What ends a claim queued behind new work on narrow links
 
-- **Outcome:** Fixed.
-- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`.
+- **Outcome:** Partly fixed.
+- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` is expected to fail.
 - **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
+- **Still open:** If a node dies or returns while clients ask for much more than the links between nodes can carry, a claim can still last over 10 s, and some payments are told `no_majority` for longer than that. No answer is wrong.
 
 ## How it showed
 
@@ -22,7 +23,12 @@ There were three queues, each in order of arrival, and none bounded in time.
 2. The kernel may hold 32 KiB that it has not sent (`TCP_NOTSENT_LOWAT`).
 3. A leader refuses new payments while its queue [would take over a second to drain](../crates/core/ledger/src/proposer/drain.rs), and parks the copies of a queued Abort.
 
+With the fix, the checker's run on quiet cores had one report of a claim over 10 s, of 10.2 s, where there had been 1,444. It came after the dead node had returned. 21 payments were told `no_majority` after 10 s, where there had been 12,730.
+The slowest five seconds had 2,100 acks, against 339. On a starved host a claim lasted 21 s, against 35 s without the fix. Leaders still lost their majority there.
+
 ## Attempts that failed
+
+A shard's heartbeats share a queue with its own entries, and a message is never cut up, so one of 256 KiB can delay them for seconds. We let heartbeats pass, and dropped entries that were already queued. The simulator's test then failed, so we undid it.
 
 These are the longest claims of the test's eight seeds. All rows have the rule for Aborts.
 
@@ -36,4 +42,4 @@ These are the longest claims of the test's eight seeds. All rows have the rule f
 
 ## Changed tests
 
-The test itself is the same, but the simulator's narrow links were one queue, as the mesh's were. They now have a buffer of 150 ms and then the mesh's own `LinkQueue`. Their rate is the same.
+The test has the same steps and limit, and its script can now also kill a leader for the new test. But the simulator's narrow links were one queue, as the mesh's were. They now have a buffer of 150 ms and then the mesh's own `LinkQueue`. Their rate is the same.

@@ -162,8 +162,10 @@ mod tests {
     #[test]
     fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
         let (mut queries, mut numbers, mut admitted) = (ArchiveQueries::default(), 0.., [0; 2]);
+        let mut with_archive = std::collections::VecDeque::new();
         for _ in 0..16 * 20_000 {
-            for (number, ..) in queries.unsent.drain(..queries.unsent.len().min(8)).collect::<Vec<_>>() {
+            with_archive.extend(queries.unsent.drain(..));
+            for (number, ..) in with_archive.drain(..with_archive.len().min(8)) {
                 queries.finish(number);
             }
             for (kind, count) in [8, 24].into_iter().enumerate() {
