@@ -19,6 +19,8 @@ const PERIOD: Duration = Duration::from_millis(200);
 const PASSED_OVER_BY: Duration = Duration::from_millis(250);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
 const SLOW_PERIODS: u32 = 3;
+/// A queue would have given some reply within this many periods. Otherwise all that the shard owes may have been lost.
+const EMPTY_PERIODS: u32 = 10;
 /// A limit on a shard stays for this long after it was last used up. The limit is what ends the queue, so a quick
 /// shard is no sign that it can go: everything that was refused is about to come back.
 const LIMIT_LINGERS: Duration = Duration::from_secs(1);
@@ -56,6 +58,8 @@ pub(crate) struct ShardHealth {
     members_heard_since: Now,
     period: Period,
     slow_periods: u32,
+    /// How many periods in a row have had no reply.
+    empty_periods: u32,
     /// How many calls the shard is known to finish in a period, if it is congested.
     congested: Option<usize>,
     /// How many calls the last tick allowed.
@@ -173,6 +177,7 @@ impl ShardHealth {
             let ended = std::mem::replace(&mut self.period, Period { began: now, ..Period::default() });
             let is_slow =
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
+            self.empty_periods = if ended.replies == 0 { self.empty_periods.saturating_add(1) } else { 0 };
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
             let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
             // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
@@ -198,9 +203,9 @@ impl ShardHealth {
     }
 
     /// Whether a request that was sent at this time is probably still queued at the shard, rather than lost:
-    /// the shard was slow in the last period, and has answered no later write.
+    /// the shard was slow in the last period, is still replying, and has answered no later write.
     pub fn has_queued(&self, sent: Now) -> bool {
-        self.slow_periods > 0 && self.reached <= sent
+        self.slow_periods > 0 && self.empty_periods < EMPTY_PERIODS && self.reached <= sent
     }
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,

@@ -67,6 +67,22 @@ fn a_shard_that_is_down_comes_back_by_the_second_detour() {
 }
 
 #[test]
+fn a_request_that_is_lost_after_a_slow_write_is_sent_again_though_nothing_else_is_answered() {
+    let ((mut shard_client, group), at) = (to_one_shard(), Duration::from_millis);
+    let write = ask_to_abort(&mut shard_client, 0);
+    shard_client.ask(at(400), call(Op::Read(Read::Status(PaymentId([0; 32])))));
+    dispatch(&mut shard_client);
+    shard_client.take_reply(at(500), write, &ShardReply::Accepted);
+    let is_resent = (10..100).any(|tick| {
+        // The leader answers probes.
+        shard_client.heard(at(50 * tick), group);
+        shard_client.review(at(50 * tick), true, |()| true);
+        dispatch(&mut shard_client).iter().any(|(_, it)| matches!(it, Dispatch::Requests { .. }))
+    });
+    assert!(is_resent);
+}
+
+#[test]
 fn parked_writes_do_not_make_a_shard_look_congested() {
     assert!(!admits_after_slow_writes(false, 3));
     assert!(admits_after_slow_writes(true, 3));
