@@ -91,7 +91,22 @@ fn wake_in_the_new_shard(hears_new_shard_first: bool) {
 
 #[test]
 fn a_hung_process_does_not_take_its_stand_in_with_it() {
-    known_bug("both-twins-exit", "only the hung process may exit", || wake_in_the_new_shard(true));
+    wake_in_the_new_shard(true);
+}
+
+/// It is cut off from the source shard for longer than it waits to hear from it.
+#[test]
+fn a_hung_process_that_long_hears_only_of_the_new_shard_does_not_take_its_stand_in_with_it() {
+    known_bug("both-twins-exit-after-a-cut", "only the hung process may exit", || {
+        let mut cluster = hang_across_a_split(false);
+        cluster.order(UPPER, ChangeKind::Lead(node("c")));
+        cluster.at("b").is_paused = false;
+        cluster.link_only(&[("a", "c"), ("a", "d"), ("b", "c")]);
+        cluster.run(8.0);
+        cluster.links = None;
+        cluster.run(10.0);
+        assert_eq!(cluster.superseded, ["b"], "only the hung process may exit");
+    });
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! Checking that this process has not been superseded, before one of its replicas outranks another start.
+//!
+//! Each group [orders the starts](crate::starts) of its members by itself. A process that has hung may wake and rejoin a
+//! new shard, which outranks its stand-in there, while its older groups already refuse it. Both would then exit.
+//!
+//! So a replica that is about to outrank an unknown start first stays silent, while the replicas here that have rejoined ask
+//! their voters once more. A voter that knows of a higher start says so, and the process exits alone. Safety does not depend on
+//! any of this, so the wait is bounded: those other groups may have no majority.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tollgate_probe::reached;
+use tollgate_topology::{GroupId, NodeId};
+
+use super::MultiRaft;
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::timeouts::CHECK_STANDING_FOR;
+
+pub(crate) struct StandingCheck {
+    /// The groups whose replicas here send nothing meanwhile.
+    pub silent: BTreeSet<GroupId>,
+    /// Only answers to this request count, since a hung process wakes to find old ones.
+    pub round: u64,
+    pub answered: BTreeSet<(GroupId, NodeId)>,
+    /// Counted in ticks, so that a pause does not use it up.
+    pub waited: Duration,
+}
+
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
+    pub(super) fn tick_standing(&mut self) {
+        let Some(mut check) = self.io.standing.take() else { return };
+        let mut has_asked = false;
+        for replica in self.replicas.values() {
+            let Some(members) = replica.joined_membership() else { continue };
+            let has_answered = |node| node == self.io.node || check.answered.contains(&(replica.group, node));
+            if members.has_quorum(has_answered) {
+                return;
+            }
+            replica.ask_voters(&mut self.io, check.round);
+            has_asked = true;
+        }
+        check.waited += self.io.tuning.tick;
+        if has_asked && check.waited < CHECK_STANDING_FOR {
+            reached("starts: a replica waited for its process's standing");
+            self.io.standing = Some(check);
+        }
+    }
+}
