@@ -1,6 +1,8 @@
 //! Damage anywhere in the log, which all replicas share, costs no vote, and costs entries only where it hits them.
+//!
+//! `DAMAGED_LOGS=50 cargo test --release -p tollgate-storage --test log_damage` sweeps more logs.
 
-use std::{fs, ops::Range, path::Path};
+use std::{env, fs, ops::Range, path::Path};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
@@ -15,10 +17,19 @@ const SECTOR_BYTES: usize = 512;
 const RECORDS: [&str; 3] = ["synced", "last-write-0", "last-write-1"];
 
 /// Harms each part that `parts` names of each file, one at a time. `harm` returns false to have the file deleted.
-fn sweep(parts: impl Fn(usize) -> Vec<Range<usize>>, harm: impl Fn(&mut Vec<u8>, Range<usize>) -> bool) {
-    let (log, mut costly) = (MarkedLog::write(0), 0);
+fn sweep(parts: impl Fn(&[u8]) -> Vec<Range<usize>>, harm: impl Fn(&mut Vec<u8>, Range<usize>) -> bool) {
+    let logs = env::var("DAMAGED_LOGS").map_or(1, |logs| logs.parse().unwrap());
+    (0..logs).for_each(|seed| sweep_over(&MarkedLog::write(seed), &parts, &harm));
+}
+
+fn sweep_over(
+    log: &MarkedLog,
+    parts: impl Fn(&[u8]) -> Vec<Range<usize>>,
+    harm: impl Fn(&mut Vec<u8>, Range<usize>) -> bool,
+) {
+    let mut costly = 0;
     for (name, sound) in log.files() {
-        for part in parts(sound.len()) {
+        for part in parts(&sound) {
             println!("{part:?} of {}", name.display());
             let (copy, mut bytes) = (log.copy(), sound.clone());
             let path = copy.path().join(&name);
@@ -33,7 +44,8 @@ fn sweep(parts: impl Fn(usize) -> Vec<Range<usize>>, harm: impl Fn(&mut Vec<u8>,
     assert!(costly > 0, "no entry was ever hit");
 }
 
-fn sectors(bytes: usize) -> Vec<Range<usize>> {
+fn sectors(file: &[u8]) -> Vec<Range<usize>> {
+    let bytes = file.len();
     (0..bytes).step_by(SECTOR_BYTES).map(|at| at..bytes.min(at + SECTOR_BYTES)).collect()
 }
 
@@ -51,13 +63,19 @@ fn a_garbled_sector_costs_only_the_replicas_with_entries_in_it() {
 
 #[test]
 fn a_file_that_is_cut_short_costs_only_the_replicas_with_entries_in_its_end() {
-    let ends = |bytes| [0, 30, bytes / 3, bytes / 2, bytes - 1].map(|at: usize| at.min(bytes)..bytes).into();
+    let ends = |file: &[u8]| {
+        // A file that ends between two writes looks sound by itself. Each write begins with its length.
+        let next_write = |&at: &usize| Some(at + (u64::from_be_bytes(*file.get(at..)?.first_chunk()?) as usize >> 8).max(1));
+        let writes = std::iter::successors(Some(69), next_write).take(100);
+        let cuts = writes.chain([0, 30, file.len() / 3, file.len() / 2, file.len() - 1]);
+        cuts.filter(|&at| at < file.len()).map(|at| at..file.len()).collect()
+    };
     sweep(ends, |bytes, part| (bytes.truncate(part.start), true).1);
 }
 
 #[test]
 fn a_lost_file_costs_only_the_replicas_with_entries_in_it() {
-    sweep(|bytes| Vec::from_iter(Some(0..bytes)), |_, _| false);
+    sweep(|file| Vec::from_iter(Some(0..file.len())), |_, _| false);
 }
 
 /// The bytes are the header's magic number, version and alignment, the first write's header, and the last write's record.
