@@ -22,6 +22,11 @@ A file that cannot be read is remembered there too, and holds up no other. If an
 
 A node reads eight files at a time. A store that is too slow for that, or a leader that never lives long enough to list a folder, gets the alarm and not the promise.
 
+## Attempts that failed
+
+At first only a folder's reader knew that it was overdue. The cluster test failed when leaders changed while a store was away: the old one forgot, and the new one could not read the record.
+A node now keeps what it knew until every store answers, and counts from the start of the outage if it knew nothing.
+
 ## Changed tests
 
 `rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file` hits both stores with no whole read in between. It is unchanged, and now stands for the part that cannot be fixed.

@@ -65,7 +65,9 @@ fn a_garbled_sector_costs_only_the_replicas_with_entries_in_it() {
 fn a_file_that_is_cut_short_costs_only_the_replicas_with_entries_in_its_end() {
     let ends = |file: &[u8]| {
         // A file that ends between two writes looks sound by itself. Each write begins with its length.
-        let next_write = |&at: &usize| Some(at + (u64::from_be_bytes(*file.get(at..)?.first_chunk()?) as usize >> 8).max(1));
+        let next_write = |&at: &usize| {
+            Some(at + (u64::from_be_bytes(*file.get(at..)?.first_chunk()?) as usize >> 8).max(1))
+        };
         let writes = std::iter::successors(Some(69), next_write).take(100);
         let cuts = writes.chain([0, 30, file.len() / 3, file.len() / 2, file.len() - 1]);
         cuts.filter(|&at| at < file.len()).map(|at| at..file.len()).collect()

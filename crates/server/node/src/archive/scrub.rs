@@ -28,13 +28,16 @@ struct Scrubber {
     scrubs: BTreeMap<ScrubFolder, (Instant, Scrub)>,
     /// When the folders were found, and for which shards.
     found: Option<(Instant, Vec<IdRange>)>,
+    /// Since when the stores have not answered. No node reads meanwhile, whichever leads.
+    stalled_since: Option<u64>,
 }
 
 pub(super) async fn run(node: Arc<Node>) {
     let mut scrubber = Scrubber::default();
     loop {
-        // An outage has its own alarm.
-        _ = scrubber.follow_leadership(&node).await;
+        if scrubber.follow_leadership(&node).await.is_err() {
+            scrubber.stalled_since.get_or_insert_with(unix_seconds);
+        }
         let until = Instant::now() + LOOK_EVERY;
         while Instant::now() < until {
             scrubber.report(&node);
@@ -64,6 +67,7 @@ impl Scrubber {
             return Ok(());
         }
         let stores = &node.archive.stores;
+        stores.check_all().await?;
         let folders = if ranges.is_empty() { Vec::new() } else { stores.scrub_folders(&ranges).await? };
         self.scrubs.retain(|folder, _| folders.contains(folder));
         for folder in folders {
@@ -71,7 +75,7 @@ impl Scrubber {
                 place.insert((Instant::now(), stores.resume_scrub(folder, unix_seconds()).await?));
             }
         }
-        self.found = Some((Instant::now(), ranges));
+        (self.found, self.stalled_since) = (Some((Instant::now(), ranges)), None);
         Ok(())
     }
 
@@ -96,6 +100,6 @@ impl Scrubber {
         let scrubs = || self.scrubs.values().map(|(_, scrub)| scrub);
         let health = &node.archive.health;
         health.set_lost_file(FileCheck::Scrub, scrubs().find_map(Scrub::fault).map(String::from));
-        health.set_all_read_since(scrubs().map(Scrub::all_read_since).min());
+        health.set_all_read_since(scrubs().map(Scrub::all_read_since).chain(self.stalled_since).min());
     }
 }
