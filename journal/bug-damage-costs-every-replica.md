@@ -52,7 +52,7 @@ An independent reviewer read the drop against votes, vouches, marks, splits, mov
 A dropped replica does not tell its partners how far its log had got. So if the only other holder of an entry is rolled back at the same time, only the marks show that, within [their window](bug-last-second.md).
 
 The changed tests are as strict as the new behaviour allows, with one gap: `SampleData::check` does not ask whether a dropped replica was the damaged one. The tests in `salvage.rs` do.
-The cluster tests were read and run, but not run without the fix.
+All three cluster tests were later seen to fail when a start gives up on damage as it once did, and also when it does not report a dropped replica to its lane.
 
 The simulator's twin fault asked one question of whether a node may lose data, and its rollback asked a stricter one. When they disagreed, the stand-in started on an empty disk, and seed 647 failed with "doubts a disk that was never torn
 or copied". Both now ask the stricter one, as every other loss does, and the simulator asserts that they agree. The reviewer saw that seed fail at its commit, and pass with only this change. The fault was in the simulator, and no check was weakened.

@@ -28,6 +28,7 @@ A damaged or lost `synced` costs nothing either, since the copies say as much.
 The sweeps zero and garble each sector of each file of a log with some fifteen groups, cut each file short, and delete each. They demand every vote, and allow a replica to be dropped only if one of its live entries lay in the damaged bytes.
 
 The summaries must be provably the latest, by the digest and by the highest write of which there is any trace. So a node still sets everything aside if a vote is gone from the log *and* from the newest copy, which takes damage to two files.
+So does one that loses a small file whole, such as its identity or `doubts`. Those hold their contents twice, but have no second file.
 
 ## Attempts that failed
 

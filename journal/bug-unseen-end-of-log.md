@@ -47,3 +47,4 @@ Damage to the last write in both places cannot be told from a write that is torn
 the other holder forgets too, and the marks do not show it, so it is a case of [the last second](bug-last-second.md). The old doubt caught it only if some bytes of the write were left.
 
 The changed tests are as strict, or stricter. `writes_that_vanish_after_a_power_cut_are_put_back_or_missed` allows two outcomes, and demands in both that the coins stay spent.
+With the copies ignored, its [present form](bug-shared-files-cost-every-replica.md#changed-tests) was seen to fail by spending a coin twice.
