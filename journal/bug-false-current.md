@@ -24,3 +24,8 @@ No further question helps, since the pause can always follow the last answer.
 
 `late_answers_do_not_make_a_replica_current` stopped the paused process's clock, and so asked for what is shown above to be impossible. Its clock now runs on, and it takes one turn before it reads the answers, without which the old code passes too.
 The assertion is the same, and fails without the fix.
+
+## Review
+
+An independent reviewer read the fix, and agrees with the argument about a stopped clock. The new test is less strict than the old one, which would still fail: a machine that is paused together with its clock still logs the line,
+and its status still says that it is current. Only the line's words have changed for that case, and no test can ask for more. The earlier documents had not promised more either. They did not run the test without the fix.

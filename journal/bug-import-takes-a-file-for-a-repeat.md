@@ -25,3 +25,8 @@ We considered naming the set after the file. Two files called `coins.csv` would 
 
 The tests of `import` in `commands.rs` and `late_clients.rs` now name their set, with the same assertions. This bug's own test names the first file's set, since it could not be imported otherwise.
 It now demands the refusal of the second, where it used to allow either a refusal or a whole import.
+
+## Review
+
+An independent reviewer found that the new advice no longer said what an earlier import without a name was called. An operator who repeated one had to make up a name, and would have minted every row again. It says `default` again.
+The changed tests keep their assertions, and this bug's own is stricter.

@@ -23,3 +23,8 @@ This only admits expiries. It does not move ledger time, and it admits nothing t
 The median that the directory already sent would not do. In a tie it is the later clock, so with two nodes up, one fast clock would have been believed without limit.
 
 A running shard [no longer drifts into this state](bug-slow-clock-stops-time.md).
+
+## Review
+
+An independent reviewer saw the test fail without the fix, and checked that the new time only widens the limit on expiries, and never beyond the later voter's clock. A node keeps the directory's last word for as long as the directory is silent.
+That matters only if most clocks were fast at the time and a voter's still is. The old test is unchanged but for the name of its bug.
