@@ -2,7 +2,7 @@
 //!
 //! Two things make that possible, whichever part of the log is damaged or missing:
 //!
-//! - Each of the [copies](super::copies) has the log's whole *outline*: every group's summary, with its vote and the terms of
+//! - Each of the [`copies`] has the log's whole *outline*: every group's summary, with its vote and the terms of
 //!   its entries. So we know exactly what the log held. Writes that are later than the copy are read from the log.
 //! - Each entry names its region and has a [keyed hash](super::mask). So it can be found and trusted without the
 //!   records around it.
