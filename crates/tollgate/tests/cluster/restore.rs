@@ -5,7 +5,7 @@ use std::fs;
 use tollgate_archive::Depth;
 use tollgate_client::PaymentState;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
-use tollgate_payment::{Draft, Input, SignedPayment};
+use tollgate_payment::{Draft, Expiry, Input, SignedPayment};
 
 use crate::archive::{copy, spec, tables};
 use crate::feed::{assert_exactly, read_to_now};
@@ -57,6 +57,8 @@ impl TestCluster {
 async fn a_restored_cluster_replays_payments_and_splits_through_crashes_and_archives_on() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let coins = cluster.coins(120).await;
+    // A shard's first seal writes many files, which the restored shards would otherwise all write again.
+    cluster.move_horizons_past(Expiry::ZERO).await;
     cluster.back_up().await;
 
     // Each payment has an input from before the backup and one from after, and its home is mostly a third shard.
