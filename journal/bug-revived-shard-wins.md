@@ -25,5 +25,4 @@ A side whose rival has changed no members, or has no majority of its own, goes o
 
 We did not put a hash of earlier changes in each membership, as first planned. One hash cannot tell a delay of several changes from a fork, and a list of them would be in every route and report.
 
-Nothing here helps before the two sides meet. That is the job of [the marks](bug-old-majority.md). Range maps still follow the higher version, so an operator who keeps the side with the lower one must also start empty the nodes
-that have saved the other's routes.
+Nothing here helps before the two sides meet. That is the job of [the marks](bug-old-majority.md). Routes still follow the higher version, which [can keep the true side from serving again](bug-revived-route-outlasts-its-shard.md).

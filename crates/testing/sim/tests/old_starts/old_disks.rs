@@ -289,3 +289,19 @@ fn former_members_keep_what_they_accepted_before_they_stopped() {
     }
     cluster.assert_serves("cherry");
 }
+
+/// The directory and the nodes' views have taken the revived shard's membership, since its version is the higher one.
+#[test]
+fn true_replicas_serve_again_though_their_views_have_the_revived_members() {
+    known_bug("revived-route-outlasts-its-shard", "has no leader", || {
+        let mut cluster = meet_after_moves(4);
+        let revived = cluster.status("a").route.unwrap().membership;
+        cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
+        cluster.in_flight.clear();
+        for name in ["d", "e", "f"] {
+            cluster.restart(name);
+            cluster.at(name).host.learn_membership(SHARD, &revived);
+        }
+        cluster.assert_serves("berry");
+    });
+}
