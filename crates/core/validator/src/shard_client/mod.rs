@@ -8,14 +8,13 @@ mod outbox;
 mod recall;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use slab::Slab;
 use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write, prefetch};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::timeouts::{
-    OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER, TIME_FOR_REPLY,
-};
+use tollgate_topology::timeouts::{OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
 use self::outbox::Outbox;
@@ -24,6 +23,9 @@ use crate::health::{Period, ShardHealth, restraint, spare_calls};
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
 /// resend.
 const FULL_MESSAGE_BYTES: usize = 1 << 20;
+/// A Claim may be granted this long after it was sent: it can be parked, and on slow machines it takes seconds to reach the
+/// leader and to pass through the log.
+const LATE_GRANT_WITHIN: Duration = PARK_LIMIT.saturating_mul(3);
 /// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
 /// that reuse one index.
 const PLACE_BITS: u32 = 24;
@@ -408,7 +410,7 @@ impl<T: Copy> ShardClient<T> {
     /// since nobody else would know to release it.
     fn abandon(&mut self, now: Now, place: usize) {
         let call = &mut self.calls[place];
-        let until = call.sent + PARK_LIMIT + TIME_FOR_REPLY;
+        let until = call.sent + LATE_GRANT_WITHIN;
         if call.is_claim() && now < until {
             (call.owed_since, call.resend_at) = (None, until);
         } else {

@@ -181,7 +181,7 @@ fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
     let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
     let input = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
     let claim = Op::Write(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
-    for (now, is_remembered) in [(PARK_LIMIT, true), (2 * PARK_LIMIT, false)] {
+    for (now, is_remembered) in [(PARK_LIMIT, true), (2 * PARK_LIMIT, true), (3 * PARK_LIMIT, false)] {
         let (mut shard_client, _) = to_one_shard();
         shard_client.ask(Now::ZERO, call(claim.clone()));
         let call = calls_sent(&mut shard_client)[0];
