@@ -15,7 +15,22 @@ pub enum Shortcut {
     /// Once it has made one round in its term, or if it took over from a leader that could use the shortcut. Every voter
     /// must then have been in that leader's term, with a log that the successor's contains.
     AfterRoundOrHandover,
+    /// Once it has made one round in its term, or on the testimony of every other voter.
+    AfterRoundOr(Heir),
     Never,
+}
+
+/// What a leader needs to inherit the shortcut. `inherit.rs` has the rule.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Heir {
+    /// The term just before its own has released an entry.
+    pub follows_release: bool,
+    /// Its log contains the one with which each witness came into the term.
+    pub contains_logs: bool,
+    /// A witness has synced what it testifies to.
+    pub waits_for_sync: bool,
+    /// Some leader has had the shortcut with the voters' present starts.
+    pub needs_marked_starts: bool,
 }
 
 /// What a leader does in the archive before it answers without every voter.

@@ -13,7 +13,7 @@ pub const ONE_SPENDER: &str = "no two payments of the coin are answered `accepte
 pub const FRESH_READS: &str = "no read that begins after `accepted` finds the coin unspent";
 
 /// The first three processes are those of nodes A, B and C.
-const TWIN: usize = 3;
+pub const TWIN: usize = 3;
 const PROCESSES: usize = 4;
 const PAYMENTS: u8 = 2;
 
@@ -55,6 +55,8 @@ pub enum Step {
     /// The same, but the acknowledgement is delayed.
     Send(usize, usize),
     DeliverAck,
+    /// A follower takes a leader's log and testifies. It then crashes, and has synced none of that.
+    TestifyAndCrash(usize, usize),
     Resign(usize),
     /// The next call of a leader's round, to this store.
     CallArchive(usize, usize),
@@ -71,6 +73,10 @@ pub enum Step {
 }
 
 impl State {
+    pub fn running(&self) -> impl Iterator<Item = &Process> {
+        self.processes.iter().flatten()
+    }
+
     pub fn at(&mut self, process: usize) -> &mut Process {
         self.processes[process].as_mut().expect("only running processes take steps")
     }
@@ -100,14 +106,14 @@ impl Case {
 
     fn image(&self, node: usize, process: Option<Process>) -> Option<Process> {
         let has_memory = self.faults[node] == Some(Fault::OldMemory);
-        process.map(|it| if has_memory { it } else { Process { role: Role::Follower, ..it } })
+        process.map(|it| if has_memory { it } else { it.disk() })
     }
 
     fn start(&self, state: &mut State, process: usize, mut disk: Process, is_sound: bool) {
         let node = self.node(process);
         state.latest_starts[node] += 1;
         disk.starts[node] = state.latest_starts[node];
-        state.processes[process] = Some(Process { role: Role::Rejoining { is_sound }, ..disk });
+        state.processes[process] = Some(Process { role: Role::Rejoining { is_sound }, ..disk.disk() });
     }
 
     /// The rules of `rejoin.rs`, and the first of `marks.rs`. The others only refuse more.
@@ -143,19 +149,25 @@ impl Case {
             }
         }
         state.at(process).enter_term(term);
+        if !own.has_joined() {
+            // It abstains in this term.
+            state.at(process).vote = self.heir().map(|_| self.node(process) as u8);
+        }
         state.at(process).fence_at(fence);
         Some(())
     }
 
     fn elect(&self, state: &mut State, candidate: usize, voters: &[usize]) -> Option<()> {
         let own = *state.at(candidate);
-        let term = 1 + voters.iter().map(|&voter| state.at(voter).term).fold(own.term, Ord::max);
+        let node = self.node(candidate);
+        let terms = voters.iter().map(|&voter| self.first_term_to_vote(state.at(voter), node));
+        let term = terms.fold(own.term + 1, Ord::max);
         (term <= self.last_term).then_some(())?;
         let all = || voters.iter().filter_map(|&voter| state.processes[voter]).chain([own]);
         let is_handover = all().all(|it| it.term == own.term && own.log.contains(it.log, true))
             && all().any(|it| matches!(it.role, Role::Leader(leader) if leader.is_term_checked));
         let is_term_checked = match self.rules.shortcut {
-            Shortcut::AfterRound => false,
+            Shortcut::AfterRound | Shortcut::AfterRoundOr(_) => false,
             Shortcut::AfterRoundOrUnanimity => voters.len() == 2,
             Shortcut::AfterRoundOrHandover => voters.len() == 2 && is_handover,
             Shortcut::Always | Shortcut::Never => true,
@@ -163,11 +175,13 @@ impl Case {
         for &voter in voters {
             self.meet(state, candidate, voter)?;
             state.at(voter).would_vote_for(own.log).then_some(())?;
-            state.at(voter).enter_term(term);
+            self.hear_of_term(state.at(voter), term);
+            self.vote(state.at(voter), node, own.starts[node]);
         }
         let winner = state.at(candidate);
-        winner.term = term;
-        let name = (self.node(candidate) as u8) + 3 * own.starts[self.node(candidate)];
+        winner.enter_term(term);
+        winner.vote = self.heir().map(|_| node as u8);
+        let name = (node as u8) + 3 * own.starts[node];
         winner.log.begin_term(term, if self.rules.names_leader { name } else { 0 });
         winner.role = Role::Leader(Leader { is_term_checked, ..Leader::default() });
         Some(())
@@ -176,10 +190,12 @@ impl Case {
     /// What an append and a heartbeat have in common. It fails if the follower refuses the leader.
     fn reach(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
         self.meet(state, leader, follower)?;
-        let (term, follower) = (state.at(leader).term, state.at(follower));
+        let (own, follower) = (*state.at(leader), state.at(follower));
+        let term = own.term;
+        follower.marked = own.applied().and(own.marked).or(follower.marked);
         let is_rival = follower.term == term && follower.leader().is_some();
         (follower.has_joined() && follower.term <= term && !is_rival).then_some(())?;
-        follower.enter_term(term);
+        self.hear_of_term(follower, term);
         Some(())
     }
 
@@ -200,7 +216,9 @@ impl Case {
         if theirs.log.contains(log.prefix(released), true) {
             theirs.released = theirs.released.max(released);
         }
-        Some(Ack { leader, node: self.node(follower), term, log, starts: theirs.starts })
+        let starts = theirs.starts;
+        self.testify(state, leader, follower);
+        Some(Ack { leader, node: self.node(follower), term, log, starts })
     }
 
     fn take_ack(&self, state: &mut State, ack: Ack) -> Option<()> {
@@ -221,6 +239,7 @@ impl Case {
 
     fn confirm(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
         self.reach(state, leader, follower)?;
+        self.testify(state, leader, follower);
         let (theirs, leader) = (state.at(follower).log, state.at(leader));
         let is_ahead = theirs.last().0 == leader.term && !leader.applied()?.contains(theirs, true);
         leader.leader()?.read.as_mut()?[self.node(follower)] |= !(self.rules.confirms_last_entry && is_ahead);
@@ -228,6 +247,7 @@ impl Case {
     }
 
     fn answer_read(&self, state: &mut State, process: usize, store: usize) -> Option<()> {
+        self.inherit(state, process);
         let (own, leader) = (*state.at(process), *state.at(process).leader()?);
         let confirmations = leader.read?.into_iter().filter(|&it| it).count();
         let passes_marks =
@@ -245,8 +265,17 @@ impl Model for Case {
 
     /// A leads in term 1, and all three have voted for it.
     fn init_states(&self) -> Vec<State> {
-        let follower =
-            Process { term: 1, log: Log::default(), released: 0, starts: [0; 3], role: Role::Follower };
+        let follower = Process {
+            term: 1,
+            log: Log::default(),
+            released: 0,
+            starts: [0; 3],
+            role: Role::Follower,
+            vote: self.heir().map(|_| A as u8),
+            backed: None,
+            testimony: None,
+            marked: self.heir().filter(|it| it.needs_marked_starts).map(|_| [0; 3]),
+        };
         let leader = Leader { commit: Some(0), is_term_checked: true, ..Leader::default() };
         let processes =
             [Some(Process { role: Role::Leader(leader), ..follower }), Some(follower), Some(follower), None];
@@ -291,6 +320,9 @@ impl Model for Case {
                     steps.extend(others().map(|follower| Step::Send(process, follower)));
                     steps.push(Step::Resign(process));
                 }
+                if state.restarts < self.restarts {
+                    steps.extend(others().map(|follower| Step::TestifyAndCrash(process, follower)));
+                }
                 if own.log.payment().is_none() && state.payments < PAYMENTS {
                     steps.push(Step::Propose(process));
                 }
@@ -333,6 +365,12 @@ impl Model for Case {
             Step::DeliverAck => {
                 state.delayed = None;
                 self.take_ack(&mut state, before.delayed?)?;
+            }
+            Step::TestifyAndCrash(leader, follower) => {
+                self.heir().filter(|it| !it.waits_for_sync)?;
+                self.send(&mut state, leader, follower)?;
+                state.restarts += 1;
+                self.start(&mut state, follower, before.processes[follower]?, true);
             }
             Step::Resign(leader) => state.at(leader).role = Role::Follower,
             Step::CallArchive(leader, store) => self.call_archive(&mut state, leader, store)?,

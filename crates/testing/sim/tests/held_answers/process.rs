@@ -25,6 +25,8 @@ pub struct Leader {
     pub rounds: [Option<Stage>; 2],
     /// The mark of the last round that passed in each store, while that is not yet enough.
     pub passed: [Option<u8>; 2],
+    /// The other nodes that have testified to it.
+    pub witnesses: [bool; 3],
     /// The other nodes that have confirmed the read that is under way.
     pub read: Option<[bool; 3]>,
 }
@@ -57,9 +59,21 @@ pub struct Process {
     /// The table of starts. A later start always outranks an earlier one.
     pub starts: [u8; 3],
     pub role: Role,
+    /// The node that it has voted for in its term. This and the rest stay `None` unless a shortcut can be inherited.
+    pub vote: Option<u8>,
+    /// The start of that node that asked. This and the rest are not on its disk.
+    pub backed: Option<u8>,
+    /// Its log when a message brought it into its term, if it was settled.
+    pub testimony: Option<Log>,
+    /// The starts with which it has last heard that a leader had the shortcut.
+    pub marked: Option<[u8; 3]>,
 }
 
 impl Process {
+    pub fn disk(self) -> Self {
+        Self { role: Role::Follower, backed: None, testimony: None, marked: None, ..self }
+    }
+
     pub fn has_joined(&self) -> bool {
         !matches!(self.role, Role::Rejoining { .. })
     }
@@ -87,7 +101,9 @@ impl Process {
         if term > self.term && self.leader().is_some() {
             self.role = Role::Follower;
         }
-        self.term = self.term.max(term);
+        if term > self.term {
+            (self.term, self.vote, self.backed, self.testimony) = (term, None, None, None);
+        }
     }
 
     pub fn fence_at(&mut self, fence: Position) {

@@ -6,21 +6,21 @@ use crate::*;
 
 /// It has no handover.
 const ONE_STORE: Rules = Rules { shortcut: Shortcut::AfterRound, keeps_present_term: true, ..HELD };
-const OLD_MARKS: Rules = Rules { skips_old_marks: true, ..ONE_STORE };
+pub const OLD_MARKS: Rules = Rules { skips_old_marks: true, ..ONE_STORE };
 const TWO_STORES: Rules = Rules { stores: Stores::BothOrEveryVoter, ..OLD_MARKS };
 const CURE: Rules = Rules { new_start: NeedsRoundOverNewEntry, ..ONE_STORE };
 
-const TWIN_AND_DISK: &[(usize, Fault)] = &[(B, Twin), (C, OldDisk)];
+pub const TWIN_AND_DISK: &[(usize, Fault)] = &[(B, Twin), (C, OldDisk)];
 
-fn answers(case: Case, steps: &[&[Step]]) -> bool {
+pub fn answers(case: Case, steps: &[&[Step]]) -> bool {
     replay(case, &steps.concat()).accepted.is_some()
 }
 
-fn round(leader: usize, store: usize) -> [Step; 2] {
+pub fn round(leader: usize, store: usize) -> [Step; 2] {
     [CallArchive(leader, store); 2]
 }
 
-fn with_delays(case: Case) -> Case {
+pub fn with_delays(case: Case) -> Case {
     Case { has_delays: true, ..case }
 }
 

@@ -87,6 +87,8 @@ impl Case {
         if round >= Some(leader.must_cover) {
             (leader.is_term_checked, leader.must_cover) = (true, 0);
         }
+        self.inherit(state, process);
+        let leader = state.at(process).leader()?;
         let binding = if is_unheld { leader.commit } else { round };
         let shortcut = leader.everywhere().filter(|_| self.allows_shortcut(leader));
         for (len, is_binding) in [(binding, true), (shortcut, !self.excuses_shortcut)] {
