@@ -25,3 +25,10 @@ We did not use the marks. They are written once a second, so they can miss a rev
 - `a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment` and `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token` are about nodes that cannot know of a revocation. Both now
   delete the archive's list first. Their assertions are unchanged. The second one's old form, which now passes, is `nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive`.
 - `a_view_that_has_passed_a_revocation_lacks_the_token_even_if_its_name_is_issued_again` ignores the reply's new field.
+
+## Review
+
+An independent reviewer found that [a replaced store never got the list](bug-revocations-not-copied.md), which is fixed. They saw two narrow gaps by reading, and reproduced neither. If `credential revoke` reports an error and its node then dies,
+the hash may never reach the archive, and a second try says `not_found`. And a voter's word that it has saved a revocation still counts if it restarts on an old disk while the archive is being written.
+
+All three changed tests are as strict as before. The two that delete the archive's list first wait until every store has it, and so put the nodes in just the state that they had before the list existed.

@@ -12,7 +12,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 use tollgate_archive_rules::names;
 
-use super::{Mirror, Mirrors};
+use super::{Comparison, Mirror, Mirrors};
 use crate::{Error, Result};
 
 /// How long a read waits for the other stores once one has answered.
@@ -38,6 +38,23 @@ impl Mirrors {
     /// Succeeds once every store has it, so that a reader needs only one.
     pub async fn record_revocation(&self, token_sha256: &[u8; 32]) -> Result<()> {
         try_join_all(self.stores.iter().map(|store| store.record_revocation(token_sha256))).await.map(drop)
+    }
+
+    /// Gives each store those that only others have, as after it has been replaced.
+    pub async fn restore_revocations(&self) -> Result<Comparison> {
+        let lists = self.stores.iter().map(|store| store.call(|_| store.revocations()));
+        let lists = try_join_all(lists).await?;
+        // What a fork of the cluster has revoked may be in use here.
+        let believed = self.stores.iter().zip(&lists).filter(|(store, _)| !store.is_write_only());
+        let mut restored = Vec::new();
+        for hash in BTreeSet::from_iter(believed.flat_map(|(_, list)| list)) {
+            if !lists.iter().all(|list| list.contains(hash)) {
+                self.record_revocation(hash).await?;
+                restored.push(names::revocation(hash));
+            }
+        }
+        let requests = lists.iter().map(|list| 1 + list.len() / 1000).sum();
+        Ok(Comparison { requests, restored, ..Comparison::default() })
     }
 
     /// Those of all stores that answer, since one may be new. `None` if none does.

@@ -135,6 +135,19 @@ async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_o
     assert!(!paths[0].exists());
 }
 
+#[tokio::test]
+async fn revocations_outlast_the_loss_of_each_store_in_turn() {
+    let (sites, token) = (Sites::new().await, [7; 32]);
+    let node = sites.node(1).await;
+    node.record_revocation(&token).await.unwrap();
+    for folder in sites.paths(names::REVOCATIONS) {
+        fs::remove_dir_all(folder).unwrap();
+        assert_eq!(node.restore_revocations().await.unwrap().restored, [names::revocation(&token)]);
+    }
+    assert_eq!(node.revocations().await, Some([token].into()));
+    assert!(node.restore_revocations().await.unwrap().restored.is_empty());
+}
+
 /// Damages the row of one payment, and not the file's index or its length.
 pub fn damage_row(path: &Path, payment: &PaymentId) {
     let mut bytes = fs::read(path).unwrap();
