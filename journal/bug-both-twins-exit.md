@@ -15,3 +15,7 @@ Such a replica first stays silent, while the replicas of its lane that have rejo
 ## Attempts that failed
 
 At first a tombstone's answer counted. It keeps no table of starts, and the test still failed.
+
+## Review
+
+An independent reviewer read it, and found nothing. The silence is bounded even if further groups join the check, and its requests cannot put the disk of a replica that has rejoined in doubt.

@@ -22,3 +22,8 @@ A learner does not wait, since no entry was committed on its word. At first it d
 
 This needs no record of the loss, so it also covers a false vouch and a revival, which nobody knows to be losses. It protects what the replica has applied. A last entry that it has stored, and did not know to be committed, looks
 like any uncommitted tail, and is dropped.
+
+## Review
+
+An independent reviewer read each way in which a replica is deleted or replaced, and found none besides the two that are named above. Nothing tested the rule for a replica that cannot be compared, so they added
+`lost_entries_are_kept_when_the_group_no_longer_remembers_the_loss`. Such a replica could be deleted without an alarm if the era is still its own, but that would delete the entries that a false vouch has lost, so the rule stays.

@@ -15,3 +15,7 @@ A validator does not resend to a slow shard until a later write has been answere
 ## The fix
 
 A queue gives replies. After ten periods with none, a request no longer counts as queued.
+
+## Review
+
+An independent reviewer read it, and found nothing. Idle periods count as empty too, which can only make a resend earlier.

@@ -26,3 +26,9 @@ A side whose rival has changed no members, or has no majority of its own, goes o
 We did not put a hash of earlier changes in each membership, as first planned. One hash cannot tell a delay of several changes from a fork, and a list of them would be in every route and report.
 
 Nothing here helps before the two sides meet. That is the job of [the marks](bug-old-majority.md). Routes still follow the higher version, which [can keep the true side from serving again](bug-revived-route-outlasts-its-shard.md).
+
+## Review
+
+An independent reviewer read the comparison of lineages for false alarms after splits, moves, snapshots and long absences, and found only the one that is recorded under [lost entries](bug-lost-entries-deleted-unseen.md).
+They then ran the rule for which side goes on against an accepted loss whose lost entries include a move. [The side that had been given up served](bug-given-up-history-serves.md), which is fixed, and
+[the chosen side can stop](bug-lost-move-stops-the-group.md), which is open. `a_revived_shard_with_a_higher_version_stops_too` lost only its marker.

@@ -25,3 +25,10 @@ tells that lane which tokens exist.
 A view also lists the entries that removed the directory's own voters. Former members lack one of those, however many moves they make afterwards. No lane or node takes a view that lacks one of its own, and a directory does not answer such a report.
 
 A node takes a peer's view only if it continues its own, has more moves, or has been skipped past it. A voter that has other credentials from another history does not confirm a node's.
+
+## Review
+
+An independent reviewer read it for tokens that are voided wrongly: after a long absence, a join, an update in several parts, a late update, and moves of the directory. They found none, and ran no new case.
+
+They found one gap by reading, and did not reproduce it. If the directory goes back twice, a node that alone kept a view from after the first skip has the highest version. While the directory is silent its peers take that view, with any
+token that was revoked after the second loss. That lasts until the directory answers, or they next read the archive's list of revocations.

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_topology::{Membership, Position};
+use tollgate_topology::{Membership, Position, era};
 
 use crate::disk::Entry;
 use crate::io::encode;
@@ -91,6 +91,11 @@ impl Lineage {
 
     fn first_index(&self) -> u64 {
         self.landmarks.front().map_or(0, |first| first.position.index)
+    }
+
+    /// Each loss that an operator accepts raises this.
+    pub(crate) fn era(&self) -> u64 {
+        self.landmarks.back().map_or(0, |last| era(last.position.term))
     }
 
     /// Whether this log covers the entry that made the membership, and has another there.

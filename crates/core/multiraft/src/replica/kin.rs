@@ -8,7 +8,10 @@
 //! A group goes on beside the holder of entries that an operator has given up. But another history is a *rival* if it has changed
 //! its members since the two parted, and could have a majority of its own. A replica that meets one goes on only if its own history is
 //! provably the original, and has the higher version, which is what range maps follow. So between two rivals, one stops or both do.
+//!
+//! If only one of the two has begun a new era, an operator has given the other up. That one always stops, original or not.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use tollgate_probe::reached;
@@ -69,7 +72,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Seeks out the members of a membership that this log never had. A higher version would not be needed to serve.
     pub fn check_membership(&mut self, io: &mut HostContext<D>, theirs: &Membership) {
-        if self.state().is_some_and(|state| state.lineage.contradicts(theirs)) {
+        let Some(state) = self.state() else { return };
+        let is_late = theirs.made_by.index > state.applied.index && !theirs.is_newer_than(&state.membership);
+        if is_late || state.lineage.contradicts(theirs) {
             self.ask_for_lineages(io, &Vec::from_iter(theirs.nodes()));
         }
     }
@@ -102,7 +107,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 let is_ours = |id| self.membership().is_some_and(|own| own.includes(id));
                 let is_theirs = |node| node == from || membership.on(node).is_some_and(|it| !is_ours(it.id));
                 let is_rival = theirs.changes > 0 && membership.has_quorum(is_theirs);
-                let prevails = !is_rival || (ours.is_original && ours.changes > theirs.changes);
+                let has_more_changes = ours.changes > theirs.changes;
+                let prevails = match self.state().map(|own| own.lineage.era()).cmp(&Some(lineage.era())) {
+                    Ordering::Less => false,
+                    Ordering::Equal => !is_rival || (ours.is_original && has_more_changes),
+                    Ordering::Greater => !is_rival || has_more_changes,
+                };
                 if !prevails || self.is_removed() {
                     reached("fork: found by comparing lineages");
                     self.stop_for_rivals(io, membership);

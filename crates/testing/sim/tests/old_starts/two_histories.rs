@@ -1,5 +1,6 @@
 //! A replica comes back with entries that its group has gone on without. It may have their only copy.
 
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::Phase;
 use tollgate_topology::ChangeKind;
 
@@ -119,6 +120,18 @@ fn a_new_replica_on_the_same_node_does_not_replace_the_lost_entries() {
     assert_a_is_kept(cluster);
 }
 
+#[test]
+fn lost_entries_are_kept_when_the_group_no_longer_remembers_the_loss() {
+    let mut cluster = accept_a_loss();
+    cluster.at("a").is_paused = true;
+    for name in ["b", "c"].into_iter().cycle().take(520) {
+        cluster.order(SHARD, ChangeKind::Lead(node(name)));
+        assert_eq!(cluster.leader(SHARD), Some(name), "the script needs a handover");
+    }
+    drop_a(&mut cluster);
+    assert_a_is_kept(cluster);
+}
+
 /// The lost entries began a move, which leaves their holder no majority of its own.
 #[test]
 fn a_lost_change_of_members_does_not_stop_the_group() {
@@ -132,4 +145,64 @@ fn a_lost_change_of_members_does_not_stop_the_group() {
     go_on_for_long(&mut cluster);
     drop_a(&mut cluster);
     assert_a_is_kept(cluster);
+}
+
+/// The lost entries moved `b`'s replica to `d`, so their holders are a majority of members that the group has never had.
+fn accept_the_loss_of_a_move() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d"]);
+    let backups = ["b", "c"].map(|name| (name, cluster.image(name)));
+    ["apple", "berry", "cherry"].into_iter().for_each(|word| cluster.commit(SHARD, word));
+    cluster.order(SHARD, ChangeKind::Move { from: Some(node("b")), to: node("d") });
+    assert_eq!(cluster.status("a").route.unwrap().membership.version, 3);
+    cluster.link_only(&[("b", "c")]);
+    backups.into_iter().for_each(|(name, disk)| cluster.start(name, disk));
+    cluster.run(3.0);
+    ["b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.run(5.0);
+    cluster.commit(SHARD, "date");
+    cluster
+}
+
+#[test]
+fn holders_of_a_move_that_was_given_up_do_not_serve_in_place_of_the_group() {
+    let mut cluster = accept_the_loss_of_a_move();
+    cluster.order(SHARD, ChangeKind::Lead(node("b")));
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "date");
+    assert!(cluster.holds("a", SHARD, "cherry") && cluster.holds("b", SHARD, "date"), "{DELETED}");
+}
+
+/// The holders are told that they were removed, by a membership that is older than theirs.
+#[test]
+fn holders_of_a_move_that_was_given_up_do_not_serve_beside_a_group_that_has_dropped_them() {
+    let mut cluster = accept_the_loss_of_a_move();
+    cluster.order(SHARD, ChangeKind::Drop(node("a")));
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "date");
+}
+
+#[test]
+fn a_group_that_has_made_more_changes_than_it_gave_up_goes_on_beside_their_holder() {
+    let mut cluster = accept_the_loss_of_a_move();
+    cluster.processes.remove("d");
+    ["e", "f"].into_iter().for_each(|name| cluster.start(name, Default::default()));
+    cluster.link_only(&[("b", "c"), ("b", "e"), ("c", "e"), ("b", "f"), ("c", "f"), ("e", "f")]);
+    for [from, to] in [["a", "e"], ["e", "f"]] {
+        cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
+    }
+    assert_eq!(cluster.status("b").route.unwrap().membership.version, 6);
+    assert_a_is_kept(cluster);
+}
+
+#[test]
+fn a_lone_holder_of_a_move_that_was_given_up_does_not_stop_the_group() {
+    known_bug("lost-move-stops-the-group", "the group has stopped", || {
+        let mut cluster = accept_the_loss_of_a_move();
+        cluster.order(SHARD, ChangeKind::Lead(node("b")));
+        cluster.processes.remove("d");
+        cluster.links = None;
+        cluster.run(10.0);
+        assert!(!cluster.status("b").has_forked, "the group has stopped");
+        cluster.assert_serves("elder");
+    });
 }
