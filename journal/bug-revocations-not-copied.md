@@ -12,3 +12,7 @@ it had been replaced too, a voter on an old disk could confirm a revoked token, 
 ## The fix
 
 The comparison of the stores covers the revocations. None is copied out of a store that may be a fork's.
+
+## Changed tests
+
+`a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment` now stops the nodes before it deletes the two lists, since one could otherwise be copied back in between.

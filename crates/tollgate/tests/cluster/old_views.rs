@@ -67,8 +67,9 @@ async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_show
     cluster.local.node_mut(2).kill();
     let heir = issue_admin(&cluster, "heir", None).await;
     cluster.admin(0).revoke("leaked").await.unwrap();
-    archived_revocations(&cluster).await.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    let folders = archived_revocations(&cluster).await;
     cluster.local.kill_all();
+    folders.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
 
     cluster.local.node_mut(2).start().unwrap();
     let [thief, heir] = [&leaked, &heir].map(|token| Admin::new(door(&cluster, 2, token)).unwrap());
