@@ -1,6 +1,6 @@
 # Damage to the structure of the log cost a node all its replicas
 
-- **Outcome:** Fixed.
+- **Outcome:** Fixed, for damage to the log. [A last write that is lost with its copy](bug-two-damaged-files-cost-every-replica.md) and [a lost small file](bug-lost-small-file-costs-every-replica.md) are still open.
 - **Test:** In `tollgate-storage`, `damage_to_the_structure_of_the_log_spares_the_other_replicas`, the sweeps in `tests/log_damage.rs`, and
   `an_interrupted_rebuild_of_the_log_loses_nothing_and_keeps_the_damaged_files`. The cluster test `two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on`.
 - **Cost:** Storage format 14. Each entry is eight bytes longer. The copy of each write also holds the summary of every replica on the node, which is its saved state and about 70 bytes. There is no further sync.
@@ -23,7 +23,7 @@ Two small changes of format let any damage to the log be pinned on replicas:
 
 If the engine cannot open the log, or the log fails our checks, the start writes a new one from the newest summaries and the entries that it finds. An entry that is gone is replaced by one that fails its hash, so
 [the usual salvage](bug-damage-costs-every-replica.md) drops that replica, which keeps its vote and its position. The old files are only read until the new log is whole, and then move to `set-aside-log`.
-A damaged or lost `synced` costs nothing either, since the copies say as much.
+A damaged or lost `synced` costs nothing either while both copies are whole, since they say as much.
 
 The sweeps zero and garble each sector of each file of a log with some fifteen groups, cut each file short, and delete each. They demand every vote, and allow a replica to be dropped only if one of its live entries lay in the damaged bytes.
 
@@ -47,3 +47,19 @@ These demanded that damage to the log shut the directory. Each keeps its damage.
 
 Three more follow the format. `a_write_is_acknowledged_only_once_a_second_file_has_synced_it` expects a large write to sync a copy and not `synced`. `damage_to_an_entry_spares_the_other_replicas_in_its_write` flips the eight new bytes too.
 The tests in `system_calls.rs` now take turns, since a child process that one was starting briefly held another's file lock.
+
+## Review
+
+An independent reviewer read the rebuild for lost votes, stale and chosen bytes, torn writes, failed reads and a full disk. Three ways let a damaged disk pass for sound. Each now has a test in `log_damage.rs`, which failed before its fix.
+
+- **A lost vote, with `synced` damaged.** That file was written anew if either copy was whole. With the newest copy and the last write damaged too, the start went on without that write, where it used to refuse.
+  It now takes both copies. Test: `damage_to_every_trace_of_the_last_write_does_not_pass_for_a_torn_write`.
+- **A lost vote, after a power cut.** `synced` is then behind, so a log whose end was gone was rebuilt from the older copy alone. The unreadable copy may have been torn or acknowledged, so the rebuild now counts a doubt,
+  and the replicas take no ordinary vouch until they have caught up. Test: `a_log_that_is_rebuilt_from_the_older_copy_alone_does_not_pass_for_sound`.
+- **A wrong entry.** The search for entries took in the stale end of a copy's file. An entry of a torn write could lie there, whose region had since gone to another group, and it replaced that group's lost entry of the same index and term.
+  Only whole copies are searched now. Test: `an_entry_of_a_torn_write_does_not_stand_in_for_a_damaged_one`.
+
+A rebuild also wrote its marker before it deleted an attempt that had filled the disk. The order is now the reverse, which has no test. By reading, a client cannot forge a record or an entry, since its bytes are masked.
+
+Of the changed tests, those in `log_end.rs`, `salvage.rs` and `system_calls.rs`, and `a_changed_byte_in_the_newest_log_file_loses_no_write`, are as strict as before or stricter.
+`writes_that_vanish_after_a_power_cut_are_put_back_or_missed` was weaker: it gave a second spend only five seconds to show. A node that has dropped nothing must now again refuse that spend while the third is away.

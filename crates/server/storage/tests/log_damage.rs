@@ -2,10 +2,15 @@
 //!
 //! `DAMAGED_LOGS=50 cargo test --release -p tollgate-storage --test log_damage` sweeps more logs.
 
-use std::{env, fs, ops::Range, path::Path};
+use std::{
+    env, fs,
+    ops::Range,
+    path::{Path, PathBuf},
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::disk::{Disk, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions};
 
@@ -127,6 +132,12 @@ fn zero(dir: &Path, part: impl FnOnce(usize) -> Range<usize>) {
     fs::write(path, bytes).unwrap();
 }
 
+/// `before` is what [`RECORDS`] held before the last write.
+fn newest_copy(dir: &Path, before: &[Vec<u8>; 3]) -> PathBuf {
+    let is_newest = |&turn: &usize| fs::read(dir.join(RECORDS[turn])).unwrap() != before[turn];
+    dir.join(RECORDS[(1..3).find(is_newest).unwrap()])
+}
+
 /// The larger write is too large to be copied. A power cut may have set `synced` back.
 #[test]
 fn the_very_last_write_keeps_its_vote() {
@@ -152,8 +163,7 @@ fn an_older_copy_never_brings_back_an_older_vote() {
     for is_last_write_hit in [false, true] {
         let dir = tempdir().unwrap();
         let before = vote_last(dir.path(), 1_000);
-        let is_newest = |&turn: &usize| fs::read(dir.path().join(RECORDS[turn])).unwrap() != before[turn];
-        fs::write(dir.path().join(RECORDS[(1..3).find(is_newest).unwrap()]), "").unwrap();
+        fs::write(newest_copy(dir.path(), &before), "").unwrap();
         zero(dir.path(), |bytes| if is_last_write_hit { bytes - 1_000..bytes } else { 0..200 });
         if !is_last_write_hit {
             fs::write(dir.path().join("synced"), &before[0]).unwrap();
@@ -171,4 +181,81 @@ fn the_copies_of_another_log_are_not_believed() {
     RECORDS.iter().for_each(|name| _ = fs::copy(other.path().join(name), dir.path().join(name)).unwrap());
     zero(dir.path(), |_| 0..100);
     assert_eq!(open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
+}
+
+/// A start either fails, or has the last vote of [`vote_last`], or is in doubt.
+fn assert_no_vote_is_lost_unnoticed(dir: &Path) {
+    for _start in 0..2 {
+        on_new_thread(|| match open(dir) {
+            Ok(node) => {
+                let has_vote = node.disk.stored().unwrap()[0].state == [2];
+                assert!(has_vote || node.storage.doubts() > 0, "an older vote passes for the latest");
+            }
+            Err(failure) => assert_eq!(failure.kind, FailureKind::Corrupt),
+        });
+    }
+}
+
+/// These are the three places that the disk wrote last.
+#[test]
+fn damage_to_every_trace_of_the_last_write_does_not_pass_for_a_torn_write() {
+    let dir = tempdir().unwrap();
+    let before = vote_last(dir.path(), 1_000);
+    fs::write(newest_copy(dir.path(), &before), [0; 512]).unwrap();
+    fs::write(dir.path().join("synced"), [0; 24]).unwrap();
+    zero(dir.path(), |bytes| bytes - 1_000..bytes);
+    assert_no_vote_is_lost_unnoticed(dir.path());
+}
+
+/// A power cut has set `synced` back, so nothing says whether the unreadable copy was of an acknowledged write.
+#[test]
+fn a_log_that_is_rebuilt_from_the_older_copy_alone_does_not_pass_for_sound() {
+    let dir = tempdir().unwrap();
+    let before = vote_last(dir.path(), 1_000);
+    fs::remove_file(newest_copy(dir.path(), &before)).unwrap();
+    fs::write(dir.path().join("synced"), &before[0]).unwrap();
+    zero(dir.path(), |bytes| 0..bytes);
+    assert_no_vote_is_lost_unnoticed(dir.path());
+}
+
+/// A write that was never acknowledged binds nobody: its region may go to another group, and its term be used again.
+#[test]
+fn an_entry_of_a_torn_write_does_not_stand_in_for_a_damaged_one() {
+    let (dir, torn) = (tempdir().unwrap(), entry(1, 1, 100));
+    open(dir.path()).unwrap().host(shard(0));
+    let node = open(dir.path()).unwrap();
+    let before = RECORDS.map(|name| fs::read(dir.path().join(name)).unwrap());
+    // The long entry puts the other so far into the copy that later copies leave it there.
+    let long = LogWrite::Append(shard(0), vec![entry(1, 1, 10_000)]);
+    node.log(vec![long, LogWrite::State(shard(1), vec![1]), LogWrite::Append(shard(1), vec![torn])]).unwrap();
+    drop(node);
+    let copy = newest_copy(dir.path(), &before);
+    fs::write(&copy, [&[0; 512], &fs::read(&copy).unwrap()[512..]].concat()).unwrap();
+    fs::write(dir.path().join("synced"), &before[0]).unwrap();
+    zero(dir.path(), |bytes| bytes - 5_000..bytes);
+
+    let node = open(dir.path()).unwrap();
+    node.host(shard(2));
+    node.log(vec![LogWrite::Append(shard(2), vec![entry(1, 1, 200)])]).unwrap();
+    (0..2).for_each(|_| node.host(shard(0)));
+    drop(node);
+    zero(dir.path(), |bytes| 0..bytes);
+    assert_eq!(on_new_thread(|| open(dir.path()).unwrap().dropped()), [shard(2)]);
+}
+
+/// The last write has nothing of the first group, whose vote is still in the log and in the older copy.
+#[test]
+fn a_last_write_that_is_lost_with_its_copy_spares_the_replicas_that_it_did_not_touch() {
+    known_bug("two-damaged-files-cost-every-replica", "the untouched replica is lost too", || {
+        let dir = tempdir().unwrap();
+        let node = open(dir.path()).unwrap();
+        [0, 1].into_iter().for_each(|key| node.host(shard(key)));
+        let before = RECORDS.map(|name| fs::read(dir.path().join(name)).unwrap());
+        node.log(vec![LogWrite::Append(shard(1), vec![entry(1, 1, 1_000)])]).unwrap();
+        drop(node);
+        fs::write(newest_copy(dir.path(), &before), "").unwrap();
+        zero(dir.path(), |bytes| bytes - 1_000..bytes);
+        let vote = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().remove(0).state));
+        assert_eq!(vote, Ok(vec![1]), "the untouched replica is lost too");
+    });
 }

@@ -240,6 +240,18 @@ fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
     }
 }
 
+#[test]
+fn a_lost_file_that_belongs_to_no_replica_costs_no_vote() {
+    for name in ["format", "doubts", "checkpointed", "history/manifest"] {
+        tollgate_known_bug::known_bug("lost-small-file-costs-every-replica", "every vote is lost", || {
+            let dir = two_shards();
+            fs::remove_file(dir.path().join(name)).unwrap();
+            let votes = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().len()));
+            assert_eq!(votes, Ok(2), "every vote is lost with {name}");
+        });
+    }
+}
+
 /// The damage is in the engine's record of the first write that names [`HIT`].
 #[test]
 fn damage_to_the_structure_of_the_log_spares_the_other_replicas() {

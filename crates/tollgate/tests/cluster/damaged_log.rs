@@ -41,6 +41,11 @@ async fn writes_that_vanish_after_a_power_cut_are_put_back_or_missed() {
         };
         eventually("an answer to the vouch", has_answered).await;
     }
+    // A node that claims to have missed nothing must prove it without the absent one, however long that takes.
+    if !cluster.local.node(HARMED).log_tail(100_000).contains("Setting this replica aside") {
+        cluster.clients.remove(ABSENT);
+        return cluster.assert_spent(&coins).await;
+    }
     let again = cluster.spend(&coins);
     let outcome = timeout(Duration::from_secs(5), cluster.via(BEHIND).submit(&again)).await;
     assert!(!matches!(outcome, Ok(Ok(_))), "the coins were spent twice");

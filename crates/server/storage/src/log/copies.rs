@@ -64,6 +64,10 @@ impl WriteCopy {
         (u32::deserialize(&mut rest).ok()? == checksum).then_some(copy)
     }
 
+    pub fn outline(&self) -> Option<Vec<Value>> {
+        borsh::from_slice(&self.outline).ok()
+    }
+
     /// Writes it to its place in the log.
     pub fn put_back(&self, log_dir: &Path) -> Result<()> {
         if self.bytes.is_empty() {
@@ -162,14 +166,18 @@ impl EventListener for Copies {
     }
 }
 
-/// The outline in each copy that is whole.
-pub fn outlines(data_dir: &Path) -> Result<Vec<Vec<Value>>> {
-    let mut outlines = Vec::new();
+/// The copies that are whole. If one is not, it may have been of a write that was acknowledged.
+pub fn whole(data_dir: &Path) -> Result<Vec<WriteCopy>> {
+    let mut copies = Vec::new();
     for path in LAST_WRITES.map(|name| data_dir.join(name)) {
-        let copy = WriteCopy::parse(&fs::read(&path).at(&path)?);
-        outlines.extend(copy.and_then(|copy| borsh::from_slice(&copy.outline).ok()));
+        copies.extend(WriteCopy::parse(&fs::read(&path).at(&path)?));
     }
-    Ok(outlines)
+    Ok(copies)
+}
+
+/// How many of a file's bytes are a whole copy. The rest may be of a write that was torn, and that the log never held.
+pub fn whole_bytes(file: &[u8]) -> usize {
+    WriteCopy::parse(file).map_or(0, |copy| encode(&copy).len())
 }
 
 fn log_path(log_dir: &Path, file: u64) -> PathBuf {

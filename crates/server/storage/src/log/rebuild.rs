@@ -8,7 +8,8 @@
 //!   records around it.
 //!
 //! An entry that is not found is replaced by a stand-in that fails its hash. The [salvage](crate::salvage) that follows drops
-//! its replica, as for any damaged entry. If the outline is not provably the latest, nothing is rebuilt.
+//! its replica, as for any damaged entry. If the outline is provably not the latest, nothing is rebuilt. If a later
+//! write may be gone without a trace, the disk is [in doubt](crate::doubts).
 //!
 //! The old files are only read until the new log is whole and has been renamed. From then on, any start finishes the exchange.
 
@@ -24,11 +25,14 @@ use tollgate_multiraft::disk::Entry;
 
 use super::{
     DIGEST, HEAD, Mask, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, SyncedFile,
-    WriteStamp, copies, digest_of, engine_config,
+    WriteStamp,
+    copies::{self, WriteCopy},
+    digest_of, engine_config,
     format::{self, EntryFields, Value},
 };
 use crate::{
     LAST_WRITES, LOG, SYNCED, StorageOptions, TORN, aside, dir,
+    doubts::Doubts,
     failure::{At, Failure, Result},
     reporter::catch_panic,
     salvage::mark_suspect,
@@ -47,7 +51,8 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
     }
     files.sort_by(|a, b| a.file_name().cmp(&b.file_name()));
     let refuse = |why| Failure::corrupt(format!("{}, and it cannot be rebuilt: {why}", damage.message));
-    let outline = Outline::new(latest_values(data_dir, &files)?).map_err(refuse)?;
+    let copies = copies::whole(data_dir)?;
+    let outline = Outline::new(latest_values(&files, &copies)?).map_err(refuse)?;
 
     files.extend(LAST_WRITES.map(|name| data_dir.join(name)));
     let (places, last_begun) = outline.find_entries(&files)?;
@@ -58,10 +63,20 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
     }
     tracing::error!("{damage}. Rebuilding the log from what is left of it");
 
-    mark_suspect(data_dir, &damage.message)?;
+    // An attempt that filled the disk must give its room back before anything is written.
     let unfinished = data_dir.join(UNFINISHED);
     if dir::exists(&unfinished)? {
         fs::remove_dir_all(&unfinished).at(&unfinished)?;
+    }
+    mark_suspect(data_dir, &damage.message)?;
+    // The next write's copy would have replaced that of the previous one. A power cut may have set `synced` back.
+    let is_latest =
+        copies.len() == LAST_WRITES.len() || copies.iter().any(|it| it.number < outline.stamp.number);
+    if !is_latest {
+        tracing::error!(
+            "a copy of the log's last writes is unreadable too, so this disk may have forgotten one"
+        );
+        Doubts::open(data_dir, false)?.add(None)?;
     }
     dir::create(&unfinished)?;
     catch_panic(|| outline.write_log(&unfinished, options, &files, &places)).at(&unfinished)?;
@@ -125,7 +140,7 @@ impl LatestValues {
     }
 }
 
-fn latest_values(data_dir: &Path, files: &[PathBuf]) -> Result<LatestValues> {
+fn latest_values(files: &[PathBuf], copies: &[WriteCopy]) -> Result<LatestValues> {
     let mut latest = LatestValues::default();
     for path in files {
         if let Some(file) = format::number_of(path, "raftlog") {
@@ -135,7 +150,7 @@ fn latest_values(data_dir: &Path, files: &[PathBuf]) -> Result<LatestValues> {
             format::sound_writes(&fs::read(path).at(path)?, file).for_each(|it| latest.add(0, it));
         }
     }
-    copies::outlines(data_dir)?.into_iter().for_each(|it| latest.add_write(it));
+    copies.iter().filter_map(WriteCopy::outline).for_each(|it| latest.add_write(it));
     Ok(latest)
 }
 
@@ -187,7 +202,8 @@ impl Outline {
         for (file, path) in files.iter().enumerate() {
             let bytes = fs::read(path).at(path)?;
             last_begun = last_begun.max(self.stamp.highest_in(&bytes).unwrap_or(0));
-            for offset in 0..bytes.len() {
+            let is_copy = LAST_WRITES.iter().any(|name| path.ends_with(name));
+            for offset in 0..if is_copy { copies::whole_bytes(&bytes) } else { bytes.len() } {
                 let Some((region, entry, length)) = self.entry_at(&bytes[offset..]) else { continue };
                 let (_, tag) = Mask::trailer_of(&entry.data).expect("it has been checked");
                 let place = Place { file, offset, length, tag };

@@ -24,10 +24,10 @@ pub struct SyncedFile {
 }
 
 impl SyncedFile {
-    /// Also returns the number that the file holds. If it is damaged and the log `has_copy`, it begins again from zero, as
-    /// if a power cut had set it back.
-    pub fn open(path: &Path, is_new: bool, has_copy: bool) -> Result<(Self, u64)> {
-        let is_damaged = !is_new && has_copy && unless_damaged(read(path).at(path))?.is_err();
+    /// Also returns the number that the file holds. If it is damaged and the log `has_both_copies`, it begins again from
+    /// zero, as if a power cut had set it back.
+    pub fn open(path: &Path, is_new: bool, has_both_copies: bool) -> Result<(Self, u64)> {
+        let is_damaged = !is_new && has_both_copies && unless_damaged(read(path).at(path))?.is_err();
         if is_damaged {
             tracing::error!(file = %path.display(), "this file is damaged or missing, and is written anew");
         }
