@@ -227,20 +227,24 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let Some((piece, next)) = read else { return self.abandon_fetch(io) };
         let bytes = match &piece {
-            Piece::State(state) => {
-                fetch.machine.restore_piece(state);
-                state.len()
-            }
+            Piece::State(state) => state.len(),
             Piece::Page(_, page) => page.len(),
             Piece::History(rows) => size_of_val(&rows[..]),
         };
         // However urgent the snapshot is, a node whose disk fills up exits, and takes all its replicas with it.
+        // The lane may only have used its share until the next measurement, so the piece is asked for again. If no room
+        // comes, the fetch times out.
         let Some(room) = room_for_snapshots(io).checked_sub(bytes as u64) else {
             reached("snapshot: did not fit on the disk");
-            tracing::warn!(group = %self.group, fetched = fetch.bytes, "the disk has no room for a snapshot");
+            if room_for_snapshots(io) > 0 {
+                tracing::warn!(group = %self.group, fetched = fetch.bytes, "the disk has no room for a snapshot");
+            }
             io.snapshot_room = io.snapshot_room.and(Some(0));
-            return self.abandon_fetch(io);
+            return;
         };
+        if let Piece::State(state) = &piece {
+            fetch.machine.restore_piece(state);
+        }
         io.snapshot_room = io.snapshot_room.and(Some(room));
         let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
         fetch.last_piece = (fetch.last_piece + rest).max(io.now);

@@ -100,6 +100,26 @@ fn an_urgent_snapshot_stops_where_its_room_ends_and_goes_through_once_it_fits() 
     (0..4).for_each(|seed| run_with(seed, tune, play));
 }
 
+/// A lane is given only its share of the free space, anew each second. A fast link brings more than that.
+#[test]
+fn an_urgent_snapshot_that_outruns_its_lanes_share_of_the_room_goes_on_with_the_next() {
+    let tune = |mix: &mut Mix| {
+        checkpoint_often(mix, 240);
+        mix.tuning.replica.keep_log_for = Duration::from_secs(1);
+    };
+    let play = |script: &mut AttackScript| {
+        let (leader, laggard) = leave_a_follower_behind(script, 50);
+        script.link_only(&[(leader, laggard)]);
+        for _second in 0..60 {
+            script.world.feed_all(script.server(laggard), || SimInput::DiskLow(10_000));
+            script.wait(Duration::from_secs(1));
+        }
+        assert!(script.has_reached("snapshot: did not fit on the disk"));
+        assert!(script.has_reached("snapshot: replaced a state"), "the snapshot began again and again");
+    };
+    (0..4).for_each(|seed| run_with(seed, tune, play));
+}
+
 /// A scale model of a large shard: its coins take longer than the limit to cross a link. Returns how long a claim lasts
 /// when the majority needs a copy of them.
 fn claim_behind_a_snapshot(piece_bytes: usize) -> Duration {
