@@ -11,3 +11,7 @@ A store does not announce that a row has changed: the file's name, size and inde
 Reading takes time, so some interval lies between two reads of a row. If the row changes in one store and the other loses the file within that interval, no sound copy is left, since the nodes have dropped theirs.
 
 More stores, or parity, only raise the number of hits that it takes. [Reading back by a deadline](bug-unread-damage.md) bounds the interval, and an operator can shorten it or add a store.
+
+## Review
+
+An independent reviewer read the argument and agrees with it.

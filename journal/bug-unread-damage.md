@@ -31,3 +31,8 @@ A node now keeps what it knew until every store answers, and counts from the sta
 
 `rows_that_nobody_reads_are_restored_before_the_other_store_loses_their_file` hits both stores with no whole read in between. It is unchanged, and now stands for the part that cannot be fixed.
 `one_pass_restores_the_rows_that_nobody_reads_in_either_store` has the same damage with a pass in between.
+
+## Review
+
+An independent reviewer read the pass, its record and its alarm, including the second listing of a folder with more than 50,000 names and the folders of earlier epochs, and found no file that a pass skips while it is readable.
+They ran nothing, so those two cases and S3 are still without a test. While 16 files of a folder are noted as unreadable, a further one that no store has sound is not noted until a later pass.
