@@ -28,4 +28,6 @@ An independent reviewer found that the fix could stall a shard whose snapshot fi
 and began again, for ever. It now waits for the next measurement. `an_urgent_snapshot_that_outruns_its_lanes_share_of_the_room_goes_on_with_the_next` failed before that change.
 
 The changed fault and attack are no easing: a disk below its reserve with unlimited room is exactly what they had before. No random run has limited room, though.
-The reviewer did not run the two tests above without the fix. By reading, both need it: nothing else stops a snapshot that replaces a state.
+The reviewer did not run the two tests above without the original fix. By reading, both need it: nothing else stops a snapshot that replaces a state.
+The second did not test that pieces add up, since the very first was larger than its room of 10,000 bytes. The room is now 100,000 bytes, which holds each piece but not all.
+A single piece must still fit into one lane's share.

@@ -87,8 +87,8 @@ fn an_urgent_snapshot_stops_where_its_room_ends_and_goes_through_once_it_fits() 
     };
     let play = |script: &mut AttackScript| {
         let (leader, laggard) = leave_a_follower_behind(script, 50);
-        // Each piece fits by itself.
-        script.world.feed_all(script.server(laggard), || SimInput::DiskLow(10_000));
+        // Each piece fits by itself, even the first, which has some 80,000 bytes.
+        script.world.feed_all(script.server(laggard), || SimInput::DiskLow(100_000));
         script.link_only(&[(leader, laggard)]);
         script.wait(Duration::from_secs(10));
         assert!(!script.has_reached("snapshot: replaced a state"), "a snapshot was written beyond its room");
@@ -111,7 +111,7 @@ fn an_urgent_snapshot_that_outruns_its_lanes_share_of_the_room_goes_on_with_the_
         let (leader, laggard) = leave_a_follower_behind(script, 50);
         script.link_only(&[(leader, laggard)]);
         for _second in 0..60 {
-            script.world.feed_all(script.server(laggard), || SimInput::DiskLow(10_000));
+            script.world.feed_all(script.server(laggard), || SimInput::DiskLow(100_000));
             script.wait(Duration::from_secs(1));
         }
         assert!(script.has_reached("snapshot: did not fit on the disk"));
