@@ -42,7 +42,8 @@ async fn writes_that_vanish_after_a_power_cut_are_put_back_or_missed() {
         eventually("an answer to the vouch", has_answered).await;
     }
     // A node that claims to have missed nothing must prove it without the absent one, however long that takes.
-    if !cluster.local.node(HARMED).log_tail(100_000).contains("Setting this replica aside") {
+    let log = cluster.local.node(HARMED).log_tail(100_000);
+    if !["Setting this replica aside", "may have forgotten one"].iter().any(|it| log.contains(it)) {
         cluster.clients.remove(ABSENT);
         return cluster.assert_spent(&coins).await;
     }
