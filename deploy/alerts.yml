@@ -51,6 +51,12 @@ groups:
 
   - name: archive
     rules:
+      - alert: TollgateAnswersHeld
+        expr: tollgate_archive_alarm{kind="answers_held"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "A shard that {{ $labels.instance }} leads cannot answer until a voter or the archive is back."
+
       - alert: TollgateArchiveMismatch
         expr: tollgate_archive_alarm{kind="mismatch"} == 1
         labels: { severity: critical }

@@ -1,15 +1,14 @@
-# Disks that go back by less than a second can still spend a coin twice
+# Disks that went back by less than a second could spend a coin twice
 
-- **Outcome:** Not reached.
-- **Test:** `disks_that_go_back_by_less_than_a_second_are_noticed`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If a majority of a shard's disks go back to a moment that is later than their last marks, which are about a second old, the payments that only they had acked since then are lost unnoticed. [An outage of the archive](bug-old-disks-in-an-outage.md) widens that window.
+- **Outcome:** Fixed.
+- **Test:** `disks_that_go_back_by_less_than_a_second_are_noticed`, `no_two_histories_are_released_whatever_the_moment_of_the_fault`, and the attack `last-second`.
+- **Cost:** Answers wait for the slowest voter, or for the archive. A shard that lacks a voter stops while a store is down, and one with a new leader while all are. See [the price](held-answers.md#the-price).
 
 ## The cause
 
-A payment is acked before any [mark](bug-old-majority.md) covers it. If its only holders then forget it, nobody knows that it existed.
+A payment was acked before any [mark](bug-old-majority.md) covered it. If its only holders then forgot it, nobody knew that it had existed.
 
-## A fix to try
+## The fix
 
-Hold the answer, and not the commit: a leader gives a final answer only once every voter has the entry, or a mark that covers it is in the archive. That only delays answers, so a stale archive cannot make one wrong. Its price is that a shard which lacks a voter
-needs the archive for every batch. [A model](held-answers.md) shows that it closes this case. It has not been built.
+[Hold the answer](held-answers.md), and not the commit. An entry that some voter lacks is marked in the archive before anybody is told of it, so the old disks are refused when they rejoin.
+An entry that every voter has is found on the third disk. [If that one is silent, and the others are vouched for](bug-shortcut-forgotten.md), it can still be lost.

@@ -1,9 +1,8 @@
-# Disks that go back to a moment in an outage of the archive can spend coins twice
+# Disks that went back to a moment in an outage of the archive could spend coins twice
 
-- **Outcome:** Not reached.
-- **Test:** `disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** No marks are written while every store of the archive is down. If a majority of a shard's disks go back to a moment in that outage before it ends, the payments that only they had acked since then are lost unnoticed, however long ago that moment was.
+- **Outcome:** Fixed.
+- **Test:** `disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed`, `a_shard_that_lacks_a_voter_and_a_store_waits_for_either` and `a_shard_that_lacks_a_voter_in_an_outage_refuses_until_the_archive_is_back`.
+- **Cost:** Answers wait for the slowest voter, or for the archive. A shard that lacks a voter stops while a store is down, and one with a new leader while all are. See [the price](held-answers.md#the-price).
 
 ## How it showed
 
@@ -13,13 +12,13 @@ The checker counted 14,995 coins spent twice, and 6,558 acked payments lost.
 ## The cause
 
 This is [the last second](bug-last-second.md), stretched to the length of the outage. The third replica and the archive see the same as if the other two had lost power at the moment of the backup.
+So nothing can notice the loss afterwards, and the shard must not answer in the first place.
 
-## What has been considered
+## The fix
 
-- Refusing marks that are stale would also refuse that power cut, which would then need an operator. Nor does any node know that they are stale, if the third replica was down before the outage began.
-- The file in shared memory shows that a disk has gone back, if its machine has not rebooted. Replicas could report that in their answers, and count as old. That would pass the checker's schedule, but not a restore of whole machines.
-- Holding each answer until every voter has the entry, or a mark covers it, would close this as it would the last second. A shard that lacks a voter would then answer nothing while the archive is down.
+A shard that lacks a voter [answers nothing](held-answers.md) while it cannot write its marks. It says `archive_unavailable`, raises `answers_held`, and goes on when the voter or the archive is back.
 
-None of these has been built.
+## Changed tests
 
-[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.
+- `disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed` asserted that no leader lacks a word that was *committed* in the outage, which no rule can ensure. It now asserts that this word is never released,
+  that the word which every voter had is released and kept, and that the shard serves again.

@@ -2,7 +2,7 @@
 
 - **Decision:** Hold the answer, and not the commit. A leader answers once every voter has the entry, or once it has written its mark to the archive and
   then read everybody's. A new leader makes one such round before it answers at all.
-- **Status:** Modelled, not built.
+- **Status:** Built. [A review](held-answers-review.md) added the rules for two stores, moves, splits and old marks.
 - **Key figure:** The model finds the double spend of five open bugs under today's rules, and none of them under this rule, in 21 million states.
   As first proposed, the rule closed only two of the five.
 - **What lost:** Trusting a unanimous election; answering while a voter and the archive are both down; using either of two stores; rejoining with one partner and no vouch.
@@ -97,36 +97,46 @@ So we can have the shortcut or the cure, and have found no way to have both.
 
 ## The price
 
-None of this is measured.
+- With every voter up, an answer waits for the slowest of three, and not the second, but for at most 50 ms and a round. A payment across shards waits twice.
+- With a voter down or slow, each batch waits for a write and a read in every store, and each batch of reads for a read. A lane begins at most 100 such exchanges a second.
+- After an election that lacked a voter, the first answer waits for two exchanges. Each step of a move waits for one.
+- An exchange is several calls to a store in a row. With a zone dead, the independent checker found the promises kept at 25 ms a call, and not at 150 ms.
+- **A shard that lacks a voter answers nothing while any store is down.** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
+  Nor can the voter be replaced until the store is back.
+- **A shard whose leader was elected while a voter was down answers nothing while every store is down,** even once that voter is back. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
+- A node whose stores the panel has not confirmed can make no rounds.
+- The formats of marks, entries, checkpoints and messages have changed.
 
-- With every voter up, an answer waits for the slowest of three, and not the second. A payment across shards waits twice.
-- With a voter down or slow, each batch waits for a write and a read in the archive, and each batch of reads for a read.
-- **While the archive is down, a shard that lacks a voter, or has had an election other than a handover, answers nothing.** That weakens the guarantee that payments go on in an outage.
-- Two stores give rounds no redundancy. Either all rounds use one named store, or they write to both and so need both. Only the first was modelled.
-- The formats of marks, entries, checkpoints and messages change.
+## How it was built
 
-## Where each part goes
+[The documentation](../docs/replication.md#holding-answers) describes the result. These choices were not in the model.
 
-Build the first stage, in this order. Give each part a planted bug, named after its row above.
+- **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter [testifies](../crates/core/multiraft/src/replica/inherit.rs) to the new leader instead. That form is argued by hand and tested in random storms,
+  but is not in the model. We first tried to do without it, and to begin a handover or a split only just after a round. Then a slow archive delayed every handover, and eleven more attacks failed.
+- **A change of voters begins only just after a round has passed.** An outage that begins within those 120 ms, or before the next round, still stops that shard.
+- **The directory is not held.** It decides no payment, and the alarms and the repairs need it most when a node and the archive are both down. The archive's panel is also chosen from its view.
+  Its last change can therefore still be lost with two disks that go back by less than a second.
+- **No deadlock at a start.** Confirming a store needs a saved view and direct calls to the panel, and no leader. Elections need no round. So rounds wait for both, and neither waits for a round.
+- **A leader that meets a mark which it lacks stops serving, but does not step down.** An election would raise its term above the true history's. It reads the marks again every second.
+- **A new shard holds no first election until its source has released the split.** Any later leader is then proof of that release.
+- **An idle leader that lacks a voter makes a round every second,** so that a twin is noticed before a client asks.
 
-1. **The hash** (`multiraft`). Keep a running hash in `AppliedState::advance_to` (`replica/apply.rs`), and put it in checkpoints. A split seeds the new shard's from the source's.
-   Keep the hashes of recent indexes, so that a leader can check a mark that lies behind it. Add the hash to `Mark` (`topology/src/marks.rs`), which `Replica::mark` must then take from the applied
-   position. In `start_serving_if_elected` (`replica/serve.rs`), propose an entry with the incarnation, since `raft`'s own first entry is empty. A term's first round must cover it.
-2. **The files** (`archive-rules/src/names.rs`, `archive/src/mirrors/marks.rs`). Name them by node and incarnation, and have a round list and read those of all members. It must fail if the named store
-   does, which `Mirrors::read_marks` does not. `Marks::raise` keeps only the highest position, so do not merge different starts' marks.
-3. **The round** (a new `replica/release.rs`). Give `Serving` a `released` index and the right to the shortcut. The shortcut is the least `RaftNode::matched` of the voters. Ask for a round when the applied index
-   has been ahead of that for some milliseconds, and at the start of a term. Hand it out like `MultiRaft::take_mark_reads`, through `LaneOutput` and `lanes/thread.rs`, to `node/src/archive/marks.rs`,
-   where one write can serve all of a node's groups. A mark beyond the leader's log means that it is deposed. One that contradicts it calls for `stop_for_fork` and an alarm.
-   Leave the handover of rule 2 for last: without it, a planned handover only costs a round.
-4. **Reads** (`Replica::serve`). Add a stage to `ReadBatch` between `Confirmed` and `answer_reads`. `raft` reports only a majority, so count the confirmations of every voter separately.
-5. **The answers** (`Lane::poll_host`). Every reply and grant leaves through `Shard::take_replies` and `take_grants`. Queue them there with the applied index, and send them once that is released.
-   This also catches the final answers that `Proposer::take_read` and `screen` give with no entry and no quorum. `Busy`, `Parked` and `Elsewhere` may pass. A deposed leader turns its queue into `Elsewhere`.
-   Bound the queue, and stop proposing when it is full.
-6. **The other ways out.** Send the released index to followers. `Lane::recall` and `Lane::spool_tail`, which serves the feed, must stop there, and so must `locating::locate`. Rows of history have serial numbers, so one count
-   of released payments can bound them all. Uploads (`Shard::tick_spool`) and seals (`poll_seal`) must stop there too, since the feed and old statuses are read from them.
-7. **Tests.** The expected failures in `sim/tests/old_starts` should then pass, but for reverted memory and the false line. Check `validator/src/health.rs` and the claims' time limits against the slower answers.
+The simulator's reference ledger takes a payment when it is applied, so its storms cannot lose a committed entry or run two histories. They check instead that each release rests on every voter or on a mark in every store,
+and that no client or upload hears of a payment sooner. The faults themselves are made at random on bare Raft groups, in `old_starts/releasing.rs`, and by the attack `last-second`.
 
-The second stage gives each round's file a new name that includes its hash, and adds hashes to the acknowledgements and confirmations in `Envelope`. Those need a hash of the appended log, and not only the applied one.
+## Changed tests
 
-Four questions are open, and the model should be extended before they are answered in code: who "every voter" is during a move, and whose files a round reads after one; how a new shard's first round
-meets a fork of its source; when a file of marks may be deleted; and how to check a mark that is older than the hashes that a leader keeps.
+Each of these demanded an answer that the rule must withhold or delay.
+
+| test | it asserted | it now asserts |
+| --- | --- | --- |
+| `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin` | Payments after a restart of every node, with no store. | Every shard has a leader and a majority with no store, and takes the payments once the stores are back. |
+| `remounted_stores_are_used_while_a_node_of_the_panel_is_dead` | A payment with a dead voter and no confirmed store. | The same payment, after the dead node is removed. |
+| `two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores` | A payment after a restart, with no confirmed store. | The same, but the payment is made before the restart and waits in the spool. |
+| The scenario `archive-outage` | Payments go on while a store is gone and nodes are killed. | They go on while the store is gone, and then while nodes are killed and the store takes marks but no payments. |
+| The attacks `urgent-snapshot` and `restarted-sender` | 250 payments with a voter cut off and the archive down, only to fill the spool. | The same, but only uploads fail. |
+| The attacks `dead-validator`, `forgotten-swap` and `twin-vouched-across-split` | Time limits with a voter missing, beside an archive that takes up to 3 s and that no payment used to wait for. | The same limits. Their rounds take no time, and their uploads are as slow as before. |
+| The attack `revival-in-the-dark` | That its moves end before the planner undoes one, beside the same slow archive. | The same. Its rounds take no time. |
+| `true_replicas_that_have_stopped_serve_again_after_a_restart` | The true replicas serve after a restart, although the revived side has answered too. | They first refuse, and serve once that loss is accepted. |
+
+The ledger's tests also tell their shard that its entries are released, as its replica would.

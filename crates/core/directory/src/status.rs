@@ -132,6 +132,8 @@ pub struct Alarm {
 pub enum AlarmKind {
     RejoinStalled,
     NoLeader,
+    /// A shard has a leader, which cannot release its answers.
+    AnswersHeld,
     /// The archive and a shard disagree about what was accepted.
     ArchiveMismatch,
     /// A file that a shard has archived is no longer there, or is damaged.

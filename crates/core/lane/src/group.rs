@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
-use tollgate_multiraft::{Replay, StateMachine, disk::History};
+use tollgate_multiraft::{Release, Replay, StateMachine, disk::History};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -52,6 +52,15 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn lead(&mut self, now: Now, leading: bool) {
         either!(self, machine => machine.lead(now, leading))
+    }
+
+    /// The directory decides no payment, and must go on repairing and reporting while the archive is down.
+    fn holds_answers(&self) -> bool {
+        matches!(self, Self::Shard(_))
+    }
+
+    fn release(&mut self, now: Now, progress: Release) {
+        either!(self, machine => machine.release(now, progress))
     }
 
     fn has_proposal(&self) -> bool {

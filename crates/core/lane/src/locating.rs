@@ -3,7 +3,7 @@
 //! Any replica may answer, from however old a state, since the answer only says where to look.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Requester, ShardState, SpoolSlice, SpoolStart};
+use tollgate_ledger::{Requester, Shard, ShardState, SpoolSlice, SpoolStart};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{PaymentId, PaymentRecord};
 use tollgate_topology::{GroupId, NodeId};
@@ -16,7 +16,7 @@ pub enum RecordPlace {
     Archive {
         serial: u64,
     },
-    /// The replica has no record of it. If it is below the horizon, a sealed file has its serial.
+    /// The replica has no released record of it. If it is below the horizon, a sealed file has its serial.
     Unlisted,
 }
 
@@ -48,12 +48,12 @@ pub struct SpoolRead {
 /// A payment that was accepted before a split stays in the source shard's spool. Both halves go on to give out the same
 /// serials, so whoever reads the slice must compare the ID.
 pub(crate) fn locate<'a, H: History + 'a>(
-    home: Option<&ShardState<H>>,
+    home: Option<&Shard<H>>,
     shards: impl Iterator<Item = (GroupId, &'a ShardState<H>)>,
     payment: PaymentId,
     caller: LocateCaller,
 ) -> Result<SpoolRead, RecordPlace> {
-    let serial = home.and_then(|home| home.serial_of(&payment)).ok_or(RecordPlace::Unlisted)?;
+    let serial = home.and_then(|home| home.released_serial(&payment)).ok_or(RecordPlace::Unlisted)?;
     // These are the home and its ancestors, and a later shard has a higher ID.
     let holders = shards.filter(|(_, state)| state.spool().front().may_precede(&payment, serial));
     let read = holders.max_by_key(|&(group, _)| group).and_then(|(group, state)| {

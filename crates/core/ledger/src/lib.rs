@@ -7,6 +7,7 @@
 //! This crate has no networking, Raft or clock of its own, and it checks no signatures.
 
 mod entry;
+mod held;
 mod offers;
 mod proposer;
 mod protocol;

@@ -3,21 +3,22 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use tollgate_multiraft::{StateMachine, disk::History};
-use tollgate_payment::Expiry;
+use tollgate_multiraft::{Release, StateMachine, disk::History};
+use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
 use tollgate_topology::{ClientId, IdRange, Now};
 
 use crate::Divergence;
-use crate::proposer::{Ceiling, Proposer, Replies};
+use crate::held::{Held, Milestone};
+use crate::proposer::{Ceiling, Proposer};
 use crate::replay::{ReplayOutcome, ReplayTask, Replayer};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    Grant, LedgerTuning, Op, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket,
-    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
+    Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, SpoolPlace,
+    SpoolSlice, SpoolStart, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -41,8 +42,7 @@ pub struct Shard<H> {
     tuning: LedgerTuning,
     /// Present only while this replica leads.
     proposer: Option<Proposer>,
-    /// Replies left by an earlier proposer, which send their requesters to the next leader.
-    redirects: Replies,
+    held: Held,
     ceiling: Ceiling,
     stats: ShardStats,
     tracer: SyncTracer,
@@ -72,7 +72,7 @@ impl<H: History> Shard<H> {
             state,
             tuning,
             proposer: None,
-            redirects: Replies::new(),
+            held: Held::default(),
             ceiling: Ceiling::default(),
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
@@ -105,8 +105,11 @@ impl<H: History> Shard<H> {
         &mut self,
         now: Now,
         from: Requester,
-        requests: Vec<ShardRequest>,
+        mut requests: Vec<ShardRequest>,
     ) -> Result<(), Vec<ShardRequest>> {
+        if self.proposer.is_some() && (self.held.is_stalled() || self.held.is_full()) {
+            self.refuse(from, &mut requests);
+        }
         let has_diverged = self.has_diverged();
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         proposer.has_diverged = has_diverged;
@@ -125,6 +128,49 @@ impl<H: History> Shard<H> {
         }
         self.stats.offers += std::mem::take(&mut proposer.offer_stats);
         Ok(())
+    }
+
+    /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
+    fn refuse(&mut self, from: Requester, requests: &mut Vec<ShardRequest>) {
+        reached("held: a request refused");
+        let reason =
+            if self.held.is_stalled() { RetryReason::ArchiveUnavailable } else { RetryReason::Overloaded };
+        for request in requests.extract_if(.., |request| request.op.expects_reply()) {
+            let known = match request.op {
+                Op::Read(Read::Status(payment)) if !self.has_diverged() => self.released_status(payment),
+                _ => None,
+            };
+            let reply = known.unwrap_or(ShardReply::Busy(reason));
+            self.held.replies.entry(from).or_default().push((request.call, reply));
+        }
+    }
+
+    /// The payment's status, if it can never change and any replica may give it.
+    pub fn released_status(&self, payment: PaymentId) -> Option<ShardReply> {
+        match self.released_serial(&payment) {
+            Some(_) => Some(ShardReply::Accepted),
+            None => Some(self.state.read(&Read::Status(payment))).filter(|it| *it == ShardReply::TooOld),
+        }
+    }
+
+    /// [`ShardState::serial_of`], if the payment's entry is released.
+    pub fn released_serial(&self, payment: &PaymentId) -> Option<u64> {
+        let released = self.held.released.map_or(0, |it| it.spool_end.serial);
+        self.state.serial_of(payment).filter(|&it| it <= released || planted(Bug::RecallUnreleased))
+    }
+
+    /// [`ShardState::read_spool`] from `position` on, as far as the spool is released. It also returns how far that is.
+    pub fn read_released_spool(&self, position: u64, max_bytes: u64) -> (Option<SpoolSlice>, SpoolPlace) {
+        let front = self.state.spool().front().place();
+        let released = self.held.released.filter(|it| it.spool_end.position >= front.position);
+        let (end, watermark) = released.map_or((front, 0), |it| (it.spool_end, it.watermark.0));
+        let slice = self.state.read_spool(SpoolStart::Position(position), max_bytes);
+        (slice.map(|slice| slice.up_to(end, watermark)), end)
+    }
+
+    /// [`ShardState::finished_below`] as of a released index. Only a leader keeps it up to date.
+    pub fn finished_below(&self) -> Expiry {
+        if self.held.is_all_released() { self.state.finished_below() } else { self.held.finished_below }
     }
 
     /// Whether this replica has begun to lead, and must [read the clocks](Self::read_clocks) before it takes requests.
@@ -153,14 +199,22 @@ impl<H: History> Shard<H> {
         self.proposer.as_ref().is_some_and(Proposer::has_backlog)
     }
 
+    /// The replies that may be sent, since the entries that they rest on are released.
     pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, ShardReply)>)> + use<H> {
-        let from_proposer = self.proposer.as_mut().map(|proposer| std::mem::take(&mut proposer.replies));
-        std::mem::take(&mut self.redirects).into_iter().chain(from_proposer.into_iter().flatten())
+        self.hold_answers();
+        std::mem::take(&mut self.held.replies).into_iter()
     }
 
     /// The grants to send to the homes of their payments, each with the client that it is for.
     pub fn take_grants(&mut self) -> impl Iterator<Item = (ClientId, Grant)> {
-        self.proposer.iter_mut().flat_map(|proposer| proposer.grants.drain(..))
+        self.hold_answers();
+        self.held.grants.drain(..)
+    }
+
+    fn hold_answers(&mut self) {
+        if let Some(proposer) = &mut self.proposer {
+            self.held.add(std::mem::take(&mut proposer.replies), &mut proposer.grants);
+        }
     }
 
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again
@@ -169,7 +223,7 @@ impl<H: History> Shard<H> {
         self.ceiling.update(full, self.state.coin_count());
         if let Some(proposer) = &mut self.proposer {
             proposer.capacity.ceiling = self.ceiling;
-            proposer.expire(now);
+            proposer.expire(now, self.held.longest_wait(now));
             if now >= self.next_floor.0 {
                 let next = (now + self.tuning.floor_interval, self.state.highest_aborted_ticket());
                 if let (_, Some(floor)) = std::mem::replace(&mut self.next_floor, next) {
@@ -182,7 +236,10 @@ impl<H: History> Shard<H> {
         }
         self.next_look_at_claims = now + CLAIM_SCAN_INTERVAL;
         self.state.shrink();
-        self.proposer.iter_mut().for_each(Proposer::shrink);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.shrink();
+            self.held.add_finished_below(|| self.state.finished_below());
+        }
         self.look_at_claims(now)
     }
 
@@ -195,13 +252,19 @@ impl<H: History> Shard<H> {
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
-        let proposer = self.proposer.as_mut().filter(|_| !self.state.is_replaying())?;
-        proposer.capacity.is_disk_full = is_nearly_full;
-        match self.uploader.poll(now, &self.state, &self.tuning.upload)? {
-            UploadStep::Upload(upload) => return Some(upload),
-            UploadStep::LogCut(cut) => proposer.write(now, &self.state, Write::CutSpool(cut)),
+        let front = self.state.spool().front();
+        let may_upload = self.proposer.is_some() && !self.state.is_replaying();
+        if self.held.drop_upload_unless(|upload| may_upload && upload.from == front) {
+            self.uploader.abandon();
         }
-        None
+        let proposer = self.proposer.as_mut().filter(|_| may_upload)?;
+        proposer.capacity.is_disk_full = is_nearly_full;
+        match self.uploader.poll(now, &self.state, &self.tuning.upload) {
+            Some(UploadStep::Upload(upload)) => self.held.add_upload(upload),
+            Some(UploadStep::LogCut(cut)) => proposer.write(now, &self.state, Write::CutSpool(cut)),
+            None => {}
+        }
+        self.held.take_released_upload()
     }
 
     pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {
@@ -252,6 +315,7 @@ impl<H: History> Shard<H> {
     /// history before the shard's next checkpoint can free it, and then call [`Self::finish_seal`].
     pub fn poll_seal(&mut self, now: Now, target: Expiry) -> Option<SealPart> {
         self.proposer.as_ref().filter(|_| !self.has_diverged())?;
+        self.held.released.filter(|released| target <= released.first_open_expiry)?;
         self.sealer.poll(now, &self.state, target)
     }
 
@@ -398,9 +462,16 @@ impl<H: History> StateMachine for Shard<H> {
             &mut self.proposer,
             leading.then(|| Proposer::new(self.tuning.clone(), self.ceiling)),
         );
-        for (requester, replies) in closed.into_iter().flat_map(Proposer::close) {
-            self.redirects.entry(requester).or_default().extend(replies);
-        }
+        self.held.redirect(closed.map(Proposer::close).unwrap_or_default());
+    }
+
+    fn release(&mut self, now: Now, progress: Release) {
+        let milestone = Milestone {
+            spool_end: self.state.spool().end(),
+            watermark: self.state.watermark(),
+            first_open_expiry: self.state.first_open_expiry(),
+        };
+        self.held.advance(now, progress, milestone);
     }
 
     fn has_proposal(&self) -> bool {

@@ -6,6 +6,8 @@ mod contest;
 mod copies;
 #[path = "shard/full.rs"]
 mod full;
+#[path = "shard/held.rs"]
+mod held;
 #[path = "shard/replay.rs"]
 mod replay;
 #[path = "shard/spool.rs"]
@@ -209,6 +211,7 @@ fn claims_and_dead_tickets_go_with_their_range() {
     assert_eq!(leader.reply(waiting), Some(ShardReply::Elsewhere));
 
     leader.shard = child;
+    support::release_all(&mut leader.shard, 0);
     leader.shard.lead(Duration::ZERO, true);
     assert_eq!(leader.shard.state().holder(&coin.coin), Some(holder.id()));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));

@@ -6,6 +6,16 @@ use bytes::Bytes;
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
+/// How much of a replica's applied log anybody may be told of. See `replica::release`.
+#[derive(Debug, Clone, Copy)]
+pub struct Release {
+    pub applied: u64,
+    /// The group cannot forget the entries up to this index without noticing.
+    pub released: u64,
+    /// This replica leads, and can release nothing more until a voter or the archive is back.
+    pub is_stalled: bool,
+}
+
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
 pub trait StateMachine: Sized {
     /// Applies a committed entry. It is `ours` if it is the oldest unapplied one that
@@ -30,6 +40,14 @@ pub trait StateMachine: Sized {
     /// Tells the machine to start or stop serving. When it starts, everything that earlier leaders committed is
     /// applied. When it stops, its outstanding proposals may or may not commit.
     fn lead(&mut self, now: Now, leading: bool);
+
+    /// Whether its answers wait for their entries to be released. If not, every applied entry counts as released.
+    fn holds_answers(&self) -> bool {
+        true
+    }
+
+    /// Called after each entry is applied, and at the end of each poll.
+    fn release(&mut self, _now: Now, _progress: Release) {}
 
     /// Whether [`StateMachine::take_proposal`] has anything to give.
     fn has_proposal(&self) -> bool;

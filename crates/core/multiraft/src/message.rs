@@ -8,7 +8,7 @@ use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 
 use crate::disk::{Cursor, Lineage, Piece, Position};
-use crate::replica::HashedPosition;
+use crate::replica::{HashedPosition, Testimony};
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
@@ -89,6 +89,10 @@ pub(crate) struct Envelope {
     pub compared: Option<HashedPosition>,
     /// An operator has accepted the loss of the group's marks up to this position.
     pub excused: Position,
+    /// The last entry that the sender has released, if it leads.
+    pub released: Option<HashedPosition>,
+    /// What may spare the recipient a round, if it leads.
+    pub testimony: Option<Testimony>,
     pub payload: Payload,
 }
 

@@ -290,6 +290,7 @@ impl Snapshot {
             queries.map(counted),
         )?;
         let kinds = [
+            ("answers_held", AlarmKind::AnswersHeld),
             ("mismatch", AlarmKind::ArchiveMismatch),
             ("damaged", AlarmKind::ArchiveDamaged),
             ("disk_nearly_full", AlarmKind::DiskNearlyFull),

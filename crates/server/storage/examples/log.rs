@@ -97,6 +97,8 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
             let header = CheckpointHeader {
                 position,
                 hashes: LogHashes::starting_at(position),
+                birth: 0,
+                last_removed: None,
                 range: IdRange::ALL,
                 membership: Membership::default(),
                 lineage: Lineage::starting_at(Position::default()),

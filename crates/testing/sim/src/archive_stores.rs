@@ -50,8 +50,12 @@ impl Default for SimStores {
     }
 }
 
+pub fn true_stores(mounts: Mounts) -> usize {
+    mounts.iter().filter(|store| TRUE_STORES.contains(store)).count()
+}
+
 pub fn has_true_store(mounts: Mounts) -> bool {
-    mounts.iter().any(|store| TRUE_STORES.contains(store))
+    true_stores(mounts) > 0
 }
 
 fn receipt_name(writer: usize, group: GroupId, file: &Written) -> (usize, GroupId, bool) {

@@ -64,6 +64,11 @@ impl RaftChecker {
         self.synced.entry((group, index, term)).or_default().insert(node);
     }
 
+    /// Whether the node has ever synced this entry.
+    pub fn has_synced(&self, node: NodeId, group: GroupId, Position { term, index }: Position) -> bool {
+        self.synced.get(&(group, index, term)).is_some_and(|nodes| nodes.contains(&node))
+    }
+
     /// Looks at a lane that has just been polled.
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
         for ReplicaStatus { group: id, route, phase, applied, applied_term, .. } in lane.statuses() {

@@ -25,6 +25,7 @@ use crate::mix::Mix;
 use crate::network::{Cut, NarrowLinks, Packet, Tap};
 use crate::operator::profile;
 use crate::raft_checker::RaftChecker;
+use crate::release_checker::ReleaseChecker;
 use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::time_checker::TimeChecker;
@@ -72,6 +73,7 @@ pub struct World {
     pub ledger_checker: LedgerChecker,
     pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
+    pub release_checker: ReleaseChecker,
     pub twin_checker: TwinChecker,
     pub archive: SimArchive,
     pub archive_checker: ArchiveChecker,
@@ -137,6 +139,7 @@ impl World {
             ledger_checker: LedgerChecker::default(),
             horizon_checker: HorizonChecker::default(),
             raft_checker: RaftChecker::default(),
+            release_checker: ReleaseChecker::default(),
             twin_checker: TwinChecker::default(),
             time_checker: TimeChecker::default(),
             time_switched_off: Duration::ZERO,

@@ -289,10 +289,13 @@ async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
     cluster.wait_until_stores_are_known().await;
+    // A new leader with no confirmed store may answer nothing, so the payment is made first, and kept in the spool.
+    cluster.swap_streams_with_files();
+    cluster.coin_on(&shard, &new_key()).await;
     cluster.local.stop().await;
+    cluster.swap_streams_with_files();
     let copies = cluster.copy_stores();
     cluster.mount(&[1, 2], &copies).await;
-    cluster.coin_on(&shard, &new_key()).await;
     for node in [1, 2] {
         cluster.own_alarm(node, "node-1 have not moved").await;
     }
@@ -344,8 +347,9 @@ async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
     })
     .await;
 
-    cluster.coin_on(&shard, &new_key()).await;
+    // Until then the shards lack a voter and a confirmed store, and so answer nothing.
     eventually("the removal", async || cluster.admin(0).remove("node-3").await.ok()).await;
+    cluster.coin_on(&shard, &new_key()).await;
     for store in cluster.local.archive_dirs() {
         eventually("the payment in the store", async || {
             cluster.payments_in(&store).await.filter(|&it| it == 1)

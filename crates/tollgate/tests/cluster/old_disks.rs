@@ -160,7 +160,7 @@ async fn a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archi
 }
 
 #[tokio::test]
-async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive() {
+async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin() {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(12).await;
     let has_confirmed_all = |log: String| log.matches("this replica is current").count() >= 7;
@@ -170,10 +170,16 @@ async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive(
     // These payments' syncs come after those that record it.
     cluster.coins(12).await;
     cluster.local.stop().await;
-    for store in cluster.local.archive_dirs() {
-        fs::rename(&store, store.with_extension("unmounted")).unwrap();
-    }
+    cluster.swap_stores_with_empty_ones();
     cluster.local.start().await.unwrap();
+    let is_led = async || {
+        let problems = cluster.admin(0).audit().await.ok()?.problems;
+        problems.iter().all(|it| !it.contains("has no")).then_some(())
+    };
+    eventually("every shard to have a leader and a majority", is_led).await;
+
+    // A new leader may need the archive before it answers.
+    cluster.swap_stores_with_empty_ones();
     cluster.assert_spendable(&coins).await;
 }
 

@@ -603,8 +603,9 @@ impl Proposer {
         }
     }
 
-    pub fn expire(&mut self, now: Now) {
-        self.pace.tick(now, !self.queue.is_empty());
+    /// `held_for` is how long the oldest reply has waited for its entry to be released.
+    pub fn expire(&mut self, now: Now, held_for: Duration) {
+        self.pace.tick(now, !self.queue.is_empty(), held_for);
         self.drain.tick(now, self.queued_bytes);
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));

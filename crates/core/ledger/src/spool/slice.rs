@@ -43,6 +43,15 @@ pub(super) struct SlicePage {
 }
 
 impl SpoolSlice {
+    /// Leaves out the records after `end`, where the watermark was `watermark`.
+    pub(crate) fn up_to(mut self, end: SpoolPlace, watermark: u64) -> Self {
+        if self.end.position < end.position {
+            return Self { watermark: self.watermark.min(watermark), ..self };
+        }
+        self.pages.retain(|page| self.from.is_before(end) && page.start.position < end.position);
+        Self { end, watermark, ..self }
+    }
+
     /// The pages that the caller must read from the shard's disk, each with the place to put it. A page that is no
     /// longer there has been archived, or the replica has left the node.
     pub fn pages_on_disk(&mut self) -> impl Iterator<Item = (u64, &mut Option<Bytes>)> {

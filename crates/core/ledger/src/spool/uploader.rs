@@ -137,6 +137,11 @@ impl Uploader {
         Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice }))
     }
 
+    /// Forgets an upload that was never handed out.
+    pub fn abandon(&mut self) {
+        (self.is_under_way, self.began) = (false, None);
+    }
+
     /// Returns the trim to be logged, if there is one.
     pub fn finish(
         &mut self,

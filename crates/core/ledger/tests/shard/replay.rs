@@ -66,6 +66,7 @@ fn restart(leader: &mut TestLeader) {
         shard.restore_piece(&piece);
     }
     shard.lead(NOW, true);
+    release_all(&mut shard, leader.log.len() as u64);
     leader.shard = shard;
 }
 

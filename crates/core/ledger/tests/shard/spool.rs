@@ -133,6 +133,7 @@ fn a_new_leader_uploads_the_same_records_as_the_one_before() {
     let mut successor = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), small_spool());
     leader.log.iter().for_each(|entry| successor.apply(Duration::ZERO, entry, false));
     successor.lead(Duration::ZERO, true);
+    release_all(&mut successor, 0);
     let second = successor.tick_spool(Duration::ZERO, false).unwrap().slice;
     assert_eq!((second.records(), second.watermark), (first.records(), first.watermark));
 }

@@ -7,6 +7,7 @@ use tollgate_ledger::{
     LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, TagKey, Ticket, VoterClocks,
     Waiting, Write,
 };
+use tollgate_multiraft::Release;
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::{History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
@@ -43,8 +44,16 @@ pub struct TestLeader {
     pub client: ClientId,
     /// What the shard is told at its next tick.
     pub is_full: bool,
+    /// While this is set, new entries are not released.
+    pub holds: bool,
+    released: u64,
     now: Duration,
     replies: Vec<Option<ShardReply>>,
+}
+
+/// Tells a shard that it has applied its log up to this index, and that all of it is released.
+pub fn release_all(shard: &mut Shard<MemoryHistory>, applied: u64) {
+    shard.release(Duration::ZERO, Release { applied, released: applied, is_stalled: false });
 }
 
 impl TestLeader {
@@ -56,12 +65,15 @@ impl TestLeader {
         let history = MemoryHistory::default();
         let mut shard = Shard::new(IdRange::ALL, TAG_KEY, history.clone(), tuning);
         shard.lead(Duration::ZERO, true);
+        release_all(&mut shard, 0);
         Self {
             shard,
             history,
             log: Vec::new(),
             client: ClientId(1),
             is_full: false,
+            holds: false,
+            released: 0,
             now: Duration::ZERO,
             replies: Vec::new(),
         }
@@ -101,6 +113,9 @@ impl TestLeader {
         if self.shard.has_proposal() {
             self.log.push(self.shard.take_proposal());
             self.shard.apply(self.now, self.log.last().unwrap(), true);
+            let applied = self.log.len() as u64;
+            self.released = if self.holds { self.released } else { applied };
+            self.shard.release(self.now, Release { applied, released: self.released, is_stalled: false });
         }
         if self.shard.close_reads() {
             self.shard.answer_reads(self.now);

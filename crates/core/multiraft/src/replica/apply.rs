@@ -102,9 +102,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
             }
             self.raft.advance_apply_to(entry.index);
+            self.tell_machine(io);
         }
         let applied = self.raft.applied_index();
-        self.note_released(applied);
         let copied = self.slowest_follower(io, ALIVE_FOR).unwrap_or(applied);
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }
@@ -126,11 +126,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         match change {
             GroupEntry::AddLearner { .. } => reached("move: a learner added"),
             GroupEntry::Promote(_) => reached("move: a learner promoted"),
+            GroupEntry::Remove(id) => state.last_removed = Some(id.node),
             _ => {}
         }
+        let (was_joint, voters) = (state.membership.is_joint(), state.membership.voters().count());
         let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
         state.lineage.note_change(&membership);
+        if membership.voters().count() != voters {
+            self.note_new_voters(!was_joint && membership.voters().count() < voters);
+        }
         self.learn_membership(io, &membership);
         self.kin.is_dispensable = self.is_removed();
         if !self.is_removed() {

@@ -44,27 +44,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if io.stopping {
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = serving.order.take().filter(|(order, _)| current(order)) {
-            if !self.carry_out(io, (order.step, since), &membership) && io.now < since + ALIVE_FOR {
+            let is_done = self.carry_out(io, (order.step, since), &membership);
+            if !is_done && (io.now < since + ALIVE_FOR || self.is_in_round()) {
                 self.keep_order(order, since);
             }
         } else if let Some(learner) = membership.learner() {
             self.advance_learner(io, learner, &membership);
         } else if membership.leaving == Some(self.id) {
-            self.hand_over(io, &membership);
-        } else if let Some(leaving) = membership.leaving {
+            if self.has_fresh_round(io) {
+                self.hand_over(io, &membership);
+            }
+        } else if let Some(leaving) = membership.leaving
+            && self.has_fresh_round(io)
+        {
             // A joint membership needs two majorities, so leave it as soon as possible.
             reached("move: a member removed");
             self.propose_change(GroupEntry::Remove(leaving));
         }
     }
 
-    /// Returns false if the step has to wait to hear from somebody.
+    /// Returns false if the step has to wait for a round, or to hear from somebody.
     fn carry_out(
         &mut self,
         io: &mut HostContext<D>,
         (step, since): (ChangeKind, Now),
         membership: &Membership,
     ) -> bool {
+        if matches!(step, ChangeKind::Move { .. } | ChangeKind::Drop(_)) && !self.may_change_members(io) {
+            return false;
+        }
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
         let silent_voter_on =
@@ -125,10 +133,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let restarted =
             io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
         if restarted || !serving.heard_within(learner.id, io.now, LEARNER_TIMEOUT) {
-            reached("move: undone");
-            self.propose_change(GroupEntry::Remove(learner.id));
+            if self.may_change_members(io) {
+                reached("move: undone");
+                self.propose_change(GroupEntry::Remove(learner.id));
+            }
         } else if self.is_caught_up(io, learner.id)
             && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
+            && self.has_fresh_round(io)
         {
             // The next learner needs a newer checkpoint, so stop retaining the one that this learner fetched.
             self.retain_checkpoint_until = io.now;

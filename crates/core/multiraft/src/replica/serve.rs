@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use raft::eraftpb::{Message, MessageType};
 use raft::{ReadState, StateRole};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupChange, Now, ReplicaId};
 
+use super::release::MAX_UNRELEASED_ENTRIES;
 use super::{Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
@@ -24,22 +26,50 @@ pub(super) struct Serving {
 }
 
 /// The one batch of reads that is under way.
-enum ReadBatch {
-    /// A quorum has been asked. The context is never used twice, even across restarts, so a late reply to an earlier
-    /// batch cannot confirm this one.
-    Asked {
-        context: Vec<u8>,
-    },
-    Confirmed {
-        index: u64,
-    },
+struct ReadBatch {
+    /// It is never used twice, even across restarts, so a late reply to an earlier batch cannot confirm this one.
+    context: Vec<u8>,
+    /// Drawn when the batch was closed.
+    token: u64,
+    asked: Now,
+    /// What was committed then. It is set once a majority has confirmed the batch.
+    index: Option<u64>,
+    confirmed_by: Vec<ReplicaId>,
 }
 
 impl Serving {
     pub fn confirm(&mut self, read: &ReadState) {
-        if matches!(&self.read, Some(ReadBatch::Asked { context }) if *context == read.request_ctx) {
-            self.read = Some(ReadBatch::Confirmed { index: read.index });
+        if let Some(batch) = self.read.as_mut().filter(|batch| batch.context == read.request_ctx) {
+            batch.index.get_or_insert(read.index);
         }
+    }
+
+    /// `raft` reports only a majority, and the [shortcut](super::release) needs every voter.
+    pub fn count_confirmation(&mut self, from: ReplicaId, message: &Message) {
+        let is_reply = message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.term;
+        if let Some(batch) = self.read.as_mut().filter(|batch| is_reply && batch.context == message.context)
+            && !batch.confirmed_by.contains(&from)
+        {
+            batch.confirmed_by.push(from);
+        }
+    }
+
+    /// Has a heartbeat ask for a confirmation that is still missing. `raft` stops asking once it has a majority.
+    pub fn ask_again(&self, heartbeat: &mut Message) {
+        let to = ReplicaId::from_raft(heartbeat.to);
+        if let Some(batch) = self.read.as_ref().filter(|batch| !batch.confirmed_by.contains(&to)) {
+            heartbeat.context = batch.context.clone().into();
+        }
+    }
+
+    /// The token and the time of a batch of reads that a majority has confirmed, and that still waits.
+    pub fn read_asked(&self) -> Option<(u64, Now)> {
+        self.read.as_ref().filter(|batch| batch.index.is_some()).map(|batch| (batch.token, batch.asked))
+    }
+
+    /// A member that this leader has never heard counts as heard when it began to serve.
+    pub fn last_heard(&self, member: ReplicaId) -> Now {
+        *self.heard.get(&member).unwrap_or(&self.since)
     }
 
     pub fn heard_within(&self, member: ReplicaId, now: Now, limit: Duration) -> bool {
@@ -49,16 +79,17 @@ impl Serving {
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
-        self.start_serving_if_elected(io);
+        let is_answerable = |batch: &ReadBatch| {
+            batch.index.is_some_and(|index| index <= self.raft.applied_index())
+                && self.may_answer_reads(batch.token, &batch.confirmed_by)
+        };
+        let may_answer = self.lifecycle.serving().and_then(|it| it.read.as_ref()).is_some_and(is_answerable);
         let may_propose =
             !io.holds_proposals && self.proposal_due(&io.tuning).is_some_and(|due| due <= io.now);
         let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
 
-        if serving
-            .read
-            .take_if(|read| matches!(read, ReadBatch::Confirmed { index } if *index <= state.applied.index))
-            .is_some()
-        {
+        if may_answer {
+            serving.read = None;
             state.machine.answer_reads(io.now);
         }
         if may_propose {
@@ -69,28 +100,33 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             if planted(Bug::ReadWithoutQuorum) {
                 return state.machine.answer_reads(io.now);
             }
-            let number = if planted(Bug::ReuseRead) { 0 } else { io.token() };
-            let context = encode(&(number, io.incarnation));
+            let token = io.token();
+            let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
-            serving.read = Some(ReadBatch::Asked { context });
+            serving.read =
+                Some(ReadBatch { context, token, asked: io.now, index: None, confirmed_by: Vec::new() });
         }
     }
 
     /// When the leader may make its next entry, if it has one to make and room for it.
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
-        let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries;
+        let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries
+            && state.applied.index - self.released().index < MAX_UNRELEASED_ENTRIES;
         // Propose nothing while a change of membership is pending. Each entry after a promotion then tells the new
         // voter that the promotion is committed. Rejoining relies on that to find every committed entry.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
 
-    fn start_serving_if_elected(&mut self, io: &HostContext<D>) {
+    pub(super) fn start_serving_if_elected(&mut self, io: &HostContext<D>) {
         let term = self.raft.term();
         if let Lifecycle::Following(state) = &self.lifecycle
             && self.raft.role() == StateRole::Leader
             && state.applied.term == term
+            // One that the marks had stopped may have entries left that its machine no longer knows of.
+            && state.applied.index == self.raft.last_index()
+            && !self.is_refused_by_marks()
         {
             tracing::info!(group = %self.group, term, "leading");
             let serving = Serving {
@@ -102,6 +138,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 order: None,
             };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
+            self.begin_releasing(io);
         }
     }
 
@@ -140,7 +177,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn slowest_follower(&self, io: &HostContext<D>, limit: Duration) -> Option<u64> {
         let serving = self.lifecycle.serving()?;
         // One that this leader has never heard is often its predecessor, which has only just gone down.
-        let is_recent = |id: &ReplicaId| io.now <= *serving.heard.get(id).unwrap_or(&serving.since) + limit;
+        let is_recent = |id: &ReplicaId| io.now <= serving.last_heard(*id) + limit;
         let followers = self.membership()?.members.iter().map(|it| it.id).filter(|&id| id != self.id);
         followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
     }

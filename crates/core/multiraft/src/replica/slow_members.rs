@@ -93,7 +93,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         reached("election: missed the leader by the clock");
         self.raft.forget_leader();
         let is_ahead = self.raft.last_position() > Position { term: rival.log_term, index: rival.index };
-        if is_ahead && self.raft.is_voter() && !self.recovery.is_fenced() && !io.stopping {
+        if is_ahead && self.raft.is_voter() && self.may_campaign(io) {
             self.raft.campaign();
         }
     }

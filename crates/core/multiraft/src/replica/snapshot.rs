@@ -346,6 +346,8 @@ mod tests {
         let header = CheckpointHeader {
             position: Position { term: 1, index: 9 },
             hashes: LogHashes::starting_at(Position::default()),
+            birth: 0,
+            last_removed: None,
             range: IdRange::ALL,
             membership: Membership::default(),
             lineage: crate::disk::Lineage::starting_at(Position::default()),

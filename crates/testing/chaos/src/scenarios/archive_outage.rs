@@ -1,7 +1,8 @@
 //! The archive goes away. Payments must go on, an alarm must rise, and nothing may be missing afterwards.
 //!
 //! Meanwhile the spools outgrow their memory, and nodes die and come back, so what waits for the archive passes through
-//! checkpoints and snapshots.
+//! checkpoints and snapshots. A shard that lacks both a voter and a store must wait, so by then the store is back, and
+//! refuses only the payments.
 
 use std::path::Path;
 
@@ -31,9 +32,16 @@ async fn play(harness: &mut Harness) -> Result<()> {
     std::fs::create_dir(&elsewhere)?;
     harness.fault("put an empty directory in the archive's place, as if it were unmounted");
     exchange(&archive, &elsewhere)?;
-    let outage = during_outage(harness).await;
-    harness.note("restore the archive");
+    let outage = fill_spools(harness).await;
+    let (streams, hidden) = (Path::new("epochs/000000/streams"), harness.cluster.dir().join("hidden"));
+    std::fs::create_dir_all(elsewhere.join(streams))?;
+    std::fs::write(&hidden, "")?;
+    harness.note("restore the archive, with a file in the place of its streams");
+    exchange(&elsewhere.join(streams), &hidden)?;
     exchange(&archive, &elsewhere)?;
+    let outage = if outage.is_ok() { kill_nodes(harness).await } else { outage };
+    harness.note("restore the streams");
+    exchange(&archive.join(streams), &hidden)?;
     outage?;
 
     let seconds = wait_for_alarm(harness, false).await?;
@@ -43,7 +51,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-async fn during_outage(harness: &mut Harness) -> Result<()> {
+async fn fill_spools(harness: &mut Harness) -> Result<()> {
     let seconds = wait_for_alarm(harness, true).await?;
     harness.report.figure("alarm_raised_s", seconds);
     let client = harness.recording_client.clone();
@@ -52,6 +60,10 @@ async fn during_outage(harness: &mut Harness) -> Result<()> {
         let reply = client.ask_until_final(submit(&mint)).await;
         ensure!(reply == RecordedReply::Accepted, "during the outage, a mint was answered {reply:?}");
     }
+    Ok(())
+}
+
+async fn kill_nodes(harness: &mut Harness) -> Result<()> {
     loop {
         let victim = harness.any_node();
         harness.kill(&[victim]);

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, SHARD};
@@ -49,6 +50,36 @@ pub fn old_majority(script: &mut AttackScript) {
     script.keep_asking_status(&nodes[silent..], payment);
 
     restored.iter().zip(newest).for_each(|(&node, backup)| restore(script, node, backup));
+    nodes.iter().for_each(|&node| script.world.start(script.server(node)));
+    script.pay(holders[0]);
+}
+
+/// The backups are newer than the regular marks, so only the mark of a round can show that they are old.
+pub fn last_second(script: &mut AttackScript) {
+    let mut nodes = script.members::<3>();
+    script.world.rng.shuffle(&mut nodes);
+    let (holders, laggard) = ([nodes[0], nodes[1]], nodes[2]);
+    // The directory would otherwise go on with the backups.
+    script.silence_directory();
+    script.world.crash(script.server(laggard));
+    script.pay(holders[0]);
+    script.wait(UNTIL_MARKED);
+    let backups = holders.map(|node| script.back_up(node));
+
+    let mint = script.new_mint();
+    script.ask(holders[0], ClientRequest::Submit(mint.clone()));
+    script.wait_for("the answer", |script| script.world.release_checker.was_told(mint.id()));
+    holders.iter().for_each(|&node| script.world.crash(script.server(node)));
+    let newest = holders.map(|node| script.back_up(node));
+    holders.into_iter().zip(backups).for_each(|(node, backup)| restore(script, node, backup));
+    if script.world.rng.chance(0.3) {
+        script.world.archive.down_until = script.world.event_queue.now() + Duration::from_secs(10);
+    }
+    nodes.iter().for_each(|&node| script.world.start(script.server(node)));
+    script.keep_asking_status(&nodes, mint.id());
+    script.keep_asking_status(&nodes, mint.id());
+
+    holders.into_iter().zip(newest).for_each(|(node, backup)| restore(script, node, backup));
     nodes.iter().for_each(|&node| script.world.start(script.server(node)));
     script.pay(holders[0]);
 }

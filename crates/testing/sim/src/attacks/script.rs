@@ -42,6 +42,11 @@ impl<'a> AttackScript<'a> {
         self.world.finish();
     }
 
+    /// Has rounds take no time, for a script that times other things while a voter is missing.
+    pub fn hasten_rounds(&mut self) {
+        self.world.archive.marks_are_quick_until = Duration::MAX;
+    }
+
     pub fn wait(&mut self, time: Duration) {
         self.world.run_until(self.world.event_queue.now() + time);
     }

@@ -80,7 +80,7 @@ pub fn slow_down_snapshots(mix: &mut Mix) {
 pub fn urgent_snapshot(script: &mut AttackScript) {
     let (leader, laggard) = fall_far_behind(script);
     script.world.mix.bulk_delay = Duration::from_millis(30);
-    script.world.archive.down_until = Duration::ZERO;
+    script.world.archive.refuses_uploads = false;
     script.link_only(&[(leader, laggard)]);
     expect_payment_after_snapshot(script, leader);
 }
@@ -88,7 +88,7 @@ pub fn urgent_snapshot(script: &mut AttackScript) {
 /// A disk that was rolled back can make a second checkpoint at the same index, so a fetch must not outlive its sender.
 pub fn restarted_sender(script: &mut AttackScript) {
     let (leader, laggard) = fall_far_behind(script);
-    script.world.archive.down_until = Duration::ZERO;
+    script.world.archive.refuses_uploads = false;
     script.world.cuts.retain(|cut| cut.only.is_some());
     script.wait_for("a fetch", |script| is_writing(script, laggard));
     let server = script.server(leader);
@@ -104,7 +104,7 @@ fn fall_far_behind(script: &mut AttackScript) -> (NodeId, NodeId) {
     script.silence_directory();
     script.world.cuts.extend(script.world.around(vec![laggard], None));
     script.wait(Duration::from_secs(2));
-    script.world.archive.down_until = Duration::MAX;
+    script.world.archive.refuses_uploads = true;
     (0..250).for_each(|_| _ = script.pay(leader));
     finish_checkpoints(script, leader);
     (leader, laggard)

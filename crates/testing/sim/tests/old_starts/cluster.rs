@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{mem, time::Duration};
 
 use tollgate_multiraft::{
-    FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaStatus, ReplicaTuning, Vouch,
+    FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaStatus, ReplicaTuning, RoundOutcome,
+    RoundRequest, Vouch,
 };
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
@@ -33,11 +34,13 @@ pub enum Input {
     /// Its clock has run on while it was paused.
     Wake(Duration),
     Write(GroupId, String),
+    Read(GroupId),
     Order(GroupChange),
     Vouch,
     AcceptLoss,
     NonMembers(Vec<NodeId>),
     Marks(NodeId, Option<Marks>),
+    RoundOver(Option<RoundOutcome>),
 }
 
 /// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
@@ -57,6 +60,7 @@ pub struct Process {
     pub host: MultiRaft<Words, SimDisk>,
     pub is_paused: bool,
     mark_reads: Vec<NodeId>,
+    round: Option<RoundRequest>,
 }
 
 impl Process {
@@ -86,6 +90,7 @@ impl Process {
             host: host.unwrap(),
             is_paused: false,
             mark_reads: Vec::new(),
+            round: None,
         };
         snapshot.inputs.into_iter().for_each(|input| drop(process.take(input)));
         process
@@ -96,12 +101,17 @@ impl Process {
         match input {
             Input::Message(from, message) => self.host.receive(self.now, from, *message),
             Input::Write(group, word) => self.host.machine_mut(group).unwrap().proposal = Some(word),
+            Input::Read(group) => self.host.machine_mut(group).unwrap().wants_read = true,
             Input::Order(order) => self.host.order(self.now, order),
             Input::Vouch => self.host.vouch(self.now, VOUCH),
             Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
             Input::Wake(after) => self.now += after,
+            Input::RoundOver(outcome) => {
+                self.round = None;
+                self.host.finish_round(self.now, outcome)
+            }
             Input::Turn => {
                 self.now += STEP;
                 self.host.set_slowness(Some(Slowness(1_000)));
@@ -112,6 +122,7 @@ impl Process {
                 }
                 let sent = self.host.poll(self.now).collect();
                 self.mark_reads = self.host.take_mark_reads();
+                self.round = self.round.take().or(self.host.take_round());
                 return sent;
             }
         }
@@ -133,6 +144,7 @@ pub struct Cluster {
     pub is_archive_down: bool,
     /// While they do, no mark can be read either.
     pub do_reads_fail: bool,
+    pub is_one_store_down: bool,
 }
 
 impl Cluster {
@@ -186,6 +198,15 @@ impl Cluster {
                     let marks = self.archive.get(&of).cloned().unwrap_or_default();
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
+                if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round {
+                    let outcome = (!self.is_archive_down && !self.do_reads_fail).then(|| {
+                        self.archive.entry(node(name)).or_default().raise(own.iter());
+                        let mut marks = Marks::default();
+                        marks.raise(nodes.iter().filter_map(|it| self.archive.get(it)).flat_map(Marks::iter));
+                        RoundOutcome { marks, is_from_every_store: !self.is_one_store_down }
+                    });
+                    process.take(Input::RoundOver(outcome));
+                }
                 if process.now.subsec_millis() == 0 && !self.is_archive_down {
                     let marks = process.host.statuses().filter_map(|it| Some((it.group, it.mark?)));
                     self.archive.entry(node(name)).or_default().raise(marks);
@@ -206,6 +227,20 @@ impl Cluster {
 
     pub fn holds(&self, name: Name, group: GroupId, word: &str) -> bool {
         self.processes[name].host.machine(group).is_some_and(|it| it.words.contains(word))
+    }
+
+    /// Whether any process could tell a client of the word.
+    pub fn is_released(&self, group: GroupId, word: &str) -> bool {
+        self.processes.values().filter_map(|it| it.host.machine(group)).any(|it| it.released().contains(word))
+    }
+
+    /// Whether the process answers a read of the shard within three seconds.
+    pub fn reads(&mut self, name: Name) -> bool {
+        let answered = |cluster: &Self| cluster.processes[name].host.machine(SHARD).unwrap().answered_reads;
+        let before = answered(self);
+        self.at(name).take(Input::Read(SHARD));
+        self.run(3.0);
+        answered(self) > before
     }
 
     pub fn commit(&mut self, group: GroupId, word: &str) {

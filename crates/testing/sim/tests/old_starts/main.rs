@@ -5,6 +5,7 @@
 mod cluster;
 mod four_voters;
 mod old_disks;
+mod releasing;
 mod stalls;
 mod twins;
 mod two_histories;

@@ -1,7 +1,7 @@
 //! More disks go back in time than rejoining alone can bear.
 
 use tollgate_known_bug::known_bug;
-use tollgate_multiraft::Phase;
+use tollgate_multiraft::{Hold, Phase};
 use tollgate_topology::ChangeKind;
 
 use crate::LOST;
@@ -113,7 +113,7 @@ fn restore_after(seconds: f32) {
 
 #[test]
 fn disks_that_go_back_by_less_than_a_second_are_noticed() {
-    known_bug("last-second", LOST, || restore_after(0.3));
+    restore_after(0.3);
 }
 
 #[test]
@@ -123,18 +123,19 @@ fn control_the_marks_are_written_first() {
 
 #[test]
 fn disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed() {
-    known_bug("old-disks-in-an-outage", LOST, || {
-        let mut cluster = Cluster::form(&["a", "b", "c"]);
-        cluster.is_archive_down = true;
-        cluster.commit(SHARD, "apple");
-        let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
-        cluster.link_only(&[("a", "b")]);
-        cluster.commit(SHARD, "berry");
-        cluster.run(10.0);
-        backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
-        (cluster.links, cluster.is_archive_down) = (None, false);
-        cluster.assert_no_leader_lacks(SHARD, "berry");
-    });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    cluster.commit(SHARD, "apple");
+    assert!(cluster.is_released(SHARD, "apple"), "every voter has apple");
+    let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "berry");
+    cluster.run(10.0);
+    assert!(!cluster.is_released(SHARD, "berry"), "clients were told of berry, which is about to be lost");
+    backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    (cluster.links, cluster.is_archive_down) = (None, false);
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+    cluster.assert_serves("cherry");
 }
 
 /// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
@@ -218,6 +219,11 @@ fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
     cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
     cluster.in_flight.clear();
     ["d", "e", "f"].into_iter().for_each(|name| cluster.restart(name));
+    // The marks show that the other side may have answered too, so the operator must give its history up.
+    cluster.run(10.0);
+    let is_held = |name| matches!(cluster.status(name).hold, Some(Hold::OtherHistory(_)));
+    assert!(cluster.leader(SHARD).is_none() && ["d", "e", "f"].into_iter().any(is_held));
+    ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
     cluster.assert_serves("berry");
     cluster.assert_no_leader_lacks(SHARD, "apple");
     cluster.start("h", Default::default());

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
-use crate::LOST;
 use crate::cluster::*;
 use crate::words::prefix;
 
@@ -27,7 +26,7 @@ fn revert(is_with_memory: bool) {
 
 #[test]
 fn a_machine_that_is_reverted_with_its_memory_is_noticed_by_a_peer_that_knows_better() {
-    known_bug("reverted-memory", LOST, || revert(true));
+    revert(true);
 }
 
 #[test]
@@ -235,7 +234,7 @@ fn wake_after_a_clone(is_cut_off: bool) {
 
 #[test]
 fn a_vouch_for_a_clone_does_not_fork_the_shard() {
-    known_bug("vouched-twin", LOST, || wake_after_a_clone(true));
+    wake_after_a_clone(true);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The state machine of the scripts: a set of words, sharded by their first letters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_multiraft::StateMachine;
+use tollgate_multiraft::{Release, StateMachine};
 use tollgate_topology::{IdRange, Now};
 
 #[derive(Default)]
@@ -12,7 +12,18 @@ pub struct Words {
     pub proposal: Option<String>,
     /// Set when the words are loaded from a checkpoint or a snapshot.
     pub was_loaded: bool,
+    pub wants_read: bool,
+    pub answered_reads: u32,
+    /// The words that are not known to be released, each with an index that covers it once that is known.
+    unreleased: BTreeMap<String, Option<u64>>,
     capture: Option<Vec<u8>>,
+}
+
+impl Words {
+    #[allow(dead_code, reason = "only some of the tests that share this file use it")]
+    pub fn released(&self) -> BTreeSet<String> {
+        self.words.iter().filter(|&word| !self.unreleased.contains_key(word)).cloned().collect()
+    }
 }
 
 /// Where the words that begin with this letter lie among the IDs.
@@ -32,11 +43,18 @@ pub fn letters(range: IdRange) -> String {
 
 impl StateMachine for Words {
     fn apply(&mut self, _: Now, entry: &[u8], _: bool) {
-        self.words.insert(String::from_utf8(entry.to_vec()).unwrap());
+        let word = String::from_utf8(entry.to_vec()).unwrap();
+        self.unreleased.insert(word.clone(), None);
+        self.words.insert(word);
+    }
+
+    fn release(&mut self, _: Now, progress: Release) {
+        self.unreleased.retain(|_, index| *index.get_or_insert(progress.applied) > progress.released);
     }
 
     fn split(&mut self, at: u32) -> Self {
-        Self { words: self.words.extract_if(.., |word| prefix_of(word) >= at).collect(), ..Self::default() }
+        let words = self.words.extract_if(.., |word| prefix_of(word) >= at).collect();
+        Self { words, unreleased: self.unreleased.clone(), ..Self::default() }
     }
 
     fn lead(&mut self, _: Now, _: bool) {
@@ -52,10 +70,12 @@ impl StateMachine for Words {
     }
 
     fn close_reads(&mut self) -> bool {
-        false
+        std::mem::take(&mut self.wants_read)
     }
 
-    fn answer_reads(&mut self, _: Now) {}
+    fn answer_reads(&mut self, _: Now) {
+        self.answered_reads += 1;
+    }
 
     fn begin_capture(&mut self) {
         self.capture = Some(borsh::to_vec(&self.words).unwrap());
@@ -71,6 +91,7 @@ impl StateMachine for Words {
 
     fn restore_piece(&mut self, piece: &[u8]) {
         (self.words, self.was_loaded) = (borsh::from_slice(piece).unwrap(), true);
+        self.unreleased = self.words.iter().map(|word| (word.clone(), None)).collect();
     }
 
     fn size_bytes(&self) -> u64 {

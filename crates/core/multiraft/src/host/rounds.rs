@@ -1,0 +1,58 @@
+//! The host's one exchange with the archive at a time, which serves the [rounds](crate::replica) of all its leaders.
+
+use tollgate_topology::{Marks, NodeId, Now};
+
+use super::MultiRaft;
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::timeouts::{ROUND_GAP, SHORTCUT_PATIENCE};
+
+/// The caller must durably add `marks` to its node's, and *then* read the marks of `nodes`. It does so in each store.
+#[derive(Debug, Clone, Default)]
+pub struct RoundRequest {
+    pub marks: Marks,
+    pub nodes: Vec<NodeId>,
+    /// If not, the first store that finishes is likely to be enough.
+    pub needs_every_store: bool,
+}
+
+#[derive(Debug, Clone)]
+pub struct RoundOutcome {
+    /// All that was read, in the stores that finished.
+    pub marks: Marks,
+    pub is_from_every_store: bool,
+}
+
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
+    pub(super) fn round_due(&self) -> Option<Now> {
+        let earliest = self.next_round?;
+        Some(self.replicas.values().filter_map(|replica| replica.round_due()).min()?.max(earliest))
+    }
+
+    /// Call it after each poll. A request must be answered by one call of [`Self::finish_round`].
+    pub fn take_round(&mut self) -> Option<RoundRequest> {
+        let now = self.io.now;
+        self.round_due().filter(|&due| due <= now)?;
+        let mut request = RoundRequest::default();
+        for replica in self.replicas.values_mut() {
+            // One that would soon want a round of its own takes part in this one.
+            if replica.round_due().is_some_and(|due| due <= now + SHORTCUT_PATIENCE) {
+                let (mark, nodes, is_lacked) = replica.begin_round(&mut self.io);
+                request.marks.raise(mark.map(|mark| (replica.group, mark)));
+                request.nodes.extend(nodes);
+                request.needs_every_store |= is_lacked;
+            }
+        }
+        request.nodes.sort_unstable();
+        request.nodes.dedup();
+        (self.next_round, self.round_began) = (None, now);
+        Some(request)
+    }
+
+    /// `None` if no store has finished.
+    pub fn finish_round(&mut self, now: Now, outcome: Option<RoundOutcome>) {
+        self.io.now = now;
+        assert!(self.next_round.replace(self.round_began + ROUND_GAP).is_none(), "a round ends once");
+        self.replicas.values_mut().for_each(|replica| replica.finish_round(&self.io, outcome.as_ref()));
+    }
+}

@@ -1,0 +1,411 @@
+//! Releasing entries: when anybody may be told of them.
+//!
+//! A committed entry may be on two disks only, and both may go back in time. Or one of them may have a twin that never hears
+//! of it. So answers wait until their entry is *released*, which a leader brings about in one of two ways.
+//!
+//! - In a **round** it writes its [mark](Mark) to the archive, and *then* reads those of the members. The round passes if its
+//!   log contains them all. Of two leaders with different histories, the one that reads last sees the other's mark.
+//! - By the **shortcut**, every voter has acknowledged the entry. That alone does not show that an earlier term's released
+//!   entries are still there, so it counts only after a round in this term and with these voters, unless the leader
+//!   [inherits](super::inherit) the right.
+//!
+//! Two rounds must meet. So one that only some of the archive's stores have answered counts only once every voter has the
+//! marked entry. And a group changes its members only after a round has covered the last change.
+//!
+//! A read needs every voter's confirmation and the right to the shortcut, or else a reading of the marks that began after it.
+//!
+//! A leader that meets a mark which it lacks stops serving. It stays Raft's leader, since an election would only put new marks
+//! above those of the true history.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::StateRole;
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{Mark, Membership, NodeId, Now, Position, ReplicaId};
+
+use super::{HashedPosition, MarkCheck, Replica};
+use crate::disk::Disk;
+use crate::io::HostContext;
+use crate::timeouts::{
+    ALIVE_FOR, READ_MARKS_AGAIN_AFTER, REPORT_REFUSAL_AFTER, RETRY_MARKS_AFTER, ROUND_HUNG_AFTER,
+    ROUND_IS_FRESH_FOR, SHORTCUT_PATIENCE, STALLED_AFTER, VOTER_MISSING_AFTER,
+};
+use crate::{Release, RoundOutcome, StateMachine};
+
+/// A leader proposes nothing while this many entries are applied and not released. Each replica keeps a hash for each.
+pub(super) const MAX_UNRELEASED_ENTRIES: u64 = 1024;
+/// A follower remembers this many released entries that it has yet to apply.
+const MAX_ANNOUNCED: usize = 4;
+
+/// Why a leader has for some time been unable to answer.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Hold {
+    /// Its rounds fail. It could do without them if it had the `missing` voters, unless there are none.
+    Archive { missing: Vec<NodeId> },
+    /// The archive has this mark, and the leader's log does not.
+    OtherHistory(Mark),
+}
+
+/// What a leader knows towards releasing its entries. It ends with the term.
+pub(super) struct Releaser {
+    term: u64,
+    /// The highest index that a round of this term has covered.
+    checked: u64,
+    /// The shortcut needs a round that covers this index.
+    shortcut_from: u64,
+    inherits: Inherits,
+    /// A term's first round only reads. The loser of a fork then adds no mark that would stop the winner.
+    has_read_marks: bool,
+    round: Option<Round>,
+    /// The index of a round that passed in only some stores, and waits for every voter.
+    half_checked: Option<u64>,
+    /// The token of the last round that found no mark against this log.
+    last_clear: u64,
+    last_ended: Now,
+    last_passed: Option<Now>,
+    has_failed: bool,
+    /// A change of the group waits for a fresh round.
+    is_round_wanted: bool,
+    /// An applied index that is not released, and since when. The next field is the same for one that a voter lacks.
+    unreleased: Option<(u64, Now)>,
+    lacked: Option<(u64, Now)>,
+    /// A mark that this log lacks, and since when there has been one.
+    refusal: Option<(Mark, Now)>,
+}
+
+#[derive(PartialEq, Eq)]
+enum Inherits {
+    No,
+    IfAllTestify,
+    Yes,
+}
+
+struct Round {
+    token: u64,
+    began: Now,
+    /// `None` if the round only reads.
+    written: Option<u64>,
+    /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
+    read: Option<(Vec<Mark>, bool)>,
+}
+
+/// The released entries that a leader has named, and that this follower has yet to apply.
+#[derive(Default)]
+pub(super) struct Announced(VecDeque<HashedPosition>);
+
+impl Releaser {
+    /// For a leader that has just applied the first entry of its term.
+    pub fn new(now: Now, applied: Position) -> Self {
+        Self {
+            term: applied.term,
+            checked: 0,
+            shortcut_from: applied.index,
+            inherits: Inherits::No,
+            has_read_marks: false,
+            round: None,
+            half_checked: None,
+            last_clear: 0,
+            last_ended: now,
+            last_passed: None,
+            has_failed: false,
+            is_round_wanted: false,
+            unreleased: None,
+            lacked: None,
+            refusal: None,
+        }
+    }
+
+    fn may_take_shortcut(&self) -> bool {
+        self.checked >= self.shortcut_from
+            || self.inherits == Inherits::Yes
+            || planted(Bug::ShortcutWithoutRound)
+    }
+}
+
+/// Keeps the oldest applied index that is beyond `reached`, with the time at which it was first seen to be.
+fn track(oldest: &mut Option<(u64, Now)>, reached: u64, applied: u64, now: Now) {
+    *oldest = oldest.filter(|&(index, _)| index > reached).or((applied > reached).then_some((applied, now)));
+}
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    fn holds_answers(&self) -> bool {
+        self.state().is_some_and(|state| state.machine.holds_answers())
+    }
+
+    pub(super) fn begin_releasing(&mut self, io: &HostContext<D>) {
+        let applied = self.state().filter(|_| self.holds_answers()).map(|state| state.applied);
+        self.take_announced();
+        let inherits = if self.follows_a_released_term() { Inherits::IfAllTestify } else { Inherits::No };
+        self.releaser = applied.map(|applied| Releaser { inherits, ..Releaser::new(io.now, applied) });
+    }
+
+    fn releaser(&self) -> Option<&Releaser> {
+        let leads = self.raft.role() == StateRole::Leader && self.is_active();
+        self.releaser.as_ref().filter(|it| leads && it.term == self.raft.term())
+    }
+
+    pub(super) fn is_refused_by_marks(&self) -> bool {
+        self.releaser().is_some_and(|it| it.refusal.is_some())
+    }
+
+    pub(super) fn other_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        self.membership().into_iter().flat_map(Membership::voters).filter(|&id| id != self.id)
+    }
+
+    /// The last applied index that the present start of every voter has acknowledged.
+    fn stored_by_all(&self) -> u64 {
+        let matched = self.other_voters().map(|id| self.raft.matched(id));
+        match planted(Bug::ReleaseOnMajority) {
+            true => self.raft.applied_index(),
+            false => matched.fold(self.raft.applied_index(), u64::min),
+        }
+    }
+
+    /// Takes away the shortcut until a round has met the new voters. A voter that is dropped with no successor could still
+    /// elect a leader under the old membership, with one that forgets the change, so that round must reach further.
+    pub(super) fn note_new_voters(&mut self, is_dropped: bool) {
+        let from = self.state().map_or(0, |state| state.applied.index) + u64::from(is_dropped);
+        if let Some(releaser) = &mut self.releaser {
+            (releaser.shortcut_from, releaser.half_checked, releaser.inherits) = (from, None, Inherits::No);
+            releaser.round.iter_mut().for_each(|round| round.written = None);
+        }
+    }
+
+    /// Releases what can be released now, and tells the machine.
+    pub(super) fn poll_release(&mut self, io: &mut HostContext<D>) {
+        if self.releaser().is_none() {
+            self.releaser = None;
+        }
+        self.judge_round(io);
+        let (applied, everywhere) = (self.raft.applied_index(), self.stored_by_all());
+        let mut released = self.released().index;
+        let is_heir = |it: &Releaser| it.inherits == Inherits::IfAllTestify && self.has_every_witness();
+        let is_heir = self.releaser.as_ref().is_some_and(is_heir);
+        if let Some(releaser) = &mut self.releaser {
+            if is_heir {
+                reached("held: a leader inherited the shortcut");
+                releaser.inherits = Inherits::Yes;
+            }
+            if let Some(index) = releaser.half_checked.take_if(|index| *index <= everywhere) {
+                reached("held: every voter made up for a store");
+                releaser.has_failed = false;
+                (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
+            }
+            let by_shortcut = if releaser.may_take_shortcut() { everywhere } else { 0 };
+            released = released.max(releaser.checked).max(by_shortcut);
+            track(&mut releaser.unreleased, released, applied, io.now);
+            track(&mut releaser.lacked, everywhere, applied, io.now);
+        }
+        self.note_released(released);
+        self.take_announced();
+        self.tell_machine(io);
+    }
+
+    fn take_announced(&mut self) {
+        let applied = self.raft.applied_index();
+        while let Some((position, hash)) = self.announced.0.pop_front_if(|it| it.0.index <= applied) {
+            // Twins may have led one term, so the position alone could name another entry.
+            if self.hash_at(position.index) == Some(hash) {
+                self.note_released(position.index);
+            }
+        }
+    }
+
+    pub(super) fn tell_machine(&mut self, io: &HostContext<D>) {
+        if !self.holds_answers() {
+            self.note_released(u64::MAX);
+        }
+        let (released, is_stalled) = (self.released().index, self.is_stalled(io.now));
+        if let Some(state) = self.state_mut() {
+            state.machine.release(io.now, Release { applied: state.applied.index, released, is_stalled });
+        }
+    }
+
+    /// What a leader tells its followers with each append and heartbeat.
+    pub(super) fn released_to_announce(&self) -> Option<HashedPosition> {
+        let released = self.releaser().map(|_| self.released())?;
+        Some((released, self.hash_at(released.index)?))
+    }
+
+    pub fn hear_of_release(&mut self, released: HashedPosition) {
+        let known = self.announced.0.back().map_or(self.released(), |last| last.0);
+        if released.0 > known {
+            // The oldest stay, or a follower that is always behind would reach none.
+            self.announced.0.truncate(MAX_ANNOUNCED - 1);
+            self.announced.0.push_back(released);
+        }
+    }
+
+    /// Whether a batch of reads that a majority has confirmed may be answered.
+    pub(super) fn may_answer_reads(&self, token: u64, confirmed_by: &[ReplicaId]) -> bool {
+        let Some(releaser) = &self.releaser else { return true };
+        let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
+        (is_unanimous && releaser.may_take_shortcut())
+            || releaser.last_clear > token
+            || planted(Bug::ReadWithoutRound)
+    }
+
+    /// When this leader stops waiting for its slowest voter, unless it hears from it first.
+    fn voter_missing_from(&self) -> Option<Now> {
+        let serving = self.lifecycle.serving()?;
+        let silent = self.other_voters().map(|id| serving.last_heard(id) + VOTER_MISSING_AFTER);
+        silent.chain(self.releaser()?.lacked.map(|(_, since)| since + SHORTCUT_PATIENCE)).min()
+    }
+
+    /// When this leader wants a round, if it does and has none under way.
+    pub fn round_due(&self) -> Option<Now> {
+        let releaser = self.releaser().filter(|it| it.round.is_none())?;
+        let Some(serving) = self.lifecycle.serving() else {
+            return Some(releaser.last_ended + READ_MARKS_AGAIN_AFTER);
+        };
+        let heard = self.other_voters().map(|id| serving.last_heard(id)).min();
+        let late = self.voter_missing_from().filter(|_| releaser.may_take_shortcut()).unwrap_or(Now::ZERO);
+        let read = serving.read_asked().filter(|&(token, _)| token > releaser.last_clear);
+        let is_unchecked = releaser.checked < releaser.shortcut_from.min(self.raft.applied_index());
+        let due = [
+            (is_unchecked || releaser.is_round_wanted).then_some(Now::ZERO),
+            releaser.unreleased.map(|_| late),
+            read.map(|(_, asked)| late.min(asked + SHORTCUT_PATIENCE)),
+            // An idle leader should notice too that the missing voter has gone on with a twin.
+            heard.map(|heard| (heard + ALIVE_FOR).max(releaser.last_ended + READ_MARKS_AGAIN_AFTER)),
+        ];
+        let due = due.into_iter().flatten().min()?;
+        Some(if releaser.has_failed { due.max(releaser.last_ended + RETRY_MARKS_AFTER) } else { due })
+    }
+
+    /// Returns the mark to write, the nodes whose marks are to be read, and whether some voter is missing.
+    pub fn begin_round(&mut self, io: &mut HostContext<D>) -> (Option<Mark>, Vec<NodeId>, bool) {
+        let (mark, is_lacked) = (self.mark(io), self.voter_missing_from().is_some_and(|from| from <= io.now));
+        let state = self.state().expect("it leads");
+        // A fork that began before the last change may have its marks with the node that left.
+        let nodes = state.membership.nodes().chain(state.last_removed).collect();
+        // A term's first entry may have been committed under the members from before a change. A mark would bind the group to
+        // an entry that too few of the present ones hold.
+        let has_it = |id| id == self.id || self.raft.matched(id) >= state.applied.index;
+        let is_held =
+            state.membership.has_quorum(|node| state.membership.on(node).is_some_and(|it| has_it(it.id)));
+        let releaser = self.releaser.as_mut().expect("it wanted a round");
+        let mark = mark.filter(|_| releaser.has_read_marks && (is_held || releaser.checked > 0));
+        let written = mark.map(|mark| mark.position.index);
+        releaser.round = Some(Round { token: io.token(), began: io.now, written, read: None });
+        releaser.is_round_wanted &= written.is_none();
+        (mark.filter(|_| !planted(Bug::RoundWithoutWrite)), nodes, is_lacked && written.is_some())
+    }
+
+    /// `None` if no store has answered. A replica that has no part in the host's round ignores this.
+    pub fn finish_round(&mut self, io: &HostContext<D>, outcome: Option<&RoundOutcome>) {
+        let Some(releaser) = &mut self.releaser else { return };
+        let Some(round) = releaser.round.as_mut().filter(|round| round.read.is_none()) else { return };
+        match outcome {
+            Some(RoundOutcome { marks, is_from_every_store }) => {
+                let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
+                round.read = Some((marks.collect(), *is_from_every_store || planted(Bug::RoundInOneStore)));
+            }
+            None => {
+                reached("held: a round failed");
+                (releaser.round, releaser.has_failed, releaser.last_ended) = (None, true, io.now);
+            }
+        }
+    }
+
+    fn judge_round(&mut self, io: &mut HostContext<D>) {
+        let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
+        let Some(&Round { token, written, read: Some((ref marks, is_from_every_store)), .. }) = round else {
+            return;
+        };
+        let (mut lacked, mut is_pending) = (None, false);
+        for mark in marks {
+            match self.check_mark(mark) {
+                MarkCheck::Contains | MarkCheck::TooOld => {}
+                // A follower may apply an entry before its leader has synced it.
+                MarkCheck::Behind if self.raft.has_entry(mark.position) => is_pending = true,
+                MarkCheck::Behind | MarkCheck::Contradicts => lacked = lacked.max(Some(*mark)),
+            }
+        }
+        if is_pending && lacked.is_none() {
+            return;
+        }
+        let everywhere = self.stored_by_all();
+        let releaser = self.releaser.as_mut().expect("it has a round");
+        (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
+        if let Some(mark) = lacked {
+            return self.refuse(io, mark);
+        }
+        (releaser.last_clear, releaser.has_read_marks, releaser.refusal) = (token, true, None);
+        match written {
+            Some(index) if is_from_every_store => {
+                reached("held: a round passed");
+                (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
+            }
+            Some(index) => {
+                releaser.half_checked = releaser.half_checked.filter(|_| index > everywhere).or(Some(index));
+                releaser.has_failed = index > everywhere;
+            }
+            None => {}
+        }
+    }
+
+    fn refuse(&mut self, io: &mut HostContext<D>, mark: Mark) {
+        reached("held: a leader met a mark that it lacks");
+        let releaser = self.releaser.as_mut().expect("it made a round");
+        let since = releaser.refusal.map_or(io.now, |(_, since)| since);
+        *releaser = Releaser {
+            refusal: Some((mark, since)),
+            ..Releaser::new(io.now, Position { term: releaser.term, index: u64::MAX })
+        };
+        self.stop_serving(io);
+        // A leader that has merely been deposed finds that out sooner.
+        let is_lasting = io.now >= since + REPORT_REFUSAL_AFTER;
+        if is_lasting && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
+            tracing::warn!(group = %self.group, ?mark, "overriding the marks on the operator's word");
+            self.excuse_marks(io, mark.position);
+        }
+    }
+
+    /// Whether a round of this term covers the last change of members, as the next one requires. If not, it asks for one.
+    pub(super) fn may_change_members(&mut self, io: &HostContext<D>) -> bool {
+        self.has_round_within(io, Duration::MAX)
+    }
+
+    /// The same, for a step that ends the right to the shortcut. In an outage of the archive it would stop the shard, so the
+    /// round must have passed just now.
+    pub(super) fn has_fresh_round(&mut self, io: &HostContext<D>) -> bool {
+        self.has_round_within(io, ROUND_IS_FRESH_FOR)
+    }
+
+    fn has_round_within(&mut self, io: &HostContext<D>, age: Duration) -> bool {
+        let changed_at = self.membership().map_or(0, |members| members.made_by.index);
+        let Some(releaser) = &mut self.releaser else { return true };
+        let is_fresh = releaser.last_passed.is_some_and(|passed| io.now - passed <= age)
+            && releaser.checked >= changed_at;
+        releaser.is_round_wanted = !is_fresh && releaser.round.is_none();
+        is_fresh
+    }
+
+    pub(super) fn is_in_round(&self) -> bool {
+        self.releaser().is_some_and(|it| it.round.is_some() || (it.is_round_wanted && !it.has_failed))
+    }
+
+    fn is_stalled(&self, now: Now) -> bool {
+        let (Some(releaser), Some(serving)) = (self.releaser(), self.lifecycle.serving()) else {
+            return false;
+        };
+        let is_hung = releaser.round.as_ref().is_some_and(|round| now >= round.began + ROUND_HUNG_AFTER);
+        let waits = releaser.unreleased.into_iter().chain(serving.read_asked());
+        (releaser.has_failed || is_hung) && waits.into_iter().any(|(_, since)| now >= since + STALLED_AFTER)
+    }
+
+    pub(super) fn hold(&self, now: Now) -> Option<Hold> {
+        let releaser = self.releaser()?;
+        if let Some((mark, since)) = releaser.refusal {
+            return (now >= since + REPORT_REFUSAL_AFTER).then_some(Hold::OtherHistory(mark));
+        }
+        let serving = self.lifecycle.serving().filter(|_| self.is_stalled(now))?;
+        let oldest = releaser.unreleased.map_or(0, |(index, _)| index);
+        let is_missing =
+            |&id: &ReplicaId| self.raft.matched(id) < oldest || !serving.heard_within(id, now, ALIVE_FOR);
+        let missing = self.other_voters().filter(is_missing).map(|id| id.node).collect();
+        Some(Hold::Archive { missing })
+    }
+}
