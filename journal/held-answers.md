@@ -139,4 +139,8 @@ Each of these demanded an answer that the rule must withhold or delay.
 | The attack `revival-in-the-dark` | That its moves end before the planner undoes one, beside the same slow archive. | The same. Its rounds take no time. |
 | `true_replicas_that_have_stopped_serve_again_after_a_restart` | The true replicas serve after a restart, although the revived side has answered too. | They first refuse, and serve once that loss is accepted. |
 
+Two tests now fail, and are unchanged but for being marked as [a known bug](bug-claims-on-a-slow-archive.md). Some of their seeds draw an archive whose rounds take about a second.
+A claim then lasted 10.6 s in `claims_end_when_a_node_dies_among_starved_ones` (seed 5), and 13.1 s in `claims_end_when_a_majority_includes_one_very_slow_follower` (seed 6). Leaving out a term's first read did not cure that.
+Two new tests, whose names end in `a_sound_archive`, have the same seeds and limit, and rounds of at most 150 ms. They pass. But with rounds that take no time, seed 0 among starved nodes took 11.1 s, and we have not found why.
+
 The ledger's tests also tell their shard that its entries are released, as its replica would.
