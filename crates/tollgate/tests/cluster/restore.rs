@@ -1,10 +1,13 @@
 //! The cold restore, step by step as docs/deployment.md has it.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use tollgate_admin::Audit;
 use tollgate_archive::Depth;
 use tollgate_client::PaymentState;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
+use tollgate_known_bug::known_bug_async;
+use tollgate_local::Spec;
 use tollgate_payment::{Draft, Expiry, Input, SignedPayment};
 
 use crate::archive::{copy, spec, tables};
@@ -26,12 +29,15 @@ impl TestCluster {
         }
     }
 
-    /// The command fails while a node is loading, and is then repeated.
     async fn start_and_accept_loss(&mut self) {
         self.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
-        let endpoints = self.local.endpoints().join(",");
+        self.accept_loss(&self.local.endpoints().join(",")).await;
+    }
+
+    /// The command fails while a node is loading, and is then repeated.
+    async fn accept_loss(&self, endpoints: &str) {
         let vouch = async || {
-            let arguments = ["vouch", "--here", "--accept-risk", "--accept-loss", "--endpoints", &endpoints];
+            let arguments = ["vouch", "--here", "--accept-risk", "--accept-loss", "--endpoints", endpoints];
             self.local.command().args(arguments).output().unwrap().status.success().then_some(())
         };
         eventually("the vouch", vouch).await;
@@ -118,14 +124,13 @@ async fn a_restored_cluster_replays_payments_and_splits_through_crashes_and_arch
     assert_eq!(cluster.audit().await.unbacked, 0);
 }
 
-#[tokio::test]
-async fn an_archived_payment_outlives_a_parent_that_was_not_archived() {
+/// Returns the restored cluster, a parent that is lost, its child that is not, and a reader that was given both.
+async fn restore_without_a_parent() -> (TestCluster, [SignedPayment; 2], FeedReader) {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let shards = cluster.shards().await;
     cluster.back_up().await;
     let parent = cluster.sign(&with_home(&shards[0], Draft::mint(0, vec![to(&cluster.alice, 10); 2])));
-    let [spent, unspent]: [Input; 2] = [0, 1].map(|index| parent.payment().spend(index));
-    let child = cluster.sign(&with_home(&shards[1], cluster.draft(&[spent])));
+    let child = cluster.sign(&with_home(&shards[1], cluster.draft(&[parent.payment().spend(0)])));
     cluster.accept_all(&[parent.clone(), child.clone()]).await;
     cluster.wait_until_archived().await;
     let mut reader = cluster.reader(FeedCursor::default());
@@ -139,10 +144,30 @@ async fn an_archived_payment_outlives_a_parent_that_was_not_archived() {
         _ = fs::remove_file(stream.join("watermark"));
     }
     cluster.restore().await;
+    (cluster, [parent, child], reader)
+}
+
+/// The audit of a ledger whose replicas have all replayed the archive.
+async fn audit_after_the_replay(cluster: &TestCluster) -> Audit {
+    let is_whole = |it: &Audit| it.absent.is_empty() && it.claims == 0 && it.problems.len() <= 1;
+    cluster.admin(0).audit_until(PATIENCE, is_whole).await.unwrap()
+}
+
+#[tokio::test]
+async fn an_archived_payment_outlives_a_parent_that_was_not_archived() {
+    let (cluster, [parent, child], mut reader) = restore_without_a_parent().await;
+    let [spent, unspent]: [Input; 2] = [0, 1].map(|index| parent.payment().spend(index));
     cluster.assert_accepted(std::slice::from_ref(&child)).await;
     cluster.assert_spent(&[spent]).await;
-    let audit = cluster.audit().await;
+    let audit = audit_after_the_replay(&cluster).await;
     assert_eq!((audit.minted, audit.unbacked, audit.unspent), (0, 10, 10));
+    assert!(matches!(&audit.problems[..], [only] if only.contains("10 more than was minted")), "{audit:?}");
+    for format in [&[][..], &["--json"]] {
+        let arguments = ["audit", "--wait", "0s", "--endpoints", &cluster.local.node(0).endpoint()];
+        let output = cluster.local.command().args(arguments).args(format).output().unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(!output.status.success() && !text.contains("The books balance"), "{text}");
+    }
 
     cluster.accept_all(&[parent, child]).await;
     cluster.assert_spent(&[spent]).await;
@@ -152,4 +177,74 @@ async fn an_archived_payment_outlives_a_parent_that_was_not_archived() {
     // This reader was given a payment that has been lost, and would pass over the one that has taken its place.
     let read = read_to_now(&mut reader).await;
     assert!(matches!(read, Err(FeedError::RolledBack(_))), "{read:?}");
+}
+
+#[tokio::test]
+async fn a_restore_creates_no_money() {
+    let (cluster, ..) = restore_without_a_parent().await;
+    let audit = audit_after_the_replay(&cluster).await;
+    known_bug_async("restore-creates-money", "more than was minted", async {
+        assert!(audit.unspent <= audit.minted, "the ledger holds more than was minted");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive() {
+    let mut cluster = TestCluster::start_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
+    let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
+    let kept = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
+    let restored = 1 - kept;
+    let [home, of_coin] = [kept, restored]
+        .map(|node| status.shards.iter().find(|it| it.voters == [status.nodes[node].id]).unwrap());
+    let coin = cluster.coin_on(of_coin, &cluster.alice).await;
+    cluster.local.node_mut(kept).set("archive_interval_s", 3600);
+    cluster.back_up().await;
+
+    // A leader's first upload comes at once, and should not take the payment with it.
+    for _ in 0..2 {
+        cluster.coin_on(home, &cluster.alice).await;
+    }
+    let [first, rival] = [home, of_coin].map(|it| cluster.sign(&with_home(it, cluster.draft(&[coin]))));
+    cluster.via(kept).submit(&first).await.unwrap();
+
+    let node = cluster.local.node_mut(restored);
+    node.kill();
+    fs::remove_dir_all(node.data_dir()).unwrap();
+    copy(&node.dir().join("backup"), &node.data_dir());
+    node.start().unwrap();
+    cluster.accept_loss(&cluster.local.node(restored).endpoint()).await;
+    let has_begun =
+        async || cluster.local.node(restored).log_tail(1_000).contains("replaying the archive").then_some(());
+    eventually("a replay", has_begun).await;
+    let answer = cluster.via(restored).with_deadline(Duration::from_secs(5)).submit(&rival).await;
+    assert!(answer.is_err(), "the coin was spent twice");
+
+    cluster.local.node_mut(kept).set("archive_interval_s", 0.2);
+    cluster.local.node_mut(kept).restart().unwrap();
+    cluster.assert_spent(&[coin]).await;
+    cluster.assert_accepted(&[first]).await;
+    cluster.audit().await;
+}
+
+#[tokio::test]
+async fn a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+    let [first, rival] = [1, 0].map(|home| cluster.sign(&with_home(&shards[home], cluster.draft(&[coin]))));
+    cluster.via(0).submit(&first).await.unwrap();
+    cluster.wait_until_archived().await;
+    cluster.put_backups_in_place();
+    for store in cluster.local.archive_dirs() {
+        fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
+    }
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+    let answer = cluster.via(0).submit(&rival).await;
+    known_bug_async("restore-without-marks", "spent twice", async {
+        assert!(answer.is_err(), "the coin was spent twice");
+    })
+    .await;
 }
