@@ -233,28 +233,22 @@ pub struct AuditArgs {
 
 pub async fn audit(args: AuditArgs) -> Result<()> {
     let audit = connect(&args.connect).await?.audit_when_quiet(args.wait).await?;
-    let Audit { minted, redeemed, unbacked, unspent, coins, claims, shards, replicas, absent, problems } =
-        &audit;
+    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, absent, problems, .. } = &audit;
     if args.json {
         print_json(&audit)?;
     } else {
         println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
         println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
-        if *unbacked > 0 {
-            println!(
-                "UNBACKED: the ledger holds {unbacked} more than was minted, from payments that a restore has lost"
-            );
-        }
         absent.iter().for_each(|node| {
             println!("NOT CHECKED: replicas on {node}, which did not report or have yet to catch up")
         });
         if problems.is_empty() {
             let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
-            let but = if *unbacked > 0 { " but for that" } else { "" };
-            println!("The books balance{but}, no claim is left, and {which} agree.");
+            println!("The books balance, no claim is left, and {which} agree.");
         }
     }
+    ensure!(audit.unbacked == 0, "the audit failed: a restore has left more money than was minted");
     ensure!(
         problems.is_empty(),
         "the audit failed; it needs a leader and a majority of each shard, and no payments under way"

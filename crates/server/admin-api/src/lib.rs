@@ -67,7 +67,8 @@ pub struct Audit {
     pub minted: u128,
     #[serde(with = "as_text")]
     pub redeemed: u128,
-    /// What archived payments have spent of parents that a restore has lost. The ledger holds that much more than was minted.
+    /// What archived payments have spent of parents that a restore has lost. The ledger holds that much more than was minted,
+    /// and the audit fails unless this is zero.
     #[serde(with = "as_text")]
     pub unbacked: u128,
     #[serde(with = "as_text")]

@@ -100,6 +100,10 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
     if claims > 0 {
         audit.problems.push(format!("{claims} claims are left"));
     }
+    if unbacked > 0 {
+        let cause = "archived payments have spent outputs of payments that a restore has lost";
+        audit.problems.push(format!("the ledger holds {unbacked} more than was minted: {cause}"));
+    }
     if minted + unbacked != redeemed + unspent {
         let and_unbacked = if unbacked > 0 { format!(" and unbacked {unbacked}") } else { String::new() };
         audit
@@ -158,6 +162,8 @@ mod tests {
         assert!(problems(|it| (it[0].1[1].1, it[0].1[2].1) = (None, None)).contains("came from n2, n3"));
         assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().audit.digest = 8).contains("but n2 has"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.unspent += 1)).contains("is not unspent"));
+        let create_money = |books: &mut Books| (books.unspent, books.unbacked) = (books.unspent + 5, 5);
+        assert!(problems(|it| on_every_replica(&mut it[1], create_money)).contains("5 more than was minted"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.claims = 2)).contains("2 claims"));
         assert!(
             problems(|it| on_every_replica(&mut it[1], |it| it.range.last -= 1)).contains("cover every ID")
