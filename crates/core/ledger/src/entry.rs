@@ -22,6 +22,7 @@ const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
 const REPLAY_SPEND: u64 = 23;
 const REPLAY_END: u64 = 24;
+const REPLAY_RESUME: u64 = 25;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -135,7 +136,8 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         })),
         REPLAY_WATERMARK => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(from.number()))),
         REPLAY_SPEND => Write::Replay(ReplayStep::Spend(from.input())),
-        REPLAY_END => Write::Replay(ReplayStep::End(Timestamp(from.number()))),
+        REPLAY_RESUME => Write::Replay(ReplayStep::Resume(Timestamp(from.number()))),
+        REPLAY_END => Write::Replay(ReplayStep::End),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
     }
 }
@@ -161,7 +163,8 @@ impl ReplayStep {
             }
             Self::ExpectSplit(split) => &[REPLAY_SPLIT, split.at.into(), split.watermark],
             Self::RaiseWatermark(watermark) => &[REPLAY_WATERMARK, watermark.0],
-            Self::End(time) => &[REPLAY_END, time.0],
+            Self::Resume(time) => &[REPLAY_RESUME, time.0],
+            Self::End => &[REPLAY_END],
         };
         numbers.iter().for_each(|&number| to.number(number));
     }
@@ -220,7 +223,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..13, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..14, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -244,7 +247,8 @@ mod tests {
                 }
                 9 => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(time_us))),
                 10 => Write::Replay(ReplayStep::Spend(input)),
-                11 => Write::Replay(ReplayStep::End(Timestamp(time_us))),
+                11 => Write::Replay(ReplayStep::Resume(Timestamp(time_us))),
+                12 => Write::Replay(ReplayStep::End),
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

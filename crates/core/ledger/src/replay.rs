@@ -8,7 +8,10 @@
 //! 2. **Every stream,** for the payments that spent its coins from another home. Those whose claims it still has are
 //!    settled in the usual way, once it and their homes serve again.
 //!
-//! The ledger time stands still meanwhile. All progress is in [the replicated state](crate::ReplayStep) but that of the
+//! Such a payment may still be in its home's spool, so the second pass reads each stream up to [the present](Present). Two
+//! shards may wait for each other in this way, so each keeps time and uploads again once its first pass is over.
+//!
+//! All progress is in [the replicated state](crate::ReplayStep) but that of the
 //! second pass, which a new leader begins again. Like an upload, each read is handed out, and its outcome comes later.
 
 use std::time::Duration;
@@ -37,8 +40,33 @@ pub enum ReplayRead {
     /// Read the segment at the front of this spool, and [compare](ReplayOutcome::of_segment) the two.
     Own(Upload),
     /// Find the [coins of `range`](spent_from_elsewhere) that payments later than `since` have spent. The streams are read
-    /// from the `unread` cursors, and at first from the archive's roots.
-    Spends { range: IdRange, since: Timestamp, unread: Option<Vec<StreamCursor>> },
+    /// from `unread`, and at first from the archive's roots. Each stays unread until it has reached the `present`.
+    Spends { range: IdRange, since: Timestamp, present: Present, unread: Option<Vec<StreamRead>> },
+}
+
+/// How far a stream has been read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct StreamRead {
+    pub cursor: StreamCursor,
+    /// That of the last segment, or zero.
+    pub watermark: Timestamp,
+}
+
+/// A time that is later than the history which the shard has lost.
+#[derive(Debug, Clone, Copy)]
+pub struct Present {
+    clock: Timestamp,
+    /// The ledger time at which the shard's own stream went on. After a long outage it is far behind the clock, as is that
+    /// of the other restored shards.
+    resumed_at: Timestamp,
+}
+
+impl Present {
+    /// Whether a stream with this watermark holds all that its shard had accepted before the present. One that `is_idle`
+    /// had an empty spool, while a segment may be the first of a backlog.
+    pub fn is_reached(self, watermark: Timestamp, is_idle: bool) -> bool {
+        watermark >= self.clock || (is_idle && watermark >= self.resumed_at)
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -48,7 +76,7 @@ pub enum ReplayOutcome {
     /// There is no next segment. This is the stream's watermark while idle, or zero.
     StreamEnded(Timestamp),
     /// Some of the spent coins, and where the reading must go on.
-    Spends { spent: Vec<Input>, unread: Vec<StreamCursor> },
+    Spends { spent: Vec<Input>, unread: Vec<StreamRead> },
     /// Whoever made the attempt raises the alarm.
     Failed,
 }
@@ -101,7 +129,8 @@ pub(crate) struct Replayer {
 enum Pass {
     #[default]
     OwnStream,
-    Spends(Option<Vec<StreamCursor>>),
+    OwnStreamRead,
+    Spends(Present, Option<Vec<StreamRead>>),
     Done,
 }
 
@@ -112,6 +141,15 @@ impl Replayer {
         if let Some(split) = progress.split {
             self.pause_until = now + ORDER_EVERY;
             return Some(ReplayTask::Split(split.at));
+        }
+        if let Some(resumed_at) = progress.resumed_at {
+            let clock = Some(self.clock).filter(|it| *it > Timestamp::ZERO)?;
+            match &mut self.pass {
+                // Clocks that were far ahead may have been corrected.
+                Pass::Spends(present, _) => present.clock = present.clock.min(clock),
+                Pass::Done => {}
+                pass => *pass = Pass::Spends(Present { clock, resumed_at }, None),
+            }
         }
         let read = match &self.pass {
             Pass::OwnStream => {
@@ -125,10 +163,13 @@ impl Replayer {
                     slice: slice.expect("that is its front"),
                 })
             }
-            Pass::Spends(unread) => {
-                ReplayRead::Spends { range: state.range(), since: progress.since, unread: unread.clone() }
-            }
-            Pass::Done => return None,
+            &Pass::Spends(present, ref unread) => ReplayRead::Spends {
+                range: state.range(),
+                since: progress.since,
+                present,
+                unread: unread.clone(),
+            },
+            Pass::OwnStreamRead | Pass::Done => return None,
         };
         self.asked = Some(now);
         Some(ReplayTask::Read(now, read))
@@ -142,11 +183,17 @@ impl Replayer {
         match outcome {
             ReplayOutcome::Writes(writes) => writes,
             ReplayOutcome::StreamEnded(watermark) => {
-                self.pass = Pass::Spends(None);
+                self.pass = Pass::OwnStreamRead;
                 vec![Write::Replay(ReplayStep::RaiseWatermark(watermark))]
             }
             ReplayOutcome::Spends { spent, unread } => {
-                self.pass = if unread.is_empty() { Pass::Done } else { Pass::Spends(Some(unread)) };
+                match &mut self.pass {
+                    Pass::Spends(_, Some(before)) if *before == unread => {
+                        self.pause_until = now + RETRY_AFTER
+                    }
+                    Pass::Spends(_, before) if !unread.is_empty() => *before = Some(unread),
+                    pass => *pass = Pass::Done,
+                }
                 spent.into_iter().map(ReplayStep::Spend).map(Write::Replay).collect()
             }
             ReplayOutcome::Failed => {
@@ -156,14 +203,18 @@ impl Replayer {
         }
     }
 
-    /// The last write, if it is due. Ledger time leaps, since what the lost history called `expired` must stay so. It
-    /// goes no further than it would have to be believed, in case the restored machines' clocks are wrong.
-    pub fn end<H>(&self, state: &ShardState<H>) -> Option<Write> {
+    /// The write that ends a pass, if it is due. After the first, ledger time leaps, since what the lost history called `expired`
+    /// must stay so. It goes no further than it would have to be believed, in case the restored machines' clocks are wrong.
+    pub fn end_of_pass<H>(&self, state: &ShardState<H>) -> Option<Write> {
         let time = match state.watermark() {
             Timestamp::ZERO => self.clock,
             watermark => self.clock.clamp(watermark, watermark + MOST_CLOCK_DOUBT),
         };
-        let is_due = matches!(self.pass, Pass::Done) && self.clock > Timestamp::ZERO;
-        is_due.then_some(Write::Replay(ReplayStep::End(time)))
+        let may_resume = state.is_replaying_own_stream() && self.clock > Timestamp::ZERO;
+        match self.pass {
+            Pass::OwnStreamRead if may_resume => Some(Write::Replay(ReplayStep::Resume(time))),
+            Pass::Done => Some(Write::Replay(ReplayStep::End)),
+            _ => None,
+        }
     }
 }

@@ -175,15 +175,14 @@ impl<H: History> Shard<H> {
 
     /// Whether this replica has begun to lead, and must [read the clocks](Self::read_clocks) before it takes requests.
     pub fn awaits_clocks(&self) -> bool {
-        !self.state.is_replaying()
+        !self.state.is_replaying_own_stream()
             && self.proposer.as_ref().is_some_and(|it| !it.timekeeper.has_read_clocks())
     }
 
     /// Call it on a leader every few tens of milliseconds. It admits expiries up to `max_lifetime` ahead.
     pub fn read_clocks(&mut self, now: Now, clocks: VoterClocks, max_lifetime: Duration) {
-        if self.state.is_replaying() {
-            self.replayer.clock = clocks.earliest;
-        } else if let Some(proposer) = &mut self.proposer {
+        self.replayer.clock = clocks.earliest;
+        if let Some(proposer) = self.proposer.as_mut().filter(|_| !self.state.is_replaying_own_stream()) {
             let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
             proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
         }
@@ -253,7 +252,7 @@ impl<H: History> Shard<H> {
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
         let front = self.state.spool().front();
-        let may_upload = self.proposer.is_some() && !self.state.is_replaying();
+        let may_upload = self.proposer.is_some() && !self.state.is_replaying_own_stream();
         if self.held.drop_upload_unless(|upload| may_upload && upload.from == front) {
             self.uploader.abandon();
         }
@@ -280,7 +279,10 @@ impl<H: History> Shard<H> {
     /// Call it in every turn. It returns something only on a leader, and only while the shard replays the archive.
     pub fn poll_replay(&mut self, now: Now) -> Option<ReplayTask> {
         let proposer = self.proposer.as_mut().filter(|it| self.state.is_replaying() && it.is_drained())?;
-        self.replayer.end(&self.state).into_iter().for_each(|end| proposer.write(now, &self.state, end));
+        self.replayer
+            .end_of_pass(&self.state)
+            .into_iter()
+            .for_each(|end| proposer.write(now, &self.state, end));
         self.replayer.poll(now, &self.state)
     }
 

@@ -22,6 +22,8 @@ pub(crate) struct ReplayProgress {
     pub since: Timestamp,
     /// The stream's next record, if that is a split. Only the Raft group can carry it out.
     pub split: Option<Split>,
+    /// Set once its own stream is replayed. The shard keeps time and uploads again, and has done so since this ledger time.
+    pub resumed_at: Option<Timestamp>,
 }
 
 /// Where a shard's stream went on after its last replay.
@@ -47,16 +49,24 @@ pub enum ReplayStep {
     ExpectSplit(Split),
     /// The archive has promised this watermark for the records so far.
     RaiseWatermark(Timestamp),
+    /// The shard's own stream is replayed, and goes on from this ledger time.
+    Resume(Timestamp),
     /// An archived payment of another shard has spent this coin. It follows the whole of the shard's own stream.
     Spend(Input),
-    /// The shard serves again, from this ledger time.
-    End(Timestamp),
+    /// The shard serves again.
+    End,
 }
 
 impl<H> ShardState<H> {
     pub fn begin_replay(&mut self) {
         let since = self.watermark();
-        self.totals.replay.get_or_insert(ReplayProgress { since, split: None });
+        let first = ReplayProgress { since, split: None, resumed_at: None };
+        self.totals.replay.get_or_insert(first).resumed_at = None;
+    }
+
+    /// Whether the stream in the archive may be ahead of this state. The ledger time stands still, and nothing is uploaded.
+    pub(crate) fn is_replaying_own_stream(&self) -> bool {
+        self.totals.replay.is_some_and(|it| it.resumed_at.is_none())
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -99,12 +109,15 @@ impl<H: History> ShardState<H> {
             }
             ReplayStep::RaiseWatermark(watermark) => self.totals.time.raise_watermark(watermark),
             ReplayStep::Spend(input) => self.spend(&input),
-            ReplayStep::End(time) => {
-                reached("replay: ended");
+            ReplayStep::Resume(time) => {
+                progress.resumed_at = Some(time);
                 self.totals.time.advance(time);
                 let (position, watermark) = (self.spool.end().position, self.watermark());
-                (self.totals.replay, self.totals.resumption) =
-                    (None, Some(Resumption { position, watermark }));
+                self.totals.resumption = Some(Resumption { position, watermark });
+            }
+            ReplayStep::End => {
+                reached("replay: ended");
+                self.totals.replay = None;
             }
         }
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Error, Mirrors, StreamCursor, Writer, names};
-use tollgate_lane::{ReplayOutcome, ReplayRead, Upload, spent_from_elsewhere};
+use tollgate_archive::{Error, Mirrors, Writer, names};
+use tollgate_lane::{Present, ReplayOutcome, ReplayRead, StreamRead, Upload, spent_from_elsewhere};
 use tollgate_topology::{GroupId, IdRange, Now, Timestamp};
 
 use super::health::Work;
@@ -23,8 +23,8 @@ pub fn start_replay_read(node: &Arc<Node>, group: GroupId, asked: Now, read: Rep
         let _permit = node.archive.uploads.acquire().await.expect("it is never closed");
         let outcome = match read {
             ReplayRead::Own(spool) => read_own(&node, group, spool).await,
-            ReplayRead::Spends { range, since, unread } => {
-                read_spends(&node.archive.stores, range, since, unread).await
+            ReplayRead::Spends { range, since, present, unread } => {
+                read_spends(&node.archive.stores, range, since, present, unread).await
             }
         };
         match &outcome {
@@ -43,7 +43,7 @@ pub fn start_replay_read(node: &Arc<Node>, group: GroupId, asked: Now, read: Rep
 fn log_progress(group: GroupId, outcome: &ReplayOutcome) {
     match outcome {
         ReplayOutcome::StreamEnded(_) => {
-            tracing::info!(%group, "replaying the archive: this shard's own stream is done, and the others are next");
+            tracing::info!(%group, "replaying the archive: this shard's own stream is done; every other must now be archived up to the present");
         }
         ReplayOutcome::Spends { unread, .. } if unread.is_empty() => {
             tracing::info!(%group, "replaying the archive: every stream has been read");
@@ -74,22 +74,40 @@ async fn read_spends(
     stores: &Mirrors,
     range: IdRange,
     since: Timestamp,
-    unread: Option<Vec<StreamCursor>>,
+    present: Present,
+    unread: Option<Vec<StreamRead>>,
 ) -> Result<ReplayOutcome, Error> {
     let any = stores.any().ok_or(Error::Untrusted)?;
-    let (mut unread, mut spent) = (unread.unwrap_or_else(|| any.roots()), Vec::new());
+    let start = |cursor| StreamRead { cursor, watermark: Timestamp::ZERO };
+    let mut unread = unread.unwrap_or_else(|| any.roots().into_iter().map(start).collect());
+    let mut spent = Vec::new();
     for _ in 0..SEGMENTS_AT_ONCE {
-        let Some(cursor) = unread.pop_if(|_| spent.len() < SPENDS_AT_ONCE) else { break };
+        let Some(read @ StreamRead { cursor, .. }) = unread.pop_if(|_| spent.len() < SPENDS_AT_ONCE) else {
+            break;
+        };
         if cursor.position == 0
             && let Some(later) = stores.skip_until(&cursor, since.0).await?
         {
-            unread.extend(later);
+            unread.extend(later.into_iter().map(start));
         } else if let Some(segment) = stores.next_segment(&cursor).await? {
-            unread.extend(segment.header.new_stream(any.ledger()).map(|(origin, _)| origin));
-            unread.push(segment.header.end);
+            unread.extend(segment.header.new_stream(any.ledger()).map(|(origin, _)| start(origin)));
+            unread.push(StreamRead {
+                cursor: segment.header.end,
+                watermark: Timestamp(segment.header.watermark),
+            });
             let found = spawn_blocking(move || spent_from_elsewhere(&segment, range, since)).await;
             spent.extend(found.expect("it does not panic"));
+        } else if !ends_in_the_present(stores, read, present).await? {
+            unread.push(read);
+            break;
         }
     }
     Ok(ReplayOutcome::Spends { spent, unread })
+}
+
+async fn ends_in_the_present(stores: &Mirrors, end: StreamRead, present: Present) -> Result<bool, Error> {
+    let idle = stores.idle_mark_in(end.cursor.epoch, end.cursor.shard()).await?;
+    let idle = idle.filter(|it| it.at.position <= end.cursor.position);
+    Ok(present.is_reached(end.watermark, false)
+        || idle.is_some_and(|it| present.is_reached(Timestamp(it.watermark), true)))
 }
