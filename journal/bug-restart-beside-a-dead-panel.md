@@ -21,3 +21,8 @@ A running node already kept its store while the panel was silent. A restarted on
 2. After a power cut no node has passed. Then most of all nodes must see the probe, and the store must have the identity that this node saved when it last passed.
 
 The panel itself is unchanged, and so is its veto on copies. [What remains](bug-dead-panel-nodes.md) follows from that.
+
+## Review
+
+An independent reviewer read the change, and found no way for it to confirm an ordinary copy: one has a new identity, and so never takes the new path, unless the node has never used the store, and then only a node that has passed can confirm it.
+A clone of the whole file system can be confirmed, as the cost says, even if a node outside the panel that has passed does not see the probe. The reviewer made no new test.

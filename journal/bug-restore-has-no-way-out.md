@@ -23,8 +23,9 @@ A shard [replays the archive](../docs/archive.md#replaying-after-a-loss) before 
 
 - **What starts it.** A flag on the replica that took the vouch would be lost if another replica were elected. So that replica moves its term to a new era, and every replica sees that in the log.
 - **No cut and no new epoch.** A cut at one watermark gives a consistent ledger, but denies archived payments. We keep them all. The price is that an archived payment may have spent an output of one that was not
-  archived. That output can never be spent again, and the audit shows its amount. The lost parent's inputs are free, as are those of any payment that no disk and no store has.
-- **No coordination.** Each shard reads the others' streams for itself. That repeats work, but needs no order among shards, and also serves one shard that has gone back alone.
+  archived. That output can never be spent again, and the audit [fails and shows its amount](bug-restore-creates-money.md). The lost parent's inputs are free, as are those of any payment that no disk and no store has.
+- **Each shard reads the others' streams for itself.** That repeats work, but needs no order among shards, and also serves one shard that has gone back alone. It must
+  [wait for their spools](bug-replay-misses-spooled-payments.md).
 - **Splits.** A new shard could archive before its source had archived the split. No replay could have joined those two streams, so it now waits.
 - **Old claims.** If one shard goes back alone, it may hold claims whose homes have long forgotten their payments. They would have stayed for ever, and stopped every horizon. The sealed files now resolve them
   (`a_claim_whose_home_has_forgotten_its_payment_is_resolved_by_the_archive`).
@@ -34,3 +35,14 @@ A shard [replays the archive](../docs/archive.md#replaying-after-a-loss) before 
 
 `a_cluster_that_is_restored_from_a_backup_can_be_brought_back` only lost its marker. The helper `short_lived_mints` now sets the grace period after its mints, and not before.
 `a_search_by_time_skips_nothing_that_is_wanted` needs a split whose new stream has no origin. The source shard now stores that, so the test deletes it. Its assertions are the same.
+
+## Review
+
+An independent reviewer read the replay, the resolving of claims from sealed files, and how both meet held answers, and ran the tests of a restore together with held answers.
+
+- **A double spend:** [the replay missed payments in other shards' spools](bug-replay-misses-spooled-payments.md). Fixed.
+- **The audit passed** with more money than was minted: it had no problem in its JSON, and exit status 0. It now fails. [The money is still created](bug-restore-creates-money.md).
+- **[A restore without the marks](bug-restore-without-marks.md)** starts no replay, and spends a coin twice. Open.
+- **Claims resolved from sealed files:** nothing found, by reading. A sealed `accepted` means that the coin is spent whoever holds it now, and a release names one ticket, of a payment that has expired.
+- **Changed tests:** all three are as strict. The restore test has the same assertions, `short_lived_mints` still waits for every horizon, and the search by time meets the same state of the archive.
+- **Not tried:** backups with claims on real nodes, moves or joins since the backup, a store replaced during a restore, and one shard that goes back to before its own split. The simulator still has no restore, and does not model the wait for other spools.
