@@ -1,7 +1,7 @@
 # Late answers made a replica say that it is current
 
 - **Outcome:** Fixed.
-- **Test:** `late_answers_do_not_make_a_replica_current`.
+- **Test:** `late_answers_do_not_make_a_replica_current` and `a_vouch_that_takes_the_line_for_more_than_it_says_loses_no_answer`.
 - **Cost:** A replica whose partners take more than 2 s to answer does not count as current until they are quicker. It serves meanwhile. The line in the log is longer.
 
 ## How it showed
@@ -19,6 +19,7 @@ No further question helps, since the pause can always follow the last answer.
 
 - A request for confirmation gets a new number every 2 s by the clock, and answers to an older one do not count. That covers a process that was stopped by a signal, and answers that the network has held up.
 - The line now reads `this replica is current as of this process's start`, which no pause can make false. The runbook has the operator rule out other processes first, and says that the log cannot.
+- If an operator vouches all the same, [held answers](held-answers.md) keep the shard from losing what a client was told, unless a second voter forgets too.
 
 ## Changed tests
 

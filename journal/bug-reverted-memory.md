@@ -1,12 +1,33 @@
-# A machine that is reverted with its memory votes as if it had forgotten nothing
+# A machine that was reverted with its memory voted as if it had forgotten nothing
 
-- **Outcome:** Not reached.
-- **Test:** `a_machine_that_is_reverted_with_its_memory_is_noticed_by_a_peer_that_knows_better`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A snapshot of a running machine that is resumed does not rejoin. With a partner that has missed some payments it can form a majority that lacks them, and coins can be spent twice.
+- **Outcome:** Fixed.
+- **Test:** `a_machine_that_is_reverted_with_its_memory_is_noticed_by_a_peer_that_knows_better`, the tests of `old_starts/reverted.rs`, and `no_process_of_a_node_erases_or_overlooks_the_mark_of_another`. The planted bugs are
+  `mark-without-hash`, `keep-highest-mark`, `append-without-hash`, `ack-without-hash`, `lead-behind-follower` and `read-behind-follower`.
+- **Cost:** That of [held answers](held-answers.md). Besides, a leader hashes each entry, which grows by 17 bytes. A read may wait for the commit of entries that are under way. Each write of marks creates a file,
+  and nodes need the right to delete those. After a revert a replica or a shard may stop until an operator acts. The storage format is 14, the wire version 20, and the archive's format 3.
+
+We have tested this on bare Raft groups and on the files of marks, and not on real virtual machines. A revert counts as one old disk, so a second voter that forgets at the same time is
+[not covered](held-answers.md#what-remains).
+
+## How it showed
+
+A snapshot of a running machine was resumed. With a partner that had missed some payments, it elected a leader that lacked them.
 
 ## The cause
 
-Rejoining and the [marks](bug-old-majority.md) are checked only when a process starts, and this one has not started again. The fix that is proposed for [a vouched clone](bug-vouched-twin.md) would cover it too.
+Rejoining and the [marks](bug-old-majority.md) were checked only when a process started, and this one had not started again. It also keeps its incarnation and its term, so it defeats every check that goes by those.
 
-[Holding answers](held-answers.md) has a model of a fix for the double spend, which has not been built.
+## The fix
+
+Held answers check the marks in every term, and whenever a voter is missing. That alone fixes the case above. A reverted *leader* needs more, since it writes a second entry at one term and index.
+
+| what it could do | what stops it |
+| --- | --- |
+| Take its own lost mark for one of its new log. | A mark has [the hash of the log](../docs/replication.md#the-hash-of-a-log). |
+| Overwrite that mark. | Files of marks are never replaced, and a mark is dropped only once a log is released beyond it. |
+| Have followers acknowledge the second entry, because they hold the first. | A follower stops if its hash differs, and the leader drops an acknowledgement whose hash does. |
+| Have every voter confirm a read that misses the first entry. | A confirmation names the follower's last entry. The leader waits until it has applied that, or steps down if it never wrote it. |
+
+A reverted follower used to panic inside Raft at its leader's next heartbeat. It now says why it exits, and puts its disk in doubt.
+
+`no_answer_is_wrong_whenever_a_machine_is_reverted_or_cloned` reverts or clones one machine again and again, amid cuts and outages of the archive. It checks every release and every read.

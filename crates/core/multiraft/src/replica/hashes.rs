@@ -6,7 +6,7 @@
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{LogHash, Mark, Position, ReplicaId, last_term_of_era};
 
 use super::Replica;
@@ -50,7 +50,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MarkCheck::TooOld
         } else if mark.position.index > state.applied.index && mark.position.term >= state.applied.term {
             MarkCheck::Behind
-        } else if state.hashes.at(mark.position.index) == Some(mark.hash) {
+        } else if state.hashes.at(mark.position.index) == Some(mark.hash)
+            || (planted(Bug::MarkWithoutHash) && self.raft.has_entry(mark.position))
+        {
             MarkCheck::Contains
         } else {
             MarkCheck::Contradicts
@@ -126,6 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.last_position().term == message.term && message.entries.iter().any(replaces);
         message.msg_type == MessageType::MsgAppend
             && message.term >= self.raft.term()
+            && !planted(Bug::AppendWithoutHash)
             && (has_second_leader
                 || compared.into_iter().chain(previous).chain(entries).any(|it| self.differs_at(it)))
     }
@@ -141,7 +144,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_reply = message.msg_type != MessageType::MsgAppend && message.term == self.raft.term();
         let is_checked = is_reply && self.raft.role() == StateRole::Leader;
         let Some(theirs @ (position, _)) = compared.filter(|_| is_checked) else { return true };
-        if position.term == message.term && position.index > self.raft.last_index() {
+        if position.term == message.term
+            && position.index > self.raft.last_index()
+            && !planted(Bug::LeadBehindFollower)
+        {
             reached("hashes: a leader had forgotten its own entries");
             tracing::warn!(group = %self.group, "a follower has entries that this leader has forgotten");
             self.raft.step_down(message.term + 1);
@@ -149,9 +155,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return false;
         }
         let is_of_second_leader = position.term == message.term
-            && position.index >= self.released().index
+            && (self.released().index..=self.raft.last_index()).contains(&position.index)
             && !self.raft.has_entry(position);
-        !is_of_second_leader && !self.differs_at(theirs)
+        (!is_of_second_leader && !self.differs_at(theirs)) || planted(Bug::AckWithoutHash)
     }
 
     /// Whether a heartbeat shows that this start has acknowledged entries which it does not have, so that its memory has gone

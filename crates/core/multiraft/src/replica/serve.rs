@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use raft::eraftpb::{Message, MessageType};
 use raft::{ReadState, StateRole};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{GroupChange, Now, ReplicaId};
+use tollgate_topology::{GroupChange, Now, Position, ReplicaId};
 
 use super::release::MAX_UNRELEASED_ENTRIES;
 use super::{Lifecycle, Replica};
@@ -34,6 +34,9 @@ struct ReadBatch {
     asked: Now,
     /// What was committed then. It is set once a majority has confirmed the batch.
     index: Option<u64>,
+    /// The last entry of this term that a confirming follower has. A leader that was reverted with its memory may have
+    /// committed and released that entry, and forgotten so.
+    followers_last: u64,
     confirmed_by: Vec<ReplicaId>,
 }
 
@@ -45,12 +48,17 @@ impl Serving {
     }
 
     /// `raft` reports only a majority, and the [shortcut](super::release) needs every voter.
-    pub fn count_confirmation(&mut self, from: ReplicaId, message: &Message) {
+    pub fn count_confirmation(&mut self, from: ReplicaId, message: &Message, last: Option<Position>) {
         let is_reply = message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.term;
         if let Some(batch) = self.read.as_mut().filter(|batch| is_reply && batch.context == message.context)
             && !batch.confirmed_by.contains(&from)
         {
             batch.confirmed_by.push(from);
+            if let Some(last) =
+                last.filter(|last| last.term == self.term && !planted(Bug::ReadBehindFollower))
+            {
+                batch.followers_last = batch.followers_last.max(last.index);
+            }
         }
     }
 
@@ -80,7 +88,7 @@ impl Serving {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         let is_answerable = |batch: &ReadBatch| {
-            batch.index.is_some_and(|index| index <= self.raft.applied_index())
+            batch.index.is_some_and(|index| index.max(batch.followers_last) <= self.raft.applied_index())
                 && self.may_answer_reads(batch.token, &batch.confirmed_by)
         };
         let may_answer = self.lifecycle.serving().and_then(|it| it.read.as_ref()).is_some_and(is_answerable);
@@ -103,8 +111,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let token = io.token();
             let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
-            serving.read =
-                Some(ReadBatch { context, token, asked: io.now, index: None, confirmed_by: Vec::new() });
+            serving.read = Some(ReadBatch {
+                context,
+                token,
+                asked: io.now,
+                index: None,
+                followers_last: 0,
+                confirmed_by: Vec::new(),
+            });
         }
     }
 

@@ -234,6 +234,19 @@ impl Cluster {
         self.processes.values().filter_map(|it| it.host.machine(group)).any(|it| it.released().contains(word))
     }
 
+    /// Adds the words that are released now to those that were before. Of any two such sets, one must contain the other.
+    pub fn extend_released(&self, longest: &mut BTreeSet<String>, seed: u64) {
+        for (name, process) in &self.processes {
+            let Some(words) = process.host.machine(SHARD) else { continue };
+            let released = words.released();
+            assert!(
+                released.is_subset(longest) || released.is_superset(longest),
+                "seed {seed}: {name} has released {released:?}, and another {longest:?}"
+            );
+            longest.extend(released);
+        }
+    }
+
     /// Whether the process answers a read of the shard within three seconds.
     pub fn reads(&mut self, name: Name) -> bool {
         let answered = |cluster: &Self| cluster.processes[name].host.machine(SHARD).unwrap().answered_reads;

@@ -6,6 +6,7 @@ mod cluster;
 mod four_voters;
 mod old_disks;
 mod releasing;
+mod reverted;
 mod stalls;
 mod twins;
 mod two_histories;

@@ -228,15 +228,7 @@ fn storm(seed: u64) -> usize {
             process.take(Input::Write(SHARD, format!("{name} at {step}")));
         }
         cluster.run(*[0.02, 0.1, 0.4, 1.5].choose(&mut random).unwrap());
-        for (name, process) in &cluster.processes {
-            let Some(words) = process.host.machine(SHARD) else { continue };
-            let released = words.released();
-            assert!(
-                released.is_subset(&longest) || released.is_superset(&longest),
-                "seed {seed}: {name} has released {released:?}, and another {longest:?}"
-            );
-            longest.extend(released);
-        }
+        cluster.extend_released(&mut longest, seed);
     }
     longest.len()
 }

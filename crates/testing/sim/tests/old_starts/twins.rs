@@ -152,6 +152,17 @@ fn late_answers_do_not_make_a_replica_current() {
     assert!(!cluster.status("b2").is_current, "b2 says that it is current, and lacks `apple`");
 }
 
+/// A process whose clock has stood still cannot know of the pause. Its line speaks only of its own start.
+#[test]
+fn a_vouch_that_takes_the_line_for_more_than_it_says_loses_no_answer() {
+    let mut cluster = answer_late(true, Duration::ZERO);
+    assert!(cluster.status("b2").is_current, "the script needs the line");
+    cluster.restart("b2");
+    cluster.at("b2").take(Input::Vouch);
+    cluster.links = None;
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
 #[test]
 fn control_the_answers_are_lost() {
     assert!(!answer_late(false, Duration::ZERO).status("b2").is_current);

@@ -13,6 +13,8 @@ pub struct Words {
     /// Set when the words are loaded from a checkpoint or a snapshot.
     pub was_loaded: bool,
     pub wants_read: bool,
+    /// Set while a batch of reads waits for its answer.
+    pub is_reading: bool,
     pub answered_reads: u32,
     /// The words that are not known to be released, each with an index that covers it once that is known.
     unreleased: BTreeMap<String, Option<u64>>,
@@ -70,11 +72,12 @@ impl StateMachine for Words {
     }
 
     fn close_reads(&mut self) -> bool {
-        std::mem::take(&mut self.wants_read)
+        self.is_reading = std::mem::take(&mut self.wants_read);
+        self.is_reading
     }
 
     fn answer_reads(&mut self, _: Now) {
-        self.answered_reads += 1;
+        (self.is_reading, self.answered_reads) = (false, self.answered_reads + 1);
     }
 
     fn begin_capture(&mut self) {

@@ -1,0 +1,198 @@
+//! Machines that are reverted or cloned together with their memory, and so do not rejoin.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tollgate_topology::ChangeKind;
+
+use crate::cluster::*;
+
+/// Followers drop the messages of a leader whose clock has gone back. That must not be what protects them.
+fn resume(cluster: &mut Cluster, name: Name, memory: Snapshot) {
+    let mut process = Process::resume(memory);
+    process.take(Input::Wake(Duration::from_secs(60)));
+    cluster.processes.insert(name, process);
+}
+
+fn write(cluster: &mut Cluster, word: &str) {
+    cluster.at("a").take(Input::Write(SHARD, word.into()));
+    cluster.run(0.006);
+}
+
+fn release_apple(cluster: &mut Cluster) {
+    cluster.run_until("apple to be released", |it| it.is_released(SHARD, "apple"));
+}
+
+/// `a` releases `apple` with `b` and a round. It is then reverted, and reaches only `c`.
+fn revert_after_a_round() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("a").past.clone();
+    cluster.link_only(&[("a", "b")]);
+    write(&mut cluster, "apple");
+    release_apple(&mut cluster);
+    cluster.link_only(&[("a", "c")]);
+    resume(&mut cluster, "a", memory);
+    cluster
+}
+
+/// Its rounds begin to pass once it has committed these words.
+fn commit_rivals(mut cluster: Cluster, words: &[&str]) {
+    cluster.is_archive_down = true;
+    for word in words {
+        write(&mut cluster, word);
+        cluster.run_until("a second history", |it| it.holds("a", SHARD, word));
+    }
+    cluster.is_archive_down = false;
+    cluster.run(5.0);
+    assert!(!cluster.is_released(SHARD, words[0]), "both histories are released");
+}
+
+#[test]
+fn a_reverted_leader_does_not_take_its_lost_mark_for_its_own() {
+    commit_rivals(revert_after_a_round(), &["avocado"]);
+}
+
+#[test]
+fn a_reverted_leader_does_not_erase_its_lost_mark() {
+    commit_rivals(revert_after_a_round(), &["avocado", "berry"]);
+}
+
+#[test]
+fn a_follower_does_not_build_on_an_entry_that_its_leader_has_forgotten() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("a").past.clone();
+    cluster.links = Some([("a", "b")].into());
+    write(&mut cluster, "apple");
+    cluster.run(0.02);
+    resume(&mut cluster, "a", memory);
+    cluster.links = None;
+    write(&mut cluster, "avocado");
+    cluster.commit(SHARD, "berry");
+    assert!(cluster.status("b").has_forked && !cluster.holds("b", SHARD, "berry"));
+}
+
+#[test]
+fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let (memory, mut replies) = (cluster.at("a").past.clone(), Vec::new());
+    write(&mut cluster, "apple");
+    while !cluster.is_released(SHARD, "apple") {
+        replies.extend(cluster.in_flight.iter().filter(|it| it.1 == node("a")).cloned());
+        cluster.run(0.006);
+    }
+    cluster.link_only(&[]);
+    resume(&mut cluster, "a", memory);
+    write(&mut cluster, "avocado");
+    for (from, _, reply) in replies {
+        cluster.at("a").take(Input::Message(node(from), reply.into()));
+    }
+    cluster.run(1.0);
+    assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+}
+
+/// `apple` takes the shortcut, and `a` goes back to just before or after it proposed that.
+fn read_after_a_revert(is_proposed: bool) -> u32 {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let before = cluster.at("a").past.clone();
+    write(&mut cluster, "apple");
+    let after = cluster.at("a").past.clone();
+    release_apple(&mut cluster);
+    cluster.in_flight.clear();
+    resume(&mut cluster, "a", if is_proposed { after } else { before });
+    cluster.at("a").take(Input::Read(SHARD));
+    let answered = |cluster: &Cluster| cluster.processes["a"].host.machine(SHARD).unwrap().answered_reads;
+    for _ in 0..400 {
+        cluster.run(0.006);
+        assert!(answered(&cluster) == 0 || cluster.holds("a", SHARD, "apple"), "a read has missed `apple`");
+    }
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+    cluster.assert_serves("berry");
+    answered(&cluster)
+}
+
+#[test]
+fn a_reverted_leader_answers_no_read_without_an_entry_that_it_has_forgotten() {
+    assert_eq!(read_after_a_revert(false), 0);
+}
+
+#[test]
+fn a_reverted_leader_answers_no_read_without_a_commit_that_it_has_forgotten() {
+    assert_eq!(read_after_a_revert(true), 1);
+}
+
+#[test]
+fn a_reverted_follower_exits_when_it_hears_of_what_it_has_acknowledged() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("b").past.clone();
+    cluster.commit(SHARD, "apple");
+    resume(&mut cluster, "b", memory);
+    cluster.assert_serves("berry");
+    assert_eq!(cluster.superseded, ["b"]);
+}
+
+/// Cuts links, stops the archive, writes and reads at random. Meanwhile one machine is reverted several times, or cloned. Of
+/// any two sets of released words one must contain the other, and a read must see all that was released before it.
+fn storm(seed: u64) -> (usize, usize) {
+    let (mut random, mut cluster) = (StdRng::seed_from_u64(seed), Cluster::form(&["a", "b", "c"]));
+    let (faulty, clone) = *[("a", "a2"), ("a", "a2"), ("b", "b2")].choose(&mut random).unwrap();
+    let resumed = if seed.is_multiple_of(3) { clone } else { faulty };
+    let (mut memory, mut longest) = (cluster.at(faulty).past.clone(), BTreeSet::new());
+    let (mut reads, mut answered) = (BTreeMap::new(), 0);
+    for step in 0..80 {
+        match random.random_range(0..17) {
+            0 | 1 => cluster.links = None,
+            2 => cluster.link_only(&[("a", "b"), ("a2", "c"), ("b2", "c")]),
+            3 => cluster.link_only(&[("a", "c"), ("a2", "b"), ("a", "b2")]),
+            4 => cluster.link_only(&[("b", "c"), ("a", "b2")]),
+            5 => cluster.is_archive_down = random.random_bool(0.4),
+            6 => cluster.is_one_store_down = random.random_bool(0.3),
+            7..10 => memory = cluster.processes.get(faulty).map_or(memory, |it| it.past.clone()),
+            10 | 11 if step > 5 => {
+                let mut process = Process::resume(memory.clone());
+                process.take(Input::Wake(Duration::from_secs(step * random.random_range(0..3))));
+                cluster.processes.insert(resumed, process);
+                reads.remove(resumed);
+            }
+            12 | 13 if cluster.leader(SHARD).is_some() => {
+                let successor = *["a", "b", "c"].choose(&mut random).unwrap();
+                cluster.send_order(SHARD, ChangeKind::Lead(node(successor)));
+            }
+            _ => {}
+        }
+        reads.retain(|name, _| cluster.processes.get(name).is_some_and(|it| it.host.leads(SHARD)));
+        for (&name, process) in cluster.processes.iter_mut().filter(|(_, it)| it.host.leads(SHARD)) {
+            if random.random_bool(0.6) {
+                process.take(Input::Write(SHARD, format!("{name} at {step}")));
+            }
+            let words = process.host.machine(SHARD).unwrap();
+            if !words.is_reading && !words.wants_read {
+                reads.insert(name, (words.answered_reads, longest.clone()));
+                process.take(Input::Read(SHARD));
+            }
+        }
+        for _ in 0..*[1, 2, 4, 20, 80, 300].choose(&mut random).unwrap() {
+            cluster.run(0.006);
+            for (name, process) in &cluster.processes {
+                let Some(words) = process.host.machine(SHARD) else { continue };
+                if reads.get(name).is_some_and(|(before, _)| words.answered_reads > *before) {
+                    assert!(
+                        words.words.is_superset(&reads.remove(name).unwrap().1),
+                        "seed {seed}: a stale read"
+                    );
+                    answered += 1;
+                }
+            }
+        }
+        cluster.extend_released(&mut longest, seed);
+    }
+    (longest.len(), answered)
+}
+
+#[test]
+fn no_answer_is_wrong_whenever_a_machine_is_reverted_or_cloned() {
+    let seeds: u64 = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
+    let (words, reads) = (seeds * std::env::var("PART").map_or(0, |it| it.parse().unwrap())..).take(seeds as usize).map(storm).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    println!("{words} {reads}");
+    assert!(words > 1_000 && reads > 1_000, "the storms had only {words} words and {reads} reads");
+}
