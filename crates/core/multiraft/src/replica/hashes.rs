@@ -154,10 +154,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.stop_serving(io);
             return false;
         }
-        let is_of_second_leader = position.term == message.term
-            && (self.released().index..=self.raft.last_index()).contains(&position.index)
-            && !self.raft.has_entry(position);
-        (!is_of_second_leader && !self.differs_at(theirs)) || planted(Bug::AckWithoutHash)
+        // `raft` has a follower answer an append that begins before its commit index by acknowledging that index, whatever
+        // it holds there. Only a heartbeat's reply may name an entry of an earlier term that this log lacks.
+        let must_have_it =
+            position.term == message.term || message.msg_type == MessageType::MsgAppendResponse;
+        let is_lacked =
+            must_have_it && position.index >= self.released().index && !self.raft.has_entry(position);
+        (!is_lacked && !self.differs_at(theirs)) || planted(Bug::AckWithoutHash)
     }
 
     /// Whether a heartbeat shows that this start has acknowledged entries which it does not have, so that its memory has gone

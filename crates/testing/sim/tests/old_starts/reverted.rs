@@ -192,7 +192,10 @@ fn storm(seed: u64) -> (usize, usize) {
 #[test]
 fn no_answer_is_wrong_whenever_a_machine_is_reverted_or_cloned() {
     let seeds: u64 = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
-    let (words, reads) = (seeds * std::env::var("PART").map_or(0, |it| it.parse().unwrap())..).take(seeds as usize).map(storm).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    let (words, reads) = (seeds * std::env::var("PART").map_or(0, |it| it.parse().unwrap())..)
+        .take(seeds as usize)
+        .map(storm)
+        .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     println!("{words} {reads}");
     assert!(words > 1_000 && reads > 1_000, "the storms had only {words} words and {reads} reads");
 }
