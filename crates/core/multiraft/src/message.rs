@@ -5,7 +5,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
-use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
+use tollgate_topology::{GroupId, Incarnation, LogHash, Membership, ReplicaId, Slowness};
 
 use crate::disk::{Cursor, Lineage, Piece, Position};
 use crate::replica::{HashedPosition, Testimony};
@@ -91,6 +91,8 @@ pub(crate) struct Envelope {
     pub excused: Position,
     /// The last entry that the sender has released, if it leads.
     pub released: Option<HashedPosition>,
+    /// If it leads, the hash of the starts with which the group last had the shortcut.
+    pub marked_starts: Option<LogHash>,
     /// What may spare the recipient a round, if it leads.
     pub testimony: Option<Testimony>,
     pub payload: Payload,

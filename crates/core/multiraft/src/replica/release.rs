@@ -167,9 +167,20 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn note_new_voters(&mut self, is_dropped: bool) {
         let from = self.state().map_or(0, |state| state.applied.index) + u64::from(is_dropped);
         if let Some(releaser) = &mut self.releaser {
-            (releaser.shortcut_from, releaser.half_checked, releaser.inherits) = (from, None, Inherits::No);
+            (releaser.shortcut_from, releaser.half_checked, releaser.inherits) =
+                (from.max(releaser.shortcut_from), None, Inherits::No);
             releaser.round.iter_mut().for_each(|round| round.written = None);
         }
+    }
+
+    /// Takes away the shortcut if a voter has a [new start](super::new_starts). Returns whether this leader has it now.
+    fn meet_new_starts(&mut self) -> bool {
+        let first = self.first_entry_of_starts();
+        let Some(releaser) = &mut self.releaser else { return false };
+        if first > releaser.shortcut_from {
+            (releaser.shortcut_from, releaser.inherits) = (first, Inherits::No);
+        }
+        releaser.may_take_shortcut()
     }
 
     /// Releases what can be released now, and tells the machine.
@@ -177,17 +188,23 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.releaser().is_none() {
             self.releaser = None;
         }
+        let had_shortcut = self.meet_new_starts();
         self.judge_round(io);
+        let first_of_starts = self.first_entry_of_starts();
         let (applied, everywhere) = (self.raft.applied_index(), self.stored_by_all());
         let mut released = self.released().index;
-        let is_heir = |it: &Releaser| it.inherits == Inherits::IfAllTestify && self.has_every_witness();
+        let is_heir = |it: &Releaser| {
+            it.inherits == Inherits::IfAllTestify && self.has_every_witness() && self.are_starts_marked()
+        };
         let is_heir = self.releaser.as_ref().is_some_and(is_heir);
         if let Some(releaser) = &mut self.releaser {
             if is_heir {
                 reached("held: a leader inherited the shortcut");
                 releaser.inherits = Inherits::Yes;
             }
-            if let Some(index) = releaser.half_checked.take_if(|index| *index <= everywhere) {
+            if let Some(index) =
+                releaser.half_checked.take_if(|index| first_of_starts.max(*index) <= everywhere)
+            {
                 reached("held: every voter made up for a store");
                 releaser.has_failed = false;
                 (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
@@ -196,6 +213,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             released = released.max(releaser.checked).max(by_shortcut);
             track(&mut releaser.unreleased, released, applied, io.now);
             track(&mut releaser.lacked, everywhere, applied, io.now);
+        }
+        if !had_shortcut && self.releaser.as_ref().is_some_and(Releaser::may_take_shortcut) {
+            self.new_starts.marked = Some(self.hash_of_starts());
         }
         self.note_released(released);
         self.take_announced();
@@ -326,7 +346,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if is_pending && lacked.is_none() {
             return;
         }
-        let everywhere = self.stored_by_all();
+        let (everywhere, first_of_starts) = (self.stored_by_all(), self.first_entry_of_starts());
         let releaser = self.releaser.as_mut().expect("it has a round");
         (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
         if let Some(mark) = lacked {
@@ -340,7 +360,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             Some(index) => {
                 releaser.half_checked = releaser.half_checked.filter(|_| index > everywhere).or(Some(index));
-                releaser.has_failed = index > everywhere;
+                releaser.has_failed = index.max(first_of_starts) > everywhere;
             }
             None => {}
         }

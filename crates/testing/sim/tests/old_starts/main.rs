@@ -4,6 +4,7 @@
 
 mod cluster;
 mod four_voters;
+mod new_starts;
 mod old_disks;
 mod releasing;
 mod reverted;

@@ -1,0 +1,55 @@
+//! A leader takes no shortcut with a voter's new start until the archive has a mark that the earlier start lacks.
+
+use tollgate_topology::ChangeKind;
+
+use crate::cluster::*;
+
+/// While the archive is down, `b` hangs and its stand-in helps to store `apple`. Then `a` goes back in time and is vouched
+/// for, `c` falls silent, and `b` wakes. Neither of those two knows of the stand-in.
+fn twin_beside_an_old_disk(is_leader_replaced: bool) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    let [old_a, copy_of_b] = ["a", "b"].map(|name| cluster.image(name));
+    cluster.at("b").is_paused = true;
+    cluster.start("b2", copy_of_b);
+    cluster.run(0.3);
+    if is_leader_replaced {
+        cluster.at("a").is_paused = true;
+        cluster.run_until("another leader", |it| it.leader(SHARD).is_some());
+        cluster.at("a").is_paused = false;
+    }
+    cluster.commit(SHARD, "apple");
+    let was_released = cluster.is_released(SHARD, "apple");
+
+    cluster.processes.retain(|&name, _| name == "b");
+    cluster.in_flight.clear();
+    cluster.start("a", old_a);
+    cluster.at("a").take(Input::Vouch);
+    cluster.at("b").is_paused = false;
+    cluster.is_archive_down = false;
+    if was_released {
+        cluster.assert_no_leader_lacks(SHARD, "apple");
+    }
+}
+
+#[test]
+fn a_twin_beside_an_old_disk_loses_no_answer() {
+    twin_beside_an_old_disk(false);
+}
+
+#[test]
+fn a_new_leader_inherits_no_shortcut_with_a_new_start() {
+    twin_beside_an_old_disk(true);
+}
+
+#[test]
+fn one_store_gives_the_shortcut_back_and_it_is_then_passed_on() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    cluster.restart("b");
+    cluster.commit(SHARD, "apple");
+    cluster.is_archive_down = true;
+    cluster.order(SHARD, ChangeKind::Lead(node("b")));
+    cluster.commit(SHARD, "berry");
+    assert!(cluster.leader(SHARD) == Some("b") && cluster.is_released(SHARD, "berry"));
+}
