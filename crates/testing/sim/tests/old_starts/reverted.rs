@@ -191,11 +191,8 @@ fn storm(seed: u64) -> (usize, usize) {
 
 #[test]
 fn no_answer_is_wrong_whenever_a_machine_is_reverted_or_cloned() {
-    let seeds: u64 = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
-    let (words, reads) = (seeds * std::env::var("PART").map_or(0, |it| it.parse().unwrap())..)
-        .take(seeds as usize)
-        .map(storm)
-        .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
-    println!("{words} {reads}");
+    // In seed 3372 a follower with another history acknowledged its own commit index, and the leader counted that.
+    let storms = (0..200).chain([3372]).map(storm);
+    let (words, reads) = storms.fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(words > 1_000 && reads > 1_000, "the storms had only {words} words and {reads} reads");
 }
