@@ -1,4 +1,4 @@
-//! A node dies under load, and those that are left have slow disks or too little processor time.
+//! A node dies under load, and those that are left have slow disks, too little processor time, or a slow archive.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{iter::repeat_with, time::Duration};
@@ -42,6 +42,8 @@ enum Case {
     Starved(u64),
     /// Only one follower does, and the node that dies is its leader.
     SlowSurvivor(u64),
+    /// Every round in the archive takes this long.
+    SlowArchive(u64),
 }
 
 fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
@@ -70,6 +72,10 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
     let (sync_ms, stall_ms, starved) = match case {
         Case::SlowDisks(sync_ms) => (sync_ms, 0, Vec::new()),
         Case::Starved(stall_ms) => (0, stall_ms, script.world.nodes()),
+        Case::SlowArchive(round_ms) => {
+            script.world.archive.round_time = Some(Duration::from_millis(round_ms));
+            (0, 0, Vec::new())
+        }
         Case::SlowSurvivor(stall_ms) => {
             shards = vec![SHARD];
             (0, stall_ms, vec![script.members::<3>()[2]])
@@ -228,5 +234,17 @@ fn rivals_find_a_winner_when_a_node_dies_among_slow_disks() {
 fn claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds() {
     known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
         expect_within_limit(Case::SlowSurvivor(2500), MANY, "a claim", |it| it.longest_claim)
+    });
+}
+
+#[test]
+fn claims_end_when_a_node_dies_beside_a_slow_archive() {
+    expect_within_limit(Case::SlowArchive(300), 4, "a claim", |it| it.longest_claim);
+}
+
+#[test]
+fn claims_end_when_a_node_dies_beside_a_very_slow_archive() {
+    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowArchive(2500), MANY, "a claim", |it| it.longest_claim)
     });
 }

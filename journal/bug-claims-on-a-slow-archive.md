@@ -1,0 +1,29 @@
+# Claims outlast 10 s when a voter is down and the archive is slow
+
+- **Outcome:** Not reached.
+- **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive` in the simulator, which is expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` passes.
+- **Cost:** None.
+- **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 600 ms or more together, claims can last over 10 s and many payments are told `overloaded`. No answer is wrong.
+
+## How it showed
+
+The independent checker killed a zone, and made each file operation in the stores take 150 ms. Claims lasted up to 20.4 s, and a quarter of a light load was accepted. At 25 ms the limit was kept. Before
+[held answers](held-answers.md) a slow archive had no such effect. We keep those, since without them a coin can be spent twice.
+
+These are the longest claims after a death in the simulator, over four seeds.
+
+| a round takes | least | most |
+| --- | --- | --- |
+| 300 ms | 2.2 s | 2.8 s |
+| 600 ms | 9.0 s | 11.7 s |
+| 1 s | 9.0 s | 17.0 s |
+| 2 s | 15.4 s | 28.3 s |
+
+## The cause
+
+A lane makes one round at a time, so an answer waits for the round that is under way and then for its own. A claim ends only after several answers in a row. On a directory, a round is itself about a dozen file operations
+in a row, and may first wait for the regular write of marks.
+
+## A fix to try
+
+Let a lane's rounds overlap, and list the node's folder outside the writer's lock. Find out which time limit causes the jump between 300 and 600 ms. No such change helps once a few rounds take 10 s by themselves.
