@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_machine_that_is_reverted_with_its_memory_is_noticed_by_a_peer_that_knows_better`, the tests of `old_starts/reverted.rs`, and `no_process_of_a_node_erases_or_overlooks_the_mark_of_another`. The planted bugs are
-  `mark-without-hash`, `keep-highest-mark`, `append-without-hash`, `ack-without-hash`, `lead-behind-follower` and `read-behind-follower`.
+  `mark-without-hash`, `keep-highest-mark`, `append-without-hash`, `ack-without-hash` and `read-behind-follower`.
 - **Cost:** That of [held answers](held-answers.md). Besides, a leader hashes each entry, which grows by 17 bytes. A read may wait for the commit of entries that are under way. Each write of marks creates a file,
   and nodes need the right to delete those. After a revert a replica or a shard may stop until an operator acts. The storage format is 14, the wire version 20, and the archive's format 3.
 

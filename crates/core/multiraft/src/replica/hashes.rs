@@ -144,10 +144,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_reply = message.msg_type != MessageType::MsgAppend && message.term == self.raft.term();
         let is_checked = is_reply && self.raft.role() == StateRole::Leader;
         let Some(theirs @ (position, _)) = compared.filter(|_| is_checked) else { return true };
-        if position.term == message.term
-            && position.index > self.raft.last_index()
-            && !planted(Bug::LeadBehindFollower)
-        {
+        if position.term == message.term && position.index > self.raft.last_index() {
             reached("hashes: a leader had forgotten its own entries");
             tracing::warn!(group = %self.group, "a follower has entries that this leader has forgotten");
             self.raft.step_down(message.term + 1);

@@ -95,6 +95,7 @@ pub fn hidden_swap(script: &mut AttackScript) {
     script.link_only(&[(leader, newcomer)]);
     let payment = script.pay(leader);
 
+    script.perhaps_lose_marks();
     script.roll_back(leader, backup);
     script.link_only(&[(leader, staying), (leader, leaving), (staying, leaving)]);
     script.keep_asking_status(&[leader, staying, leaving], payment);

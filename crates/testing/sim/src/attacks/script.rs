@@ -47,6 +47,13 @@ impl<'a> AttackScript<'a> {
         self.world.archive.marks_are_quick_until = Duration::MAX;
     }
 
+    /// Loses all marks in half of the runs, for a script that tests a rule which they would otherwise make up for.
+    pub fn perhaps_lose_marks(&mut self) {
+        if self.world.rng.chance(0.5) {
+            self.world.archive.marks.clear();
+        }
+    }
+
     pub fn wait(&mut self, time: Duration) {
         self.world.run_until(self.world.event_queue.now() + time);
     }

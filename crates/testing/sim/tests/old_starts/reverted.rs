@@ -91,6 +91,28 @@ fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
 }
 
+/// `c` never learns that `apple` is released. No start changes, so only its testimony shows what the next leader has replaced.
+#[test]
+fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("a").past.clone();
+    cluster.link_only(&[("a", "c")]);
+    write(&mut cluster, "apple");
+    cluster.run_until("the commit", |it| it.holds("a", SHARD, "apple"));
+    cluster.at("c").is_paused = true;
+    release_apple(&mut cluster);
+
+    cluster.is_archive_down = true;
+    resume(&mut cluster, "a", memory);
+    cluster.run(3.0);
+    cluster.links = None;
+    cluster.run(3.0);
+    cluster.at("c").is_paused = false;
+    cluster.commit(SHARD, "avocado");
+    assert!(cluster.holds("c", SHARD, "avocado"), "the script needs every voter to have the rival");
+    assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+}
+
 /// `apple` takes the shortcut, and `a` goes back to just before or after it proposed that.
 fn read_after_a_revert(is_proposed: bool) -> u32 {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
