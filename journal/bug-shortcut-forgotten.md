@@ -3,7 +3,7 @@
 - **Outcome:** Tried and failed.
 - **Test:** `two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** A payment that every voter has stored is acked up to a second before the archive has a mark for it, or longer in an outage. If two voters go back to a moment in that time and are vouched for while the third is silent, or if all three go back, it is lost unnoticed. So it can be if a twin or a reverted machine meets an old disk.
+- **Still open:** A payment that every voter has stored is acked up to a second before the archive has a mark for it, or longer in an outage. If two voters go back to a moment in that time and are vouched for while the third is silent, or if all three go back, it is lost unnoticed. So it can be if a reverted machine meets an old disk.
 
 ## The cause
 
@@ -16,4 +16,4 @@ In the model, we tried asking for a partner that has itself rejoined, and record
 ## A fix to try
 
 Without the shortcut, the model finds no wrong answer. Every batch would then wait for the archive, and no payment would go on in any outage of it.
-[The review](held-answers-review.md) has a cheaper rule that closes the twin beside an old disk.
+A cheaper rule has closed [the twin beside an old disk](bug-twin-beside-an-old-disk.md).
