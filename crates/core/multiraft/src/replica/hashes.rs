@@ -143,7 +143,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) -> bool {
         let is_reply = message.msg_type != MessageType::MsgAppend && message.term == self.raft.term();
         let is_checked = is_reply && self.raft.role() == StateRole::Leader;
-        let Some(theirs @ (position, _)) = compared.filter(|_| is_checked) else { return true };
+        let Some(theirs @ (position, hash)) = compared.filter(|_| is_checked) else { return true };
         if position.term == message.term && position.index > self.raft.last_index() {
             reached("hashes: a leader had forgotten its own entries");
             tracing::warn!(group = %self.group, "a follower has entries that this leader has forgotten");
@@ -155,8 +155,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         // it holds there. Only a heartbeat's reply may name an entry of an earlier term that this log lacks.
         let must_have_it =
             position.term == message.term || message.msg_type == MessageType::MsgAppendResponse;
-        let is_lacked =
-            must_have_it && position.index >= self.released().index && !self.raft.has_entry(position);
+        // The log may be truncated beyond the released position, but its hashes are kept, and they cover the terms.
+        let is_lacked = must_have_it
+            && position.index >= self.released().index
+            && self.hash_at(position.index) != Some(hash);
         (!is_lacked && !self.differs_at(theirs)) || planted(Bug::AckWithoutHash)
     }
 
