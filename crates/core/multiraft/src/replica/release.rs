@@ -25,7 +25,8 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Mark, Membership, NodeId, Now, Position, ReplicaId};
 
 use super::{HashedPosition, MarkCheck, Replica};
-use crate::disk::Disk;
+use crate::disk::{Disk, Entry};
+use crate::hashes::Stamp;
 use crate::io::HostContext;
 use crate::timeouts::{
     ALIVE_FOR, READ_MARKS_AGAIN_AFTER, REPORT_REFUSAL_AFTER, RETRY_MARKS_AFTER, ROUND_HUNG_AFTER,
@@ -58,6 +59,8 @@ pub(super) struct Releaser {
     /// A term's first round only reads. The loser of a fork then adds no mark that would stop the winner.
     has_read_marks: bool,
     round: Option<Round>,
+    /// Rounds repeat this mark until it is released. The archive must keep every unreleased one, so they would pile up.
+    last_mark: Option<Mark>,
     /// The index of a round that passed in only some stores, and waits for every voter.
     half_checked: Option<u64>,
     /// The token of the last round that found no mark against this log.
@@ -104,6 +107,7 @@ impl Releaser {
             inherits: Inherits::No,
             has_read_marks: false,
             round: None,
+            last_mark: None,
             half_checked: None,
             last_clear: 0,
             last_ended: now,
@@ -242,18 +246,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// What a leader tells its followers with each append and heartbeat.
-    pub(super) fn released_to_announce(&self) -> Option<HashedPosition> {
+    /// What a leader tells its followers with each append and heartbeat. One that catches up is told of the `last_sent` entry,
+    /// or it would keep a hash for each until it had reached the leader's.
+    pub(super) fn released_to_announce(&self, last_sent: Option<&Entry>) -> Option<HashedPosition> {
         let released = self.releaser().map(|_| self.released())?;
-        Some((released, self.hash_at(released.index)?))
+        match last_sent.filter(|entry| entry.index < released.index) {
+            Some(entry) => Some((Position { term: entry.term, index: entry.index }, Stamp::of(entry)?.hash)),
+            None => Some((released, self.hash_at(released.index)?)),
+        }
     }
 
     pub fn hear_of_release(&mut self, released: HashedPosition) {
-        let known = self.announced.0.back().map_or(self.released(), |last| last.0);
-        if released.0 > known {
-            // The oldest stay, or a follower that is always behind would reach none.
-            self.announced.0.truncate(MAX_ANNOUNCED - 1);
-            self.announced.0.push_back(released);
+        if released.0 > self.released()
+            && let Err(place) = self.announced.0.binary_search(&released)
+        {
+            self.announced.0.insert(place, released);
+            // The oldest stay, or a follower that is always behind would reach none. So does the newest.
+            if self.announced.0.len() > MAX_ANNOUNCED {
+                self.announced.0.remove(MAX_ANNOUNCED - 1);
+            }
         }
     }
 
@@ -297,7 +308,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Returns the mark to write, the nodes whose marks are to be read, and whether some voter is missing.
     pub fn begin_round(&mut self, io: &mut HostContext<D>) -> (Option<Mark>, Vec<NodeId>, bool) {
         let (mark, is_lacked) = (self.mark(io), self.voter_missing_from().is_some_and(|from| from <= io.now));
-        let state = self.state().expect("it leads");
+        let (state, released) = (self.state().expect("it leads"), self.released());
         // A fork that began before the last change may have its marks with the node that left.
         let nodes = state.membership.nodes().chain(state.last_removed).collect();
         // A term's first entry may have been committed under the members from before a change. A mark would bind the group to
@@ -307,6 +318,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             state.membership.has_quorum(|node| state.membership.on(node).is_some_and(|it| has_it(it.id)));
         let releaser = self.releaser.as_mut().expect("it wanted a round");
         let mark = mark.filter(|_| releaser.has_read_marks && (is_held || releaser.checked > 0));
+        let is_of_use =
+            |last: &Mark| last.position > released && last.position.index >= releaser.shortcut_from;
+        let mark = mark.map(|mark| releaser.last_mark.filter(is_of_use).unwrap_or(mark));
+        releaser.last_mark = mark.or(releaser.last_mark);
         let written = mark.map(|mark| mark.position.index);
         releaser.round = Some(Round { token: io.token(), began: io.now, written, read: None });
         releaser.is_round_wanted &= written.is_none();

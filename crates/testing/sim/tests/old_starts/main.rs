@@ -3,6 +3,7 @@
 //! A control leaves out the decisive step of the test before it.
 
 mod cluster;
+mod far_behind;
 mod four_voters;
 mod new_starts;
 mod old_disks;
