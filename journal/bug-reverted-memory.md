@@ -31,3 +31,18 @@ Held answers check the marks in every term, and whenever a voter is missing. Tha
 A reverted follower used to panic inside Raft at its leader's next heartbeat. It now says why it exits, and puts its disk in doubt.
 
 `no_answer_is_wrong_whenever_a_machine_is_reverted_or_cloned` reverts or clones one machine again and again, amid cuts and outages of the archive. It checks every release and every read.
+
+## Review
+
+An independent reviewer read the hashes, the marks and their files. They found no double spend, and no way for the hashes of sound replicas to differ through a snapshot, a split or a replay. Four faults were found and fixed, each with a test that failed before.
+
+- **A shard stalled with every voter up.** In an outage of the archive, a leader may truncate its log beyond the released position. It then took a returning follower's last entry for a second leader's, and dropped every reply.
+  It now compares hashes (`old_starts/far_behind.rs`).
+- **Marks piled up in an outage,** up to 1,024 for each shard, and merging them took quadratic time. With 64 shards one exchange took 9 s on a busy machine, of the 10 s that a round may take. A round now repeats its mark until that is released, and merging takes one pass.
+- **A follower that was catching up released nothing,** so its hashes grew with its lag. A checkpoint's header holds them, and each offer of a snapshot holds the header. Appends now say how much of them is released.
+- **A round that was tried again did not write its mark again,** though the store might have lost it. An exchange now fails in a store that does not list what it wrote (`a_store_that_has_lost_a_mark_counts_only_once_it_has_it_again`).
+
+By reading alone, they noted three things and left them. A store that replaces another gets no marks of nodes that are down, yet counts by itself once the panel has cleared it. A process that is killed during a write to a directory
+leaves a temporary file, which is never deleted. A store that refuses deletions stops the uploads, with an alarm, and the check at a node's start does not try one. Nobody has tried the listings on a network file system.
+
+The changed test `marks_never_fall_and_are_the_highest_of_the_stores_that_answer` only has new arguments.
