@@ -1,4 +1,5 @@
 //! Freeing the history that no replica needs: that of ranges which have left, and that below the horizons.
+//! And keeping two forks from sharing it.
 
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
@@ -16,6 +17,24 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let widest = self.founding_ranges.iter().find(|range| range.contains_prefix(group.first()));
         if let Some(widest) = widest.filter(|it| group != GroupId::DIRECTORY && !self.unneeded.contains(it)) {
             self.unneeded.push(*widest);
+        }
+    }
+
+    /// Stops replicas whose ranges overlap and whose logs have forked. They share the rows of that range, so each would take
+    /// the other's payments for its own. Ranges overlap only while a source shard lags behind one that was split from it.
+    pub(super) fn stop_overlapping_forks(&mut self) {
+        let shards = self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
+        let mut states = shards.filter_map(|replica| Some((replica, replica.state()?)));
+        let mut forked = Vec::new();
+        while let Some((source, own)) = states.next() {
+            for (other, theirs) in states.clone().take_while(|(_, it)| it.range.overlaps(&own.range)) {
+                if source.has_forked_from(&self.io, &theirs.lineage) && !planted(Bug::ShareForkedHistory) {
+                    forked.extend([source.group, other.group]);
+                }
+            }
+        }
+        for group in forked {
+            self.replicas.get_mut(&group).expect("it was just listed").stop_for_fork(&mut self.io);
         }
     }
 

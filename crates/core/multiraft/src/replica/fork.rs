@@ -47,7 +47,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         own.is_some_and(|own| theirs.members.iter().any(|member| own.has_removed(member.id)))
     }
 
-    pub(super) fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
+    pub fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
         if !std::mem::replace(&mut self.is_stopped_by_fork, true) {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());

@@ -84,6 +84,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         Some(self.state()?.lineage.compare(theirs, io.tuning.max_uncommitted_entries + 1))
     }
 
+    pub fn has_forked_from(&self, io: &HostContext<D>, theirs: &Lineage) -> bool {
+        matches!(self.kinship(io, theirs), Some(Kinship::Forked { .. }))
+    }
+
     /// Whether a state of this lineage may lack an entry that this replica has applied, and will never get it.
     pub(super) fn would_lose_entries_to(&self, io: &HostContext<D>, theirs: &Lineage) -> bool {
         matches!(self.kinship(io, theirs), Some(Kinship::Forked { .. } | Kinship::Unknown))

@@ -133,6 +133,22 @@ fn release_beside_a_clone() -> Cluster {
     cluster
 }
 
+/// A node has one history of payments for all its shards, so `pear` would count in the new shard too.
+#[test]
+fn a_node_that_has_applied_a_losing_history_serves_no_shard_that_the_winner_split_off() {
+    let mut cluster = release_beside_a_clone();
+    cluster.at("a").take(Input::Write(SHARD, "pear".into()));
+    cluster.run_until("a second history", |it| it.holds("c", SHARD, "pear"));
+    cluster.processes.remove("a");
+    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.links = None;
+    cluster.commit(UPPER, "plum");
+    cluster.run(10.0);
+    let upper = cluster.processes["c"].host.statuses().find(|it| it.group == UPPER);
+    assert!(upper.is_some_and(|it| it.has_forked), "c serves the new shard beside another history");
+    assert!(cluster.is_released(UPPER, "plum"));
+}
+
 #[test]
 fn a_leader_that_wakes_beside_its_clone_answers_no_read() {
     assert!(!release_beside_a_clone().reads("a"), "a has answered a read without `apple`");
