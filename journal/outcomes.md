@@ -5,44 +5,35 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Not reached
 
-- [A hung process and its stand-in can both exit](bug-both-twins-exit.md)
-- [What ends a claim queues behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
-- [Dead nodes stay on the archive's panel until an operator removes them](bug-dead-panel-nodes.md)
+- [Claims outlast 10 s when a voter is down and the archive is slow](bug-claims-on-a-slow-archive.md)
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
-- [Late answers make a replica say that it is current](bug-false-current.md)
-- [`import` takes another file for a repeat if it has every row that has been imported](bug-import-takes-a-file-for-a-repeat.md)
-- [Disks that go back by less than a second can still spend a coin twice](bug-last-second.md)
-- [After a loss has been accepted, a holder that comes back late deletes the lost entries](bug-lost-entries-deleted-unseen.md)
-- [A client with about 31,000 old statuses waiting at one lane is refused more](bug-many-old-statuses-at-one-lane.md)
+- [A small file that is lost whole costs a node all its replicas](bug-lost-small-file-costs-every-replica.md)
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
-- [Disks that go back to a moment in an outage of the archive can spend coins twice](bug-old-disks-in-an-outage.md)
-- [A member of the directory on an old disk can confirm a revoked token](bug-old-voter-confirms-revoked-token.md)
-- [A payment that waited for a held coin is told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
-- [A cluster that is restored from a backup cannot be brought back](bug-restore-has-no-way-out.md)
-- [A machine that is reverted with its memory votes as if it had forgotten nothing](bug-reverted-memory.md)
-- [A revived shard that has made more moves than the true one goes on serving](bug-revived-shard-wins.md)
+- [A restore can leave more money than was minted](bug-restore-creates-money.md)
+- [A cluster that is restored beside an archive without its marks spends coins twice](bug-restore-without-marks.md)
+- [The route of a revived shard keeps the true one from serving again](bug-revived-route-outlasts-its-shard.md)
 - [Clients that share a proxy's connection are evicted together](bug-shared-proxy-connection.md)
-- [A shard that is hours behind, with a silent voter and a slow clock, refuses every payment](bug-slow-clock-after-outage.md)
-- [A snapshot can use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
-- [Queries that no follower can answer crowd out those that one can](bug-statuses-crowded-out.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
-- [A node that alone was ahead of a directory that went back can miss a revocation](bug-unnoticed-reuse-of-versions.md)
-- [Damaged rows that nobody reads stay damaged for long](bug-unread-damage.md)
-- [A vouch for a clone forks the shard when the first process wakes](bug-vouched-twin.md)
+- [A last write that is lost together with its copy costs a node all its replicas](bug-two-damaged-files-cost-every-replica.md)
 
 ## Tried and failed
 
+- [A hung process that reaches only a new shard can still take its stand-in with it](bug-both-twins-exit-after-a-cut.md)
 - [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
+- [The holder of a move that was given up stops the shard](bug-lost-move-stops-the-group.md)
 - [A clock that no other node can outvote keeps a shard from catching up](bug-one-clock-of-three.md)
 - [Valid rivals have no winner for over 10 s on slow disks](bug-rivals-on-slow-disks.md)
+- [Two voters that forget an answer which every voter had can spend a coin twice](bug-shortcut-forgotten.md)
 
 ## Partly fixed
 
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
+- [What ends a claim queued behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
-- [Damage to the structure of the log still costs a node all its replicas](bug-shared-files-cost-every-replica.md)
+- [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
+- [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
 
 ## Shown impossible
@@ -50,9 +41,12 @@ Older bugs are in [bugs.md](bugs.md).
 - [After all clocks were ahead, payments expire at once](bug-all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
+- [A file that every store damages or loses between two reads is lost](bug-damage-between-reads.md)
+- [A dead node of the panel keeps the others from using stores that look like copies](bug-dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
 - [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
+- [Two clocks alone cannot show that a shard is hours behind](bug-two-clocks-after-outage.md)
 
 ## Fixed
 
@@ -61,6 +55,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Strangers filled a small node's memory](bug-anonymous-memory.md)
 - [The audit passed with wrong totals while shards were stalled](bug-audit-of-stalled-shards.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bug-bench-mints-real-money.md)
+- [A hung process and its stand-in could both exit](bug-both-twins-exit.md)
 - [The scenarios' checker passed five broken histories](bug-checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](bug-checkpoint-restarts-snapshot.md)
 - [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
@@ -72,6 +67,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A sound voter was dropped before its successor was whole](bug-dropped-before-successor.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](bug-failed-read-taken-for-damage.md)
 - [`archive_unusable` rose when a replica was merely behind](bug-false-archive-alarm.md)
+- [Late answers made a replica say that it is current](bug-false-current.md)
 - [`feed --since now` skipped payments that were made after it began](bug-feed-since-now.md)
 - [Five tests could fail by chance](bug-flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](bug-flipped-bit-in-log-structure.md)
@@ -80,30 +76,39 @@ Older bugs are in [bugs.md](bugs.md).
 - [A fork in place of one store was believed, and its files were copied into the true store](bug-fork-of-one-store.md)
 - [Nodes panicked when two histories of a shard met](bug-fork-panics.md)
 - [A node on a fork of the archive called acked payments expired](bug-forked-archive.md)
+- [A losing fork's payments counted in shards that the true history had split off](bug-forked-rows-in-a-split-shard.md)
 - [Empty disks founded the same ledger again from a read-only folder](bug-founder-starts-twice.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](bug-full-disks.md)
+- [The holders of a move that had been given up came back and served](bug-given-up-history-serves.md)
 - [The sound nodes ran out of memory when a follower's disk hung](bug-hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](bug-hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](bug-hung-mount.md)
 - [`import` minted rows twice if the file changed or was reordered](bug-import-mints-twice.md)
 - [`import` left out a row that another file also had, and reported success](bug-import-skips-a-shared-row.md)
+- [`import` takes another file for a repeat if it has every row that has been imported](bug-import-takes-a-file-for-a-repeat.md)
 - [A node that could not write its data directory took a new ID at every start](bug-join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](bug-join-replaces-live-node.md)
 - [The last working admin's token could be revoked](bug-last-admin.md)
+- [Disks that went back by less than a second could spend a coin twice](bug-last-second.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](bug-late-vouch.md)
 - [A stranger flooded a node's log](bug-log-flood.md)
+- [After a loss had been accepted, a holder that came back late deleted the lost entries](bug-lost-entries-deleted-unseen.md)
+- [A request that was lost just after its shard had been slow was never sent again](bug-lost-request-taken-for-queued.md)
 - [A load that ran out of coins dropped its open requests from the record](bug-lost-requests-in-the-harness.md)
 - [With many shards and a slow store, no old record could be read](bug-many-streams.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
+- [Disks that went back to a moment in an outage of the archive could spend coins twice](bug-old-disks-in-an-outage.md)
 - [A majority on old disks spent coins twice](bug-old-majority.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](bug-old-statuses-all-late.md)
 - [Statuses of old payments were refused above 2,000 a second](bug-old-statuses-refused.md)
+- [A member of the directory on an old disk could confirm a revoked token](bug-old-voter-confirms-revoked-token.md)
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](bug-oldest-claim-without-a-leader.md)
 - [After an outage, one wrong clock kept a shard from catching up](bug-one-clock-holds-time-back.md)
 - [One lost file of the archive lost acked payments](bug-one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](bug-one-very-slow-follower.md)
 - [A claim never ended if its shard's leader could not reach the home](bug-only-leaders-resolve-claims.md)
+- [A payment that waited for a held coin was told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](bug-oversized-update.md)
 - [Spool pages waited for the disk in a queue with no bound](bug-page-backlog.md)
 - [A stranger at the peer port stopped the cluster](bug-peer-port-stranger.md)
@@ -113,27 +118,41 @@ Older bugs are in [bugs.md](bugs.md).
 - [A removal counted on a shard that contradicted the archive](bug-removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](bug-removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](bug-remove-destroys-shards.md)
+- [A replay missed payments that another shard had yet to archive, and their coins were spent again](bug-replay-misses-spooled-payments.md)
+- [A node that restarted while half of the panel was dead could not use the archive](bug-restart-beside-a-dead-panel.md)
 - [With five replicas and one down, restarts stalled a shard](bug-restart-stall-of-five.md)
 - [`status --restartable` allowed restarts that stalled shards](bug-restartable-says-yes.md)
+- [A cluster that was restored from a backup could not be brought back](bug-restore-has-no-way-out.md)
 - [A node that came back after the directory had moved never found it](bug-returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](bug-reused-view-versions.md)
+- [A machine that was reverted with its memory voted as if it had forgotten nothing](bug-reverted-memory.md)
 - [Former members that had revived a shard went on after the network had healed](bug-revived-shard-never-stops.md)
+- [A revived shard that had made more moves than the true one went on serving](bug-revived-shard-wins.md)
+- [A replaced store was never given the list of revoked tokens](bug-revocations-not-copied.md)
 - [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
 - [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
+- [Damage to the structure of the log cost a node all its replicas](bug-shared-files-cost-every-replica.md)
 - [A shop's feed was complete, and lacked the payments of its orders](bug-shop-feed.md)
+- [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](bug-slow-clock-after-outage.md)
 - [One silent node and one slow clock stopped ledger time](bug-slow-clock-stops-time.md)
 - [A flood of small HTTP batches was not recognised as a flood](bug-small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](bug-snapshot-floods-a-slow-link.md)
+- [A snapshot could use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
+- [Queries that no follower could answer crowded out those that one could](bug-statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](bug-tickets-pile-up.md)
 - [A payment was accepted with a timestamp past its expiry](bug-timestamp-past-expiry.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](bug-token-flag.md)
 - [Shards dropped their records into copies of the archive](bug-trimming-into-copies.md)
+- [A hung process that woke beside an old disk could lose what its stand-in had acked](bug-twin-beside-an-old-disk.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](bug-two-clocks-ahead.md)
 - [In a group of four, one old disk could give a term two leaders](bug-two-of-four.md)
 - [Nothing bounded the number of splits](bug-unbounded-splits.md)
 - [One zone could hold half of the archive's panel](bug-uneven-panel.md)
 - [Under the systemd unit, nothing was archived to a shared directory](bug-unit-umask.md)
+- [A view's version did not say which history of the directory it came from](bug-unnoticed-reuse-of-versions.md)
+- [Damaged rows that nobody read stayed damaged for long](bug-unread-damage.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](bug-unseen-end-of-log.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](bug-up.md)
+- [A vouch for a clone forked the shard when the first process woke](bug-vouched-twin.md)
