@@ -23,4 +23,4 @@ An accepted loss begins an era, which the lineage shows. A replica stops when it
 
 A replica also asks for lineages when a membership that its log never had refuses it, or when one that is no newer than its own was made beyond the end of its log.
 
-The holders can still serve until the two sides meet. And the chosen side [may stop too](bug-lost-move-stops-the-group.md).
+This was found before [answers were held](held-answers.md). The marks now keep the holders' leader from serving in these tests too, so the first two also check that a holder stops. The chosen side [may stop too](bug-lost-move-stops-the-group.md).

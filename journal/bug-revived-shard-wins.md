@@ -32,3 +32,4 @@ Nothing here helps before the two sides meet. That is the job of [the marks](bug
 An independent reviewer read the comparison of lineages for false alarms after splits, moves, snapshots and long absences, and found only the one that is recorded under [lost entries](bug-lost-entries-deleted-unseen.md).
 They then ran the rule for which side goes on against an accepted loss whose lost entries include a move. [The side that had been given up served](bug-given-up-history-serves.md), which is fixed, and
 [the chosen side can stop](bug-lost-move-stops-the-group.md), which is open. `a_revived_shard_with_a_higher_version_stops_too` lost only its marker.
+They added five planted bugs for the rules of lineages, and saw a test catch each.

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{Membership, Position, era};
 
 use crate::disk::Entry;
@@ -108,7 +109,7 @@ impl Lineage {
     pub(crate) fn compare(&self, other: &Self, longest_tail: u64) -> Kinship {
         let (first, last) = (self.first_index().max(other.first_index()), self.end.min(other.end));
         if self.end < first {
-            return Kinship::Unknown;
+            return if planted(Bug::DeleteUncompared) { Kinship::Behind } else { Kinship::Unknown };
         }
         let [ours, theirs] = [self, other]
             .map(|it| Vec::from_iter(it.landmarks.iter().copied().filter(|it| it.position.index >= first)));

@@ -14,7 +14,7 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Membership, NodeId, Now};
 
 use super::{Lifecycle, Replica};
@@ -40,7 +40,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// and a move is usually undone because the group cannot reach it.
     pub fn may_be_deleted(&self) -> bool {
         let is_voter = self.membership().is_some_and(|own| own.learner().is_none_or(|it| it.id != self.id));
-        !self.is_kept_for_fork() && (self.kin.is_dispensable || !is_voter)
+        !self.is_kept_for_fork() && (self.kin.is_dispensable || !is_voter || planted(Bug::DeleteUnasked))
     }
 
     pub fn ancestry(&self) -> Option<Box<Ancestry>> {
@@ -91,6 +91,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether a state of this lineage may lack an entry that this replica has applied, and will never get it.
     pub(super) fn would_lose_entries_to(&self, io: &HostContext<D>, theirs: &Lineage) -> bool {
         matches!(self.kinship(io, theirs), Some(Kinship::Forked { .. } | Kinship::Unknown))
+            && !planted(Bug::SnapshotOverFork)
     }
 
     pub fn meet(
@@ -113,7 +114,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 let is_rival = theirs.changes > 0 && membership.has_quorum(is_theirs);
                 let has_more_changes = ours.changes > theirs.changes;
                 let prevails = match self.state().map(|own| own.lineage.era()).cmp(&Some(lineage.era())) {
-                    Ordering::Less => false,
+                    Ordering::Less => planted(Bug::GivenUpGoesOn),
+                    Ordering::Equal if planted(Bug::HigherVersionWins) => !is_rival || has_more_changes,
                     Ordering::Equal => !is_rival || (ours.is_original && has_more_changes),
                     Ordering::Greater => !is_rival || has_more_changes,
                 };

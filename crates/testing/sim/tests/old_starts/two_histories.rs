@@ -163,12 +163,18 @@ fn accept_the_loss_of_a_move() -> Cluster {
     cluster
 }
 
+/// The marks keep their leader from answering too, but only for as long as the archive has them.
+fn assert_the_holders_stop(cluster: &mut Cluster) {
+    cluster.assert_no_leader_lacks(SHARD, "date");
+    assert!(["a", "d"].into_iter().any(|name| cluster.status(name).has_forked), "neither holder has stopped");
+}
+
 #[test]
 fn holders_of_a_move_that_was_given_up_do_not_serve_in_place_of_the_group() {
     let mut cluster = accept_the_loss_of_a_move();
     cluster.order(SHARD, ChangeKind::Lead(node("b")));
     cluster.links = None;
-    cluster.assert_no_leader_lacks(SHARD, "date");
+    assert_the_holders_stop(&mut cluster);
     assert!(cluster.holds("a", SHARD, "cherry") && cluster.holds("b", SHARD, "date"), "{DELETED}");
 }
 
@@ -178,7 +184,7 @@ fn holders_of_a_move_that_was_given_up_do_not_serve_beside_a_group_that_has_drop
     let mut cluster = accept_the_loss_of_a_move();
     cluster.order(SHARD, ChangeKind::Drop(node("a")));
     cluster.links = None;
-    cluster.assert_no_leader_lacks(SHARD, "date");
+    assert_the_holders_stop(&mut cluster);
 }
 
 #[test]
