@@ -10,7 +10,7 @@
 //!   [inherits](super::inherit) the right.
 //!
 //! Two rounds must meet. So one that only some of the archive's stores have answered counts only once every voter has the
-//! marked entry. And a group changes its members only after a round has covered the last change.
+//! marked entry, and not at all for the entry that drops a voter. And a group changes its members only after a round has covered the last change.
 //!
 //! A read needs every voter's confirmation and the right to the shortcut, or else a reading of the marks that began after it.
 //!
@@ -166,6 +166,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// Whether the last change has dropped a voter, and is not yet released. That voter and one that forgets may be a majority
+    /// of the old members, who could read the marks in any one store. So the mark of the change must be in all of them.
+    fn is_dropping_voter(&self) -> bool {
+        self.state().is_some_and(|state| {
+            let members = &state.membership;
+            // Only a drop leaves an even number, and one that leaves an odd number leaves no such majority.
+            let is_drop = !members.is_moving() && members.voters().count().is_multiple_of(2);
+            is_drop && state.last_removed.is_some() && self.released().index < members.made_by.index
+        })
+    }
+
+    /// How far the voters make up for a store that a round has missed.
+    fn spares_a_store_up_to(&self) -> u64 {
+        if self.is_dropping_voter() { 0 } else { self.stored_by_all() }
+    }
+
     /// Takes away the shortcut until a round has met the new voters. A voter that is dropped with no successor could still
     /// elect a leader under the old membership, with one that forgets the change, so that round must reach further.
     pub(super) fn note_new_voters(&mut self, is_dropped: bool) {
@@ -196,7 +212,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.judge_round(io);
         let first_of_starts = self.first_entry_of_starts();
         let (applied, everywhere) = (self.raft.applied_index(), self.stored_by_all());
-        let mut released = self.released().index;
+        let (mut released, spared) = (self.released().index, self.spares_a_store_up_to());
         let is_heir = |it: &Releaser| {
             it.inherits == Inherits::IfAllTestify && self.has_every_witness() && self.are_starts_marked()
         };
@@ -206,8 +222,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 reached("held: a leader inherited the shortcut");
                 releaser.inherits = Inherits::Yes;
             }
-            if let Some(index) =
-                releaser.half_checked.take_if(|index| first_of_starts.max(*index) <= everywhere)
+            if let Some(index) = releaser.half_checked.take_if(|index| first_of_starts.max(*index) <= spared)
             {
                 reached("held: every voter made up for a store");
                 releaser.has_failed = false;
@@ -307,7 +322,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Returns the mark to write, the nodes whose marks are to be read, and whether some voter is missing.
     pub fn begin_round(&mut self, io: &mut HostContext<D>) -> (Option<Mark>, Vec<NodeId>, bool) {
-        let (mark, is_lacked) = (self.mark(io), self.voter_missing_from().is_some_and(|from| from <= io.now));
+        let mark = self.mark(io);
+        let is_lacked =
+            self.voter_missing_from().is_some_and(|from| from <= io.now) || self.is_dropping_voter();
         let (state, released) = (self.state().expect("it leads"), self.released());
         // A fork that began before the last change may have its marks with the node that left.
         let nodes = state.membership.nodes().chain(state.last_removed).collect();
@@ -361,7 +378,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if is_pending && lacked.is_none() {
             return;
         }
-        let (everywhere, first_of_starts) = (self.stored_by_all(), self.first_entry_of_starts());
+        let (spared, first_of_starts) = (self.spares_a_store_up_to(), self.first_entry_of_starts());
         let releaser = self.releaser.as_mut().expect("it has a round");
         (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
         if let Some(mark) = lacked {
@@ -374,8 +391,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
             }
             Some(index) => {
-                releaser.half_checked = releaser.half_checked.filter(|_| index > everywhere).or(Some(index));
-                releaser.has_failed = index.max(first_of_starts) > everywhere;
+                releaser.half_checked = releaser.half_checked.filter(|_| index > spared).or(Some(index));
+                releaser.has_failed = index.max(first_of_starts) > spared;
             }
             None => {}
         }

@@ -44,6 +44,20 @@ fn a_shard_that_lacks_a_voter_and_a_store_waits_for_either() {
 }
 
 #[test]
+fn a_shard_needs_every_store_once_after_a_voter_is_dropped() {
+    let mut cluster = stall(|it| it.is_one_store_down = true);
+    cluster.order(SHARD, ChangeKind::Drop(node("c")));
+    assert!(!cluster.is_released(SHARD, "apple"));
+    assert_eq!(hold_on(&cluster, "a"), Some(Hold::Archive { missing: Vec::new() }));
+    cluster.is_one_store_down = false;
+    cluster.run(SOON);
+    assert!(cluster.is_released(SHARD, "apple"));
+    cluster.is_one_store_down = true;
+    cluster.commit(SHARD, "berry");
+    assert!(cluster.is_released(SHARD, "berry"));
+}
+
+#[test]
 fn with_every_voter_a_shard_goes_on_in_an_outage_through_handovers_and_splits() {
     let mut cluster = Cluster::form(&["a", "b", "c", "d"]);
     cluster.is_archive_down = true;

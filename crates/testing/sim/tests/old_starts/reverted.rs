@@ -58,6 +58,26 @@ fn a_reverted_leader_does_not_erase_its_lost_mark() {
     commit_rivals(revert_after_a_round(), &["avocado", "berry"]);
 }
 
+/// `a` drops `c`, and then has every voter but only the first store. It is reverted, and reaches only `c` and the second.
+#[test]
+fn a_leader_that_is_reverted_to_before_a_drop_answers_no_stale_read_from_the_other_store() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let (memory, second_store) = (cluster.at("a").past.clone(), cluster.archive.clone());
+    cluster.is_one_store_down = true;
+    cluster.link_only(&[("a", "b")]);
+    cluster.run(3.0);
+    cluster.order(SHARD, ChangeKind::Drop(node("c")));
+    assert!(cluster.status("a").route.unwrap().membership.on(node("c")).is_none(), "the script needs a drop");
+    cluster.commit(SHARD, "apple");
+    let is_released = cluster.is_released(SHARD, "apple");
+
+    cluster.processes.remove("b");
+    cluster.archive = second_store;
+    cluster.link_only(&[("a", "c")]);
+    resume(&mut cluster, "a", memory);
+    assert!(!(is_released && cluster.reads("a")), "a has answered a read without `apple`");
+}
+
 #[test]
 fn a_follower_does_not_build_on_an_entry_that_its_leader_has_forgotten() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
