@@ -111,8 +111,8 @@ So we can have the shortcut or the cure, and have found no way to have both.
 
 [The documentation](../docs/replication.md#holding-answers) describes the result. These choices were not in the model.
 
-- **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter [testifies](../crates/core/multiraft/src/replica/inherit.rs) to the new leader instead. That form is argued by hand and tested in random storms,
-  but is not in the model. We first tried to do without it, and to begin a handover or a split only just after a round. Then a slow archive delayed every handover, and eleven more attacks failed.
+- **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter [testifies](../crates/core/multiraft/src/replica/inherit.rs) to the new leader instead. That form was added to the model [afterwards](#review).
+  We first tried to do without it, and to begin a handover or a split only just after a round. Then a slow archive delayed every handover, and eleven more attacks failed.
 - **A change of voters begins only just after a round has passed.** An outage that begins within those 120 ms, or before the next round, still stops that shard.
 - **The directory is not held.** It decides no payment, and the alarms and the repairs need it most when a node and the archive are both down. The archive's panel is also chosen from its view.
   Its last change can therefore still be lost with two disks that go back by less than a second.
@@ -144,3 +144,23 @@ A claim then lasted 10.6 s in `claims_end_when_a_node_dies_among_starved_ones` (
 Two new tests, whose names end in `a_sound_archive`, have the same seeds and limit, and rounds of at most 150 ms. They pass. But with rounds that take no time, seed 0 among starved nodes took 11.1 s, and we have not found why.
 
 The ledger's tests also tell their shard that its entries are released, as its replica would.
+
+## Review
+
+An independent reviewer added the inherited shortcut to [the model](../crates/testing/sim/tests/held_answers/inherit.rs), with votes that a twin may be given again. These searches ended with no wrong answer.
+
+| rule | faults | also searched with | most states |
+| --- | --- | --- | --- |
+| The inherited shortcut | A vouched twin, an old disk with a vouch, two old disks, or a reverted machine | Three terms, delays, or two stores, one at a time. An old disk with a vouch also in three terms with two stores. | 49 million |
+| The same, and a round after each new start | A vouched twin, an old disk with a vouch, or a reverted leader | A witness that crashes before its sync. The first two also in three terms. | 33 million |
+| The same | A twin beside an old disk | Delays, or two stores. Never three terms. | 99 million |
+
+The coin is spent twice without the release in the term before, without the comparison of logs, or, with a twin beside an old disk, if an heir ignores new starts. It also is if a witness crashes before it has synced the term,
+unless its new start takes the shortcut away. The code relies on that. A new shard's first leader, moves and five voters are not in these searches.
+
+They then read the code for anything that could get out unreleased: replies, grants, followers' statuses, the feed, look-ups, uploads, seals and the horizon, as well as splits, snapshots, restarts and `--accept-loss`. They found two faults.
+
+- [A drop let a shard do without both a voter and a store.](bug-drop-with-one-store.md) That is fixed.
+- The documents said that the marks bound what a majority can forget. They do not if [several machines are reverted with their memory](bug-shortcut-forgotten.md), which now has a test.
+
+`audit` and the metrics show the applied state, which may be ahead of the released one. They did not examine what happens while nodes have different lists of stores.

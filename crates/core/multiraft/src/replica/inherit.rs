@@ -10,6 +10,9 @@
 //!
 //! Any other leader of this term would have needed one of those voters. So would any entry that an earlier one may yet
 //! release, and this log then has it. That covers a handover, and the first leader of a new shard.
+//!
+//! A voter may testify before it has synced the term, and lose it in a crash. That is safe only because its
+//! [new start](super::new_starts) takes the shortcut away.
 
 use raft::StateRole;
 use raft::eraftpb::{HardState, Message};

@@ -70,9 +70,11 @@ impl Case {
 const HEIR: Heir =
     Heir { follows_release: true, contains_logs: true, waits_for_sync: true, needs_marked_starts: false };
 const INHERITED: Rules = with(HEIR);
-/// A voter's new start also takes the shortcut away, as in `replica/new_starts.rs`.
-const WITH_NEW_STARTS: Rules =
-    Rules { new_start: NewStart::NeedsRoundOverNewEntry, ..with(Heir { needs_marked_starts: true, ..HEIR }) };
+/// The rules of the code. A voter's new start takes the shortcut away, and a witness need not wait for its sync.
+const AS_BUILT: Rules = Rules {
+    new_start: NewStart::NeedsRoundOverNewEntry,
+    ..with(Heir { needs_marked_starts: true, waits_for_sync: false, ..HEIR })
+};
 
 const fn with(heir: Heir) -> Rules {
     Rules { shortcut: Shortcut::AfterRoundOr(heir), ..OLD_MARKS }
@@ -87,12 +89,12 @@ fn assert_needed(case: Case, weaker: Rules, steps: &[&[Step]]) {
 #[test]
 fn an_heir_answers_in_an_outage() {
     let steps: &[&[Step]] = &[&[Elect(B, C, None), Propose(B), Append(B, A), Append(B, C)]];
-    assert!(answers(outage(WITH_NEW_STARTS), steps) && !answers(outage(OLD_MARKS), steps));
+    assert!(answers(outage(AS_BUILT), steps) && !answers(outage(OLD_MARKS), steps));
 }
 
 #[test]
 fn an_inherited_shortcut_reopens_no_bug() {
-    assert_safe([INHERITED, WITH_NEW_STARTS].into_iter().flat_map(|rules| OPEN_BUGS.map(|bug| bug(rules))));
+    assert_safe([INHERITED, AS_BUILT].into_iter().flat_map(|rules| OPEN_BUGS.map(|bug| bug(rules))));
 }
 
 #[test]
@@ -114,7 +116,7 @@ fn an_heir_must_follow_a_term_that_has_released_an_entry() {
 
 /// C testifies to the twin of A, crashes, and is back in the first term, where it helps A to release a payment.
 #[test]
-fn a_witness_must_have_synced_what_it_testifies_to() {
+fn a_witness_must_have_synced_unless_its_restart_ends_the_shortcut() {
     let steps: &[&[Step]] = &[
         &[Propose(A), UseImage(A), Rejoin(TWIN, B, None), Elect(TWIN, B, None), TestifyAndCrash(TWIN, C)],
         &[Rejoin(C, A, None), Append(A, C)],
@@ -122,7 +124,9 @@ fn a_witness_must_have_synced_what_it_testifies_to() {
         &[Propose(TWIN), Append(TWIN, C), Append(TWIN, B)],
     ];
     let weaker = with(Heir { waits_for_sync: false, ..HEIR });
-    assert_needed(Case { restarts: 1, ..vouched_twin(INHERITED) }, weaker, steps);
+    for rules in [INHERITED, AS_BUILT] {
+        assert_needed(Case { restarts: 1, ..vouched_twin(rules) }, weaker, steps);
+    }
 }
 
 /// The first B commits a payment with C. Its twin and an old disk of C go on with A, and never read the archive.
@@ -134,15 +138,15 @@ fn an_heir_needs_a_round_after_a_new_start_too() {
         &[Elect(TWIN, C, None), Append(TWIN, A), Append(TWIN, C)],
         &round(B, 0),
     ];
-    let weaker = Rules { shortcut: INHERITED.shortcut, ..WITH_NEW_STARTS };
-    assert_needed(Case::new(WITH_NEW_STARTS, TWIN_AND_DISK, EveryVoter), weaker, steps);
+    let weaker = Rules { shortcut: INHERITED.shortcut, ..AS_BUILT };
+    assert_needed(Case::new(AS_BUILT, TWIN_AND_DISK, EveryVoter), weaker, steps);
 }
 
 #[test]
 #[ignore = "takes many minutes"]
 fn an_inherited_shortcut_holds_in_wider_searches() {
     let in_two_stores = Rules { stores: Stores::BothOrEveryVoter, ..INHERITED };
-    let mut cases = vec![Case { restarts: 1, ..vouched_twin(INHERITED) }];
+    let mut cases = Vec::from([INHERITED, AS_BUILT].map(|rules| Case { restarts: 1, ..vouched_twin(rules) }));
     for bug in [last_second, vouched_twin, false_vouch, reverted_leader, reverted_follower] {
         cases.extend([
             Case { last_term: 3, ..bug(INHERITED) },
@@ -151,7 +155,7 @@ fn an_inherited_shortcut_holds_in_wider_searches() {
         ]);
     }
     for faults in [TWIN_AND_DISK, &[(A, Twin), (B, OldDisk)], &[(A, OldDisk), (B, Twin)]] {
-        cases.push(Case::new(WITH_NEW_STARTS, faults, EveryVoter));
+        cases.push(Case::new(AS_BUILT, faults, EveryVoter));
     }
     assert_safe(cases);
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -76,6 +77,24 @@ fn a_leader_that_is_reverted_to_before_a_drop_answers_no_stale_read_from_the_oth
     cluster.link_only(&[("a", "c")]);
     resume(&mut cluster, "a", memory);
     assert!(!(is_released && cluster.reads("a")), "a has answered a read without `apple`");
+}
+
+/// The marks have long covered `apple`. But a leader that has the shortcut and every voter never reads them.
+#[test]
+fn a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry() {
+    known_bug("shortcut-forgotten", "both histories are released", || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        let memories = ["a", "b", "c"].map(|name| (name, cluster.at(name).past.clone()));
+        cluster.commit(SHARD, "apple");
+        cluster.run(5.0);
+        assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
+        cluster.in_flight.clear();
+        // Their monotonic clocks go back with them.
+        cluster.processes.extend(memories.map(|(name, memory)| (name, Process::resume(memory))));
+        write(&mut cluster, "avocado");
+        cluster.run(5.0);
+        assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+    });
 }
 
 #[test]
