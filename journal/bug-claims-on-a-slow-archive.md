@@ -1,7 +1,7 @@
 # Claims outlast 10 s when a voter is down and the archive is slow
 
 - **Outcome:** Not reached.
-- **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive` in the simulator, which is expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` passes.
+- **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive`, `claims_end_when_a_node_dies_among_starved_ones` and `claims_end_when_a_majority_includes_one_very_slow_follower` in the simulator, all expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` passes.
 - **Cost:** None.
 - **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 600 ms or more together, claims can last over 10 s and many payments are told `overloaded`. No answer is wrong.
 
