@@ -122,6 +122,24 @@ async fn either_store_may_lose_every_file_and_is_filled_again_from_the_other() {
     }
 }
 
+#[tokio::test]
+async fn the_stores_are_compared_at_their_own_pace_however_seldom_shards_upload() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.coins(60).await;
+    cluster.wait_until_archived().await;
+    cluster.local.kill_all();
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.set("archive_interval_s", 3600));
+    let [_, store] = cluster.local.archive_dirs();
+    let files = tables(&store.join("epochs/000000/streams"));
+    cluster.local.start().await.unwrap();
+    // A new leader's first check comes without a pause, so the first losses are undone at any pace.
+    for _ in 0..4 {
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+        eventually("the files to be restored", async || files.iter().all(|it| it.exists()).then_some(()))
+            .await;
+    }
+}
+
 /// Nothing is read back while a store is away.
 #[tokio::test]
 async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {

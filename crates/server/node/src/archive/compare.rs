@@ -13,8 +13,8 @@ use tokio::time::sleep;
 use tollgate_archive::{Error, names};
 use tollgate_topology::GroupId;
 
+use super::PAUSE_PER_REQUEST;
 use super::health::FileCheck;
-use super::verify::pause_per_request;
 use crate::node::Node;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
             folders.push(names::ids(epoch));
             let revocations = stores.restore_revocations().await?;
             health.note_restored(revocations.restored);
-            sleep(pause_per_request(node) * revocations.requests as u32).await;
+            sleep(PAUSE_PER_REQUEST * revocations.requests as u32).await;
             match stores.restore(&names::epoch(epoch)).await {
                 Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
                 Err(error) if error.is_transient() => return Err(error),
@@ -57,7 +57,7 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
             let comparison = stores.compare(&folder).await?;
             health.note_restored(comparison.restored);
             fault = fault.or(comparison.fault);
-            sleep(pause_per_request(node) * comparison.requests as u32).await;
+            sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
         }
     }
     Ok(fault.map(|error| error.to_string()))
@@ -77,7 +77,7 @@ async fn vet_new_stores(node: &Node) -> Result<Option<Error>, Error> {
         candidates.into_iter().for_each(|(store, identity)| known.set_identity(store, identity));
         stores.doubt();
     } else {
-        sleep(pause_per_request(node) * comparison.requests as u32).await;
+        sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
     }
     Ok(comparison.fault)
 }

@@ -12,8 +12,8 @@ use tollgate_archive::{Error, Scrub, ScrubFolder};
 use tollgate_lane::Phase;
 use tollgate_topology::{GroupId, IdRange};
 
+use super::PAUSE_PER_REQUEST;
 use super::health::FileCheck;
-use super::verify::pause_per_request;
 use crate::node::Node;
 
 /// The least that a node reads from each store, unless its files are so small that the rate of requests is the limit.
@@ -89,7 +89,7 @@ impl Scrubber {
             return *due = Instant::now() + LOOK_EVERY;
         };
         let for_bytes = Duration::from_secs_f64(step.bytes as f64 / BYTES_PER_S);
-        let modest = for_bytes.max(pause_per_request(node) * step.requests as u32) * folders;
+        let modest = for_bytes.max(PAUSE_PER_REQUEST * step.requests as u32) * folders;
         // A small folder must not be read without a pause, even if it is overdue.
         let least = if step.has_ended_pass { LOOK_EVERY } else { Duration::ZERO };
         *due = began + modest.min(step.time_allowed).max(least);

@@ -11,10 +11,11 @@ use tollgate_archive::{Depth, DueFile, Extent, Mirrors, Verified, Walk};
 use tollgate_lane::ReplicaStats;
 use tollgate_topology::GroupId;
 
+use super::PAUSE_PER_REQUEST;
 use super::health::FileCheck;
 use crate::node::Node;
 
-/// A shard adds one segment in each interval between uploads, so tying the pace to that keeps the walk ahead of it.
+/// A shard adds one segment in each interval between uploads, so a short interval hurries the walk to keep it ahead.
 const FILES_PER_INTERVAL: u32 = 50;
 /// A walk jumps to a random place after about this many files, so that the loss of a long stretch is found early.
 const FILES_PER_JUMP: u32 = 64;
@@ -48,13 +49,9 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
-pub(super) fn pause_per_request(node: &Node) -> Duration {
-    (node.config.archive_interval() / FILES_PER_INTERVAL).max(SHORTEST_PAUSE)
-}
-
 impl Verifier {
     fn pause(&self) -> Duration {
-        pause_per_request(&self.node)
+        (self.node.config.archive_interval() / FILES_PER_INTERVAL).clamp(SHORTEST_PAUSE, PAUSE_PER_REQUEST)
     }
 
     async fn round(&mut self, archive: &Mirrors, replicas: &[ReplicaStats]) {
