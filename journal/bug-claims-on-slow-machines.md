@@ -45,3 +45,5 @@ Combined with other changes on real processes they gave 15 s, which was worse th
 ## Review
 
 An independent reviewer ran the three tests, and each fails because a claim outlasts 10 s. With every node standing still for up to 1.5 s, one claim lasted 23.8 s, which is more than the table's most.
+
+Another reviewer judged the changed test of abandoned Claims to be as strict, since it still checks both sides of the limit. Remembering a Claim for longer changes only whether its late grant is heard.

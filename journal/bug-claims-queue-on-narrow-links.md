@@ -43,3 +43,16 @@ These are the longest claims of the test's eight seeds. All rows have the rule f
 ## Changed tests
 
 The test has the same steps and limit, and its script can now also kill a leader for the new test. But the simulator's narrow links were one queue, as the mesh's were. They now have a buffer of 150 ms and then the mesh's own `LinkQueue`. Their rate is the same.
+
+## Review
+
+An independent reviewer read the change, also together with held answers, and found no way to a wrong answer.
+
+- **Order.** All messages between a group's replicas share one queue, which never goes stale, so they stay in order. A Release can now pass its Claim, and a Grant its Offer, but lanes already allow for any order.
+- **Bounds.** Every message that leaves advances the queues' clock, so no kind is passed over for ever. A link holds 16 MiB and one message, and 16 KiB more for each kind.
+- **Aborts.** A parked copy is judged again by the applied state, and its `Dead` is held until that is released. If it waits too long it is told `Busy`, which releases no claim.
+- **The leader's limit** counts writes until they are applied, so answers that wait for the archive do not trigger it. By our arithmetic, if every write takes longer than its window, the queue shrinks to 16 KiB, and further payments are told `overloaded`. We did not measure that.
+
+The simulator's changed links are a fair model of the mesh, and the test's rate, steps and limit are the same. But its buffer is an estimate, so only the mesh's own test shows the real link.
+
+The tests of the mesh and of Aborts each fail with their fix taken out.

@@ -23,3 +23,11 @@ HTTP batches are not held back. At the archive's 2,000 reads a second, the bound
 ## Changed tests
 
 `a_client_that_asks_without_end_leaves_room_for_another` and `under_overload_a_retry_has_about_the_chance_of_a_new_query` have four times the numbers, as the bound has. They assert the same shares.
+
+## Review
+
+An independent reviewer read the change. A waiting batch is passed on when its token is revoked, but the node checks the token again and refuses it.
+A client that stops reading keeps its look-ups counted, and so up to half of the room. Several such clients can reduce others to one batch of look-ups at a time, but cannot stop them.
+
+The two scaled tests are as strict: the bound, the load and the expected counts all grew by four, and the shares are the same.
+The stream's new test fails without the bound.

@@ -22,3 +22,7 @@ refused the attempt as `Held`. A shard that had only parked the request did not 
 ## Changed tests
 
 The first test's set-up moved into a function that it shares with the second. Its steps and its assertion are the same.
+
+## Review
+
+An independent reviewer read the change, which alters only the reason of a refusal. `ParkedBehindCopy` waits with held answers although `Parked` does not. That is needless, but only delays a notice.

@@ -24,12 +24,21 @@ In the model nothing lies unread, and the surge takes 100 s. A client whose unde
 ## What is left
 
 **The schedule `overload` still fails.** In one run with the fix on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
-a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes, and have changed neither. No test shows them, since they lie in the kernel's scheduling.
+a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes, and have removed neither. No test shows them, since they lie in the kernel's scheduling.
 
 - The public port's thread runs at a lower priority. In one sample, two nodes' threads were runnable for all of 7.6 s and ran for 9 ms, while their sockets were full. Removing that priority is the next thing to try, but it protects replication from floods.
-- The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also sets the pace of the archive's checks. That probably explains why later commits fail more often than f27bd9e.
+- The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. That probably explains why later commits fail more often than f27bd9e. [Two of the three checks now have their own pace](bug-archive-checks-follow-uploads.md), which saves about 30% of that time.
 
 ## Changed tests
 
 The clients in `flow/tests/model.rs` now hear their refusals through the pace, as on a real stream. `a_flood_that_is_held_back_still_gives_way_to_a_client_that_needs_most_of_the_node` checks that the flood is
 held back at all. It counted the requests in the socket for that, and now adds the refusals that wait. It is renamed for that reason. Every limit is the same.
+
+## Review
+
+An independent reviewer read the pace and the stream for a way to hold memory, to lose a refusal or to delay another client, and found none. Waiting refusals belong to one stream, and count against its client's quota.
+Those for which there is no room are sent at once, though they are not counted until the client reads them.
+
+The changed model is as strict: its clients go through the real pace, and the limits on the other clients are the same. Its last assertion only shows that the flood was a flood.
+
+The stream's new test fails without the pace. With held answers, the reviewer saw the scenarios `partition` and `zone-loss` pass, and those of hot coins and overload.

@@ -20,3 +20,7 @@ A member that needs over a second to reply does not count as heard, so a swamped
 
 The first version refused a lone query after a quiet spell, when the member that could not tell was the first to reply, and so the only one heard.
 `a_follower_answers_again_after_a_burst_of_queries_that_it_could_not_answer` caught that. Nothing is now refused early until members have been replying for a second.
+
+## Review
+
+An independent reviewer read the change. A member's denial can only end a query with `no_majority`, and never with a status. The test lost its marker and is otherwise the same.
