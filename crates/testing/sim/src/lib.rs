@@ -57,3 +57,4 @@ mod zone_loss;
 pub use attacks::Attack;
 pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
 pub use report::{SimReport, Violation, run, run_all, run_attack, run_hostile, run_twins};
+pub use rng::SimRng;

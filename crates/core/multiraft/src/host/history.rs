@@ -28,7 +28,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let mut forked = Vec::new();
         while let Some((source, own)) = states.next() {
             for (other, theirs) in states.clone().take_while(|(_, it)| it.range.overlaps(&own.range)) {
-                if source.has_forked_from(&self.io, &theirs.lineage) && !planted(Bug::ShareForkedHistory) {
+                // Lineages do not show a fork within one term, for which the source may have stopped.
+                let is_fork = source.is_kept_for_fork() || source.has_forked_from(&self.io, &theirs.lineage);
+                if is_fork && !planted(Bug::ShareForkedHistory) {
                     forked.extend([source.group, other.group]);
                 }
             }

@@ -56,7 +56,7 @@ pub struct Snapshot {
 pub struct Process {
     pub past: Snapshot,
     now: Now,
-    disk: SimDisk,
+    pub disk: SimDisk,
     pub host: MultiRaft<Words, SimDisk>,
     pub is_paused: bool,
     mark_reads: Vec<NodeId>,

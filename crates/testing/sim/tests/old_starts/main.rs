@@ -4,6 +4,7 @@
 
 mod cluster;
 mod far_behind;
+mod forked_rows;
 mod four_voters;
 mod new_starts;
 mod old_disks;

@@ -133,7 +133,7 @@ fn a_leader_that_has_overwritten_a_released_entry_does_not_take_the_shortcut() {
 }
 
 /// A clone of `a` releases `apple` with `b`. The first `a` has yet to wake, and will reach only `c`.
-fn release_beside_a_clone() -> Cluster {
+pub fn release_beside_a_clone() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     ["a", "c"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
     let clone = cluster.image("a");
@@ -145,22 +145,6 @@ fn release_beside_a_clone() -> Cluster {
     assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
     ["a", "c"].into_iter().for_each(|name| cluster.at(name).is_paused = false);
     cluster
-}
-
-/// A node has one history of payments for all its shards, so `pear` would count in the new shard too.
-#[test]
-fn a_node_that_has_applied_a_losing_history_serves_no_shard_that_the_winner_split_off() {
-    let mut cluster = release_beside_a_clone();
-    cluster.at("a").take(Input::Write(SHARD, "pear".into()));
-    cluster.run_until("a second history", |it| it.holds("c", SHARD, "pear"));
-    cluster.processes.remove("a");
-    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
-    cluster.links = None;
-    cluster.commit(UPPER, "plum");
-    cluster.run(10.0);
-    let upper = cluster.processes["c"].host.statuses().find(|it| it.group == UPPER);
-    assert!(upper.is_some_and(|it| it.has_forked), "c serves the new shard beside another history");
-    assert!(cluster.is_released(UPPER, "plum"));
 }
 
 #[test]
