@@ -20,3 +20,8 @@ A shard reads each stream until its watermark shows that it holds everything fro
 as soon as its own stream is done. It still answers nothing until the end.
 
 After a long stop, restored shards' ledger times are far behind the clock. So a stream that is idle, and thus had an empty spool, need only reach the time to which the reader's own ledger time leapt.
+
+## Review
+
+An independent reviewer read the fix, and ran nothing. They found no cycle of waits: a shard's first pass waits for no other shard, and its uploads wait only for its own entries to be released.
+The wait beside a busy shard can be long. Ledger time runs at ten times the clock's speed, so after a stop of a day it can last over two hours, or until that shard has had no payment for one upload.
