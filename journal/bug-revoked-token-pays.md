@@ -16,6 +16,11 @@ Those nodes hold and hear exactly what they would if nothing had been revoked, s
 Waiting for every node to hear of a revocation would only make it impossible to revoke while one is down. We keep the payments going, since no token can spend a coin.
 [The rest of the bug](bug-revoked-admin.md) is fixed.
 
+## Changed tests
+
+Both tests named `nodes_that_all_missed_a_revocation_...` now have a validator that misses the revocation too. A restarted shard must now check its log against the archive, which three nodes of six cannot confirm.
+So the payment timed out whatever its token was, and the bug did not show. With four of seven it does. The assertion is the same.
+
 ## Review
 
 An independent reviewer read the argument, and agrees with it, given that payments must go on without the directory and that a token can be revoked while a node is down.

@@ -124,19 +124,21 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
 
 /// A shard's nodes miss a revocation, and start again after all the nodes that know of it have stopped.
 async fn pay_after_a_missed_revocation(does_the_archive_tell: bool) {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(6) }).await;
     let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
     let status = eventually("the cluster to settle", is_settled).await;
     let informed = &status.directory.voters;
     let shard =
         status.shards.iter().find(|it| it.voters.iter().all(|node| !informed.contains(node))).unwrap();
     let number = |node: &NodeId| node.0 as usize - 1;
-    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).kill());
+    // With the validator they are a majority, and so can confirm the archive, without which a restarted shard answers nothing.
+    let uninformed = Vec::from_iter(shard.voters.iter().map(number).chain([6]));
+    uninformed.iter().for_each(|&node| cluster.local.node_mut(node).kill());
     cluster.admin(number(&informed[0])).revoke("client").await.unwrap();
     let folders = archived_revocations(&cluster).await;
     cluster.local.kill_all();
     folders.iter().filter(|_| !does_the_archive_tell).for_each(|it| fs::remove_dir_all(it).unwrap());
-    shard.voters.iter().for_each(|node| cluster.local.node_mut(number(node)).start().unwrap());
+    uninformed.iter().for_each(|&node| cluster.local.node_mut(node).start().unwrap());
 
     let revoked = door(&cluster, number(&shard.voters[0]), &cluster.local.client_token().unwrap());
     let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
