@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_directory::{ClusterStatus, NodeState};
+use tollgate_directory::{AlarmKind, ClusterStatus, NodeState};
 use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId, Route};
 
@@ -70,6 +70,10 @@ pub async fn sound_replicas(node: &Node) -> SoundReplicas {
 
 /// Returns the first reason not to restart, if there is one.
 pub async fn check(node: &Node, status: &ClusterStatus, restart: Restart) -> Result<(), String> {
+    // A shard that lacks a voter answers only with every store of the archive.
+    if let Some(alarm) = status.alarms.iter().find(|it| it.kind == AlarmKind::ArchiveUnusable) {
+        return Err(format!("shards need the archive during a restart, and {}", alarm.message));
+    }
     let request = borsh::to_vec(&PeerCall::SoundReplicas).expect("a vector takes any bytes");
     let ask = async |address: String| -> Option<SoundReplicas> {
         let call = tollgate_mesh::call(&node.identity, node.config.peer_ip(), &address, &request);

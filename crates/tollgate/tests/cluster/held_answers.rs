@@ -36,3 +36,21 @@ async fn a_shard_that_lacks_a_voter_in_an_outage_refuses_until_the_archive_is_ba
     cluster.assert_spent(&coins).await;
     cluster.audit().await;
 }
+
+#[tokio::test]
+async fn no_restart_is_allowed_while_the_archive_is_down() {
+    let cluster = TestCluster::start().await;
+    let admin = cluster.admin(0);
+    eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
+    cluster.swap_stores_with_empty_ones();
+    cluster.alarm(AlarmKind::ArchiveUnusable).await;
+    let refusal = async || {
+        let refusal = admin.check_node_restartable().await.err()?;
+        refusal.to_string().contains("archive").then_some(())
+    };
+    eventually("a refusal that names the archive", refusal).await;
+    assert!(admin.check_restartable().await.is_err());
+
+    cluster.swap_stores_with_empty_ones();
+    eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
+}
