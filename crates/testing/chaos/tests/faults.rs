@@ -39,7 +39,7 @@ macro_rules! scenarios {
 scenarios! {
     validator_crash leader_kill pause partition no_majority zone_loss kill_all
     old_disk empty_disk corrupt_disk full_disk slow_disk clock_jump mixed rolling_restart relays http
-    scale_out scale_in heal reshard_faults feed archive_outage old_ledger
+    scale_out scale_in heal reshard_faults feed archive_outage store_and_node old_ledger
 }
 
 #[tokio::test]

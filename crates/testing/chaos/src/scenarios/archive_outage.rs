@@ -1,26 +1,37 @@
 //! The archive goes away. Payments must go on, an alarm must rise, and nothing may be missing afterwards.
 //!
 //! Meanwhile the spools outgrow their memory, and nodes die and come back, so what waits for the archive passes through
-//! checkpoints and snapshots. A shard that lacks both a voter and a store must wait, so by then the store is back, and
-//! refuses only the payments.
+//! checkpoints and snapshots. A shard that lacks both a voter and a store must wait, so in `archive-outage` the store is
+//! back by then, and refuses only the payments. In `store-and-node` it is still gone.
 
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tollgate_admin::AlarmKind;
-use tollgate_payment::{Draft, MAX_OUTPUTS};
+use tollgate_payment::{Draft, MAX_OUTPUTS, SignedPayment};
+use tollgate_topology::IdRange;
 
 use super::Scenario;
 use crate::harness::Harness;
+use crate::operator::numbers;
 use crate::record::RecordedReply;
-use crate::recording_client::submit;
+use crate::recording_client::{RecordingClient, at_once, submit};
 
 pub const SCENARIO: Scenario = Scenario {
     adjust: |spec| spec.settings.push(("spool_memory".into(), "256KiB".into())),
     ..Scenario::new("archive-outage", "Take the archive away, and kill nodes meanwhile", |harness| {
         Box::pin(play(harness))
     })
+};
+
+pub const STORE_AND_NODE: Scenario = Scenario {
+    adjust: SCENARIO.adjust,
+    ..Scenario::new(
+        "store-and-node",
+        "Kill nodes while a store is gone, so that their shards must wait",
+        |it| Box::pin(play_without_a_store(it)),
+    )
 };
 
 /// Enough wide mints, of 80 KiB each, to fill a page of some shard's spool however light the load is.
@@ -51,6 +62,57 @@ async fn play(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
+async fn play_without_a_store(harness: &mut Harness) -> Result<()> {
+    // We must be certain where the replicas are.
+    harness.operator.configure(|settings| settings.balancing = false).await?;
+    harness.settle().await?;
+    let (archive, elsewhere) = (harness.cluster.archive_dir(), harness.cluster.dir().join("elsewhere"));
+    std::fs::create_dir(&elsewhere)?;
+    harness.fault("put an empty directory in the archive's place, as if it were unmounted");
+    exchange(&archive, &elsewhere)?;
+    let mut outage = fill_spools(harness).await;
+    while outage.is_ok() {
+        outage = kill_a_voter(harness).await;
+        if !harness.goes_on() {
+            break;
+        }
+    }
+    let outage = if outage.is_ok() { demand_spilled_spool(harness).await } else { outage };
+    harness.note("restore the archive");
+    exchange(&archive, &elsewhere)?;
+    outage?;
+    wait_for_alarm(harness, false).await.map(drop)
+}
+
+/// The node's shards must accept nothing while it is dead, and must go on when it is back, with the store still gone.
+async fn kill_a_voter(harness: &mut Harness) -> Result<()> {
+    let (client, status) = (harness.recording_client.clone(), harness.operator.status().await?);
+    let voters = harness.any_of(&status.shards).voters;
+    let victim = harness.any_of(&voters);
+    let hit =
+        Vec::from_iter(status.shards.iter().filter(|it| it.voters.contains(&victim)).map(|it| it.range));
+    harness.kill(&numbers(&status, [victim]));
+    let killed = harness.now();
+    let mints = Vec::from_iter(hit.iter().map(|&range| mint_on(&client, range)));
+    let survivor = harness.any_node();
+    let early = at_once(&mints, |mint| client.ask(survivor, submit(mint))).await;
+    harness.wait(DOWN_S - harness.seconds_since(killed)).await;
+    harness.recover().await?;
+    harness.possible_outage(killed..harness.now(), &hit);
+    ensure!(early.iter().all(|it| it.is_open()), "without a voter and a store, the answers were {early:?}");
+    let late = at_once(&mints, |mint| client.ask_until_final(submit(mint))).await;
+    ensure!(
+        late.iter().all(|it| *it == RecordedReply::Accepted),
+        "with every voter, the answers were {late:?}"
+    );
+    Ok(())
+}
+
+fn mint_on(client: &RecordingClient, home: IdRange) -> SignedPayment {
+    let mint = || client.sign(&Draft::mint(rand::random(), vec![client.output(1)]));
+    std::iter::repeat_with(mint).find(|it| home.contains(&it.id())).expect("the iterator is endless")
+}
+
 async fn fill_spools(harness: &mut Harness) -> Result<()> {
     let seconds = wait_for_alarm(harness, true).await?;
     harness.report.figure("alarm_raised_s", seconds);
@@ -73,6 +135,10 @@ async fn kill_nodes(harness: &mut Harness) -> Result<()> {
             break;
         }
     }
+    demand_spilled_spool(harness).await
+}
+
+async fn demand_spilled_spool(harness: &mut Harness) -> Result<()> {
     let spilled = harness.operator.all_stats().await.iter().map(|stats| stats.spool_disk_bytes).max();
     harness.report.figure("spool_disk_mib", spilled.unwrap_or(0) as f64 / f64::from(1 << 20));
     ensure!(spilled > Some(0), "no spool went to disk");

@@ -53,6 +53,7 @@ pub const ALL: &[Scenario] = &[
     full_disk::SCENARIO,
     hot::slow_disk::SCENARIO,
     archive_outage::SCENARIO,
+    archive_outage::STORE_AND_NODE,
     clock_jump::SCENARIO,
     old_ledger::SCENARIO,
     mixed::SCENARIO,
