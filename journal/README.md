@@ -48,6 +48,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [naming-starts.md](naming-starts.md): three more twin bugs, a model of rejoining, splits that name who may skip it, and data bound to its machine.
 - [saying-current.md](saying-current.md): a stand-in that said it was current after it had been outranked, and how much such a line can promise.
 - [held-answers.md](held-answers.md): a model of holding each answer until every voter or the archive knows, what that would close, and how to build it.
+- [held-answers-tests.md](held-answers-tests.md): a verdict on each test that held answers changed.
 - [twins.md](twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
 - [damaged-logs.md](damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
 - [checkpoints-and-snapshots.md](checkpoints-and-snapshots.md): copying, splitting and moving a shard that does not stop.

@@ -2,6 +2,7 @@
 
 - **Outcome:** Not reached.
 - **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive`, `claims_end_when_a_node_dies_among_starved_ones` and `claims_end_when_a_majority_includes_one_very_slow_follower` in the simulator, all expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` passes.
+  `a_dead_validators_claim_ends_quickly_beside_any_archive` is expected to fail too.
 - **Cost:** None.
 - **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 600 ms or more together, claims can last over 10 s and many payments are told `overloaded`. No answer is wrong.
 
@@ -18,6 +19,8 @@ These are the longest claims after a death in the simulator, over four seeds.
 | 600 ms | 9.0 s | 11.7 s |
 | 1 s | 9.0 s | 17.0 s |
 | 2 s | 15.4 s | 28.3 s |
+
+A dead validator's claim, which used to end within 1.5 s, also lasts longer. In 24 seeds of `dead-validator` it lasted up to 3.0 s, and up to 1.6 s with rounds of at most 150 ms.
 
 ## The cause
 

@@ -9,6 +9,10 @@
 
 [Replicas can tell a fork from a delay](bug-revived-shard-wins.md), but routes still follow the higher version, and nothing takes one back.
 
+## Changed tests
+
+Since answers are held, the revived side's marks [stop the true replicas too](bug-restart-does-not-end-a-fork.md), so the test would have failed even without this bug. It now accepts that loss first, and still fails.
+
 ## A fix to try
 
 Let an operator choose a side, with a command that has the chosen shard raise its version beyond the other's and ignore that history's memberships.

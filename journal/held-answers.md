@@ -126,7 +126,7 @@ and that no client or upload hears of a payment sooner. The faults themselves ar
 
 ## Changed tests
 
-Each of these demanded an answer that the rule must withhold or delay.
+Each of these demanded an answer that the rule must withhold or delay. [A review](held-answers-tests.md) has since brought several back as known bugs, and made others stricter than this table says.
 
 | test | it asserted | it now asserts |
 | --- | --- | --- |

@@ -9,6 +9,8 @@ Older bugs are in [bugs.md](bugs.md).
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
 - [A small file that is lost whole costs a node all its replicas](bug-lost-small-file-costs-every-replica.md)
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
+- [After a fork, the true replicas need an accepted loss to serve again](bug-restart-does-not-end-a-fork.md)
+- [After a restart while every store is down, a shard answers nothing](bug-restart-in-an-outage.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [A restore can leave more money than was minted](bug-restore-creates-money.md)
 - [A cluster that is restored beside an archive without its marks spends coins twice](bug-restore-without-marks.md)
@@ -41,12 +43,14 @@ Older bugs are in [bugs.md](bugs.md).
 - [After all clocks were ahead, payments expire at once](bug-all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
+- [A machine that is paused with its clock can call an old replica current](bug-current-with-a-stopped-clock.md)
 - [A file that every store damages or loses between two reads is lost](bug-damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](bug-dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
 - [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
 - [Two clocks alone cannot show that a shard is hours behind](bug-two-clocks-after-outage.md)
+- [A shard that lacks a voter answers nothing while a store is down](bug-voter-and-store-down.md)
 
 ## Fixed
 
@@ -121,6 +125,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](bug-replay-misses-spooled-payments.md)
 - [A node that restarted while half of the panel was dead could not use the archive](bug-restart-beside-a-dead-panel.md)
 - [With five replicas and one down, restarts stalled a shard](bug-restart-stall-of-five.md)
+- [A restart was allowed while a store was down, although it would stop shards](bug-restartable-in-an-outage.md)
 - [`status --restartable` allowed restarts that stalled shards](bug-restartable-says-yes.md)
 - [A cluster that was restored from a backup could not be brought back](bug-restore-has-no-way-out.md)
 - [A node that came back after the directory had moved never found it](bug-returning-node.md)

@@ -190,6 +190,7 @@ fn expect_a_leader(script: &mut AttackScript, loss: &str) {
 
 /// Only one of the present members is on an old disk. The newcomer's clock is slowed so that it speaks only when asked.
 pub fn forgotten_swap(script: &mut AttackScript) {
+    // The promotion waits for a round, and must come before the leader misses the laggard.
     script.hasten_rounds();
     let ([leader, laggard, leaver], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
     move_directory_away(script);
@@ -207,6 +208,7 @@ pub fn forgotten_swap(script: &mut AttackScript) {
     script.slow_down(newcomer);
     script.link_only(&[]);
     script.wait(MOMENT);
+    script.perhaps_lose_marks();
     backups.into_iter().for_each(|(node, backup)| script.roll_back(node, backup));
     let former = [leader, laggard, leaver];
     let among_former = [(leader, laggard), (leader, leaver), (laggard, leaver)];

@@ -60,7 +60,6 @@ pub fn race(script: &mut AttackScript, is_restless: bool) {
 /// payment again. The holder is a first attempt, or has passed a dry run, which may have met a slow log.
 pub fn dead_validator(script: &mut AttackScript) {
     const LIMIT: Duration = Duration::from_millis(1500);
-    script.hasten_rounds();
     let (near, far) = (mint(script, true), mint(script, false));
     let (members, outsiders) = (script.members::<3>(), script.outsiders::<3>());
     let (coin, rng) = (near.spend(0), &mut script.world.rng);

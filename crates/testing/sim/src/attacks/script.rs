@@ -42,9 +42,9 @@ impl<'a> AttackScript<'a> {
         self.world.finish();
     }
 
-    /// Has rounds take no time, for a script that times other things while a voter is missing.
+    /// Has each round take at most a moment, for a script whose steps would otherwise miss each other.
     pub fn hasten_rounds(&mut self) {
-        self.world.archive.marks_are_quick_until = Duration::MAX;
+        self.world.archive.longest_round = Some(MOMENT);
     }
 
     /// Loses all marks in half of the runs, for a script that tests a rule which they would otherwise make up for.

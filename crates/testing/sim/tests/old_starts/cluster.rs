@@ -300,6 +300,7 @@ impl Cluster {
         self.at(leader).take(Input::Write(SHARD, word.into()));
         self.run(3.0);
         assert!(self.holds(leader, SHARD, word), "{leader} leads, and applies nothing");
+        assert!(self.is_released(SHARD, word), "{leader} leads, and answers nothing");
     }
 
     /// A process that leads has committed an entry of its own term, so a majority has agreed to its log.

@@ -212,18 +212,38 @@ fn a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one() {
     meet_after_moves(4);
 }
 
-/// The operator stops the former members, and restarts the true ones. Once those are current, they move like any others.
-#[test]
-fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
-    let mut cluster = meet_after_moves(4);
+/// The operator stops the former members, and restarts the true ones.
+fn restart_true_replicas(cluster: &mut Cluster) {
     cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
     cluster.in_flight.clear();
     ["d", "e", "f"].into_iter().for_each(|name| cluster.restart(name));
-    // The marks show that the other side may have answered too, so the operator must give its history up.
+}
+
+fn give_up_revived_history(cluster: &mut Cluster) {
+    ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
+}
+
+#[test]
+fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
+    let mut cluster = meet_after_moves(4);
+    restart_true_replicas(&mut cluster);
+    known_bug("restart-does-not-end-a-fork", "has no leader", || assert_serves_and_moves(cluster));
+}
+
+/// The marks show that the other side may have answered too, so the operator must give its history up.
+#[test]
+fn true_replicas_that_have_stopped_serve_again_after_an_accepted_loss() {
+    let mut cluster = meet_after_moves(4);
+    restart_true_replicas(&mut cluster);
     cluster.run(10.0);
     let is_held = |name| matches!(cluster.status(name).hold, Some(Hold::OtherHistory(_)));
     assert!(cluster.leader(SHARD).is_none() && ["d", "e", "f"].into_iter().any(is_held));
-    ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
+    give_up_revived_history(&mut cluster);
+    assert_serves_and_moves(cluster);
+}
+
+/// Once the true replicas are current, they move like any others.
+fn assert_serves_and_moves(mut cluster: Cluster) {
     cluster.assert_serves("berry");
     cluster.assert_no_leader_lacks(SHARD, "apple");
     cluster.start("h", Default::default());
@@ -302,12 +322,13 @@ fn true_replicas_serve_again_though_their_views_have_the_revived_members() {
     known_bug("revived-route-outlasts-its-shard", "has no leader", || {
         let mut cluster = meet_after_moves(4);
         let revived = cluster.status("a").route.unwrap().membership;
-        cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
-        cluster.in_flight.clear();
+        restart_true_replicas(&mut cluster);
         for name in ["d", "e", "f"] {
-            cluster.restart(name);
             cluster.at(name).host.learn_membership(SHARD, &revived);
         }
+        // Otherwise the other side's marks would stop the shard, with this bug or without it.
+        cluster.run(10.0);
+        give_up_revived_history(&mut cluster);
         cluster.assert_serves("berry");
     });
 }

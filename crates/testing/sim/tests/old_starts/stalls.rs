@@ -76,3 +76,27 @@ fn control_the_archive_comes_back() {
     cluster.assert_serves("berry");
     cluster.assert_no_leader_lacks(SHARD, "apple");
 }
+
+const SILENT: &str = "leads, and answers nothing";
+
+fn serve_without_a_voter(break_archive: fn(&mut Cluster)) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    break_archive(&mut cluster);
+    cluster.processes.remove("c");
+    cluster.assert_serves("apple");
+}
+
+#[test]
+fn two_of_three_serve_while_the_archive_is_down() {
+    known_bug("voter-and-store-down", SILENT, || serve_without_a_voter(|it| it.is_archive_down = true));
+}
+
+#[test]
+fn two_of_three_serve_while_one_store_is_down() {
+    known_bug("voter-and-store-down", SILENT, || serve_without_a_voter(|it| it.is_one_store_down = true));
+}
+
+#[test]
+fn control_every_store_is_up() {
+    serve_without_a_voter(|_| {});
+}

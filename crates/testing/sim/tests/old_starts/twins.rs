@@ -114,7 +114,9 @@ fn control_the_hung_process_hears_of_the_source_shard_first() {
 }
 
 /// The answers to `b2`'s last question are delayed, while another start of its node stores a word and ends.
-fn answer_late(is_late: bool, pause_by_its_clock: Duration) -> Cluster {
+///
+/// With no `pause_by_its_clock`, the clock has stood still, and `b2` reads the answers before it does anything else.
+fn answer_late(is_late: bool, pause_by_its_clock: Option<Duration>) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let backup = cluster.image("b");
     cluster.processes.remove("b");
@@ -136,8 +138,10 @@ fn answer_late(is_late: bool, pause_by_its_clock: Duration) -> Cluster {
     cluster.commit(SHARD, "apple");
     cluster.processes.retain(|&name, _| name != "a" && name != "b3");
 
-    cluster.at("b2").take(Input::Wake(pause_by_its_clock));
-    cluster.at("b2").take(Input::Turn);
+    if let Some(pause) = pause_by_its_clock {
+        cluster.at("b2").take(Input::Wake(pause));
+        cluster.at("b2").take(Input::Turn);
+    }
     for (from, _, message) in late.into_iter().filter(|_| is_late) {
         cluster.at("b2").take(Input::Message(node(from), message.into()));
     }
@@ -148,14 +152,22 @@ fn answer_late(is_late: bool, pause_by_its_clock: Duration) -> Cluster {
 
 #[test]
 fn late_answers_do_not_make_a_replica_current() {
-    let cluster = answer_late(true, Duration::from_millis(6_500));
+    let cluster = answer_late(true, Some(Duration::from_millis(6_500)));
     assert!(!cluster.status("b2").is_current, "b2 says that it is current, and lacks `apple`");
+}
+
+#[test]
+fn late_answers_do_not_make_a_replica_current_whose_clock_stood_still() {
+    known_bug("current-with-a-stopped-clock", "b2 says that it is current", || {
+        let cluster = answer_late(true, None);
+        assert!(!cluster.status("b2").is_current, "b2 says that it is current, and lacks `apple`");
+    });
 }
 
 /// A process whose clock has stood still cannot know of the pause. Its line speaks only of its own start.
 #[test]
 fn a_vouch_that_takes_the_line_for_more_than_it_says_loses_no_answer() {
-    let mut cluster = answer_late(true, Duration::ZERO);
+    let mut cluster = answer_late(true, Some(Duration::ZERO));
     assert!(cluster.status("b2").is_current, "the script needs the line");
     cluster.restart("b2");
     cluster.at("b2").take(Input::Vouch);
@@ -165,7 +177,7 @@ fn a_vouch_that_takes_the_line_for_more_than_it_says_loses_no_answer() {
 
 #[test]
 fn control_the_answers_are_lost() {
-    assert!(!answer_late(false, Duration::ZERO).status("b2").is_current);
+    assert!(!answer_late(false, None).status("b2").is_current);
 }
 
 /// `b` has forgotten a start. `a` answers it, and is the only one to have stored a word with that start.

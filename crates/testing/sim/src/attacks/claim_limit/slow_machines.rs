@@ -11,6 +11,8 @@ use tollgate_topology::{GroupId, NodeId};
 use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run};
 use crate::attacks::resolver::{merge, output};
 use crate::attacks::script::{AttackScript, MOMENT, SHARD};
+use crate::attacks::{Attack, rivals};
+use crate::world::World;
 
 /// Processes that are starved of processor time: each runs for one turn, and then stands still for up to `stall`.
 struct Starvation {
@@ -246,5 +248,16 @@ fn claims_end_when_a_node_dies_beside_a_slow_archive() {
 fn claims_end_when_a_node_dies_beside_a_very_slow_archive() {
     known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
         expect_within_limit(Case::SlowArchive(2500), MANY, "a claim", |it| it.longest_claim)
+    });
+}
+
+/// The attack `dead-validator`, with rounds as slow as each seed draws them.
+#[test]
+fn a_dead_validators_claim_ends_quickly_beside_any_archive() {
+    known_bug("claims-on-a-slow-archive", " waited for ", || {
+        for seed in 0..MANY {
+            let mut world = World::new(seed, |rng| Attack::DeadValidator.mix(rng));
+            rivals::dead_validator(&mut AttackScript::set(&mut world));
+        }
     });
 }
