@@ -133,7 +133,7 @@ fn track(oldest: &mut Option<(u64, Now)>, reached: u64, applied: u64, now: Now) 
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    fn holds_answers(&self) -> bool {
+    pub(super) fn holds_answers(&self) -> bool {
         self.state().is_some_and(|state| state.machine.holds_answers())
     }
 
@@ -429,6 +429,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     fn has_round_within(&mut self, io: &HostContext<D>, age: Duration) -> bool {
         let changed_at = self.membership().map_or(0, |members| members.made_by.index);
         let Some(releaser) = &mut self.releaser else { return true };
+        // A lane that is starved of processor time may take its next tick only after any such age.
+        let age = age.saturating_add(io.tuning.tick * io.missed_ticks as u32);
         let is_fresh = releaser.last_passed.is_some_and(|passed| io.now - passed <= age)
             && releaser.checked >= changed_at;
         releaser.is_round_wanted = !is_fresh && releaser.round.is_none();
@@ -439,7 +441,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.releaser().is_some_and(|it| it.round.is_some() || (it.is_round_wanted && !it.has_failed))
     }
 
-    fn is_stalled(&self, now: Now) -> bool {
+    pub(super) fn is_stalled(&self, now: Now) -> bool {
         let (Some(releaser), Some(serving)) = (self.releaser(), self.lifecycle.serving()) else {
             return false;
         };
