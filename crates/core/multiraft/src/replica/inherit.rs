@@ -6,7 +6,8 @@
 //! 1. It knows that the term just before its own released an entry under the present members. So nothing that was released
 //!    until then was missing from the log of that term's leader.
 //! 2. Every other voter *testifies* that it has voted for nobody else in this term, and came into it with a log that the
-//!    leader's contains.
+//!    leader's contains. A deposed leader leaves out the entries that it had not committed. Nobody has counted its copy of
+//!    those, and nobody but the new leader can now.
 //!
 //! Any other leader of this term would have needed one of those voters. So would any entry that an earlier one may yet
 //! release, and this log then has it. That covers a handover, and the first leader of a new shard.
@@ -33,6 +34,8 @@ pub(super) struct Inheritance {
     testimony: Option<Testimony>,
     /// The start that got its vote in that term. A twin of that candidate would get it too.
     backed: Option<Start>,
+    /// The last term in which this start has led, and has committed an entry.
+    pub led: Option<u64>,
     /// The voters that have testified to this leader, each with the term.
     witnesses: Vec<(u64, ReplicaId)>,
 }
@@ -40,17 +43,30 @@ pub(super) struct Inheritance {
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Gives Raft the message, and takes note if that brings this replica into a new term, or wins its vote.
     pub(super) fn step_raft(&mut self, message: Message, sender: Start) {
-        let (before, last) = (self.raft.hard_state(), self.raft.last_position());
+        let before = self.raft.hard_state();
         let may_enter = message.term > before.term && !self.recovery.is_fenced();
-        let hash = may_enter.then(|| self.hash_at(last.index).unwrap_or_default());
+        let last = may_enter.then(|| self.last_counted());
         self.raft.step(message);
         let HardState { term, vote, .. } = self.raft.hard_state();
         if term > before.term {
-            (self.inheritance.testimony, self.inheritance.backed) = (hash.map(|it| (term, (last, it))), None);
+            (self.inheritance.testimony, self.inheritance.backed) = (last.map(|it| (term, it)), None);
         }
         if vote != raft::INVALID_ID && (term, vote) != (before.term, before.vote) {
             self.inheritance.backed = Some(sender);
         }
+    }
+
+    /// For a serving leader that hears of a later term from outside its group.
+    pub(super) fn enter_term(&mut self, term: u64) {
+        (self.inheritance.testimony, self.inheritance.backed) = (Some((term, self.last_counted())), None);
+        self.raft.step_down(term);
+    }
+
+    /// The last entry whose commit may rest on this replica's copy.
+    fn last_counted(&self) -> HashedPosition {
+        let has_led = self.inheritance.led == Some(self.raft.term());
+        let last = if has_led { self.raft.commit_position() } else { self.raft.last_position() };
+        (last, self.hash_at(last.index).unwrap_or_default())
     }
 
     /// It is given once this replica has an entry of the term, since it can then vote for no other candidate in it.

@@ -152,6 +152,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 order: None,
             };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
+            self.inheritance.led = Some(term);
             self.begin_releasing(io);
         }
     }
@@ -169,7 +170,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn learn_term(&mut self, io: &HostContext<D>, term: u64) {
         if self.is_serving() && term > self.raft.term() {
-            self.raft.step_down(term);
+            self.enter_term(term);
             self.stop_serving(io);
             // The followers know nothing of this term, and would wait out their election timeout.
             self.campaign_eagerly(io);

@@ -1,6 +1,6 @@
 //! A new leader may inherit the right to the shortcut, as in `multiraft`'s `replica/inherit.rs`. It needs an entry of the term
 //! just before its own to be released. And every other voter must testify that it has voted for nobody else in the new term,
-//! and came into it with a log that the leader's contains.
+//! and came into it with a log that the leader's contains. A deposed leader leaves out what it had not committed.
 //!
 //! As in the code, a testimony outlives the start that gave it. The model is more generous in one way: a leader knows of a
 //! release as soon as any process does, since an announcement may come late.
@@ -32,9 +32,10 @@ impl Case {
     /// A candidate's or a leader's message arrives.
     pub fn hear_of_term(&self, voter: &mut Process, term: u8) {
         let may_testify = self.heir().is_some() && term > voter.term && voter.is_settled();
+        let committed = voter.applied().or(voter.resigned_at.map(|len| voter.log.prefix(len)));
         voter.enter_term(term);
         if may_testify {
-            voter.testimony = Some(voter.log);
+            voter.testimony = Some(committed.unwrap_or(voter.log));
         }
     }
 
@@ -90,6 +91,12 @@ fn assert_needed(case: Case, weaker: Rules, steps: &[&[Step]]) {
 fn an_heir_answers_in_an_outage() {
     let steps: &[&[Step]] = &[&[Elect(B, C, None), Propose(B), Append(B, A), Append(B, C)]];
     assert!(answers(outage(AS_BUILT), steps) && !answers(outage(OLD_MARKS), steps));
+}
+
+#[test]
+fn an_heir_need_not_have_what_its_predecessor_never_committed() {
+    let steps: &[&[Step]] = &[&[Propose(A), Elect(B, C, None), Propose(B), Append(B, A), Append(B, C)]];
+    assert!(answers(outage(AS_BUILT), steps));
 }
 
 #[test]

@@ -274,6 +274,7 @@ impl Model for Case {
             vote: self.heir().map(|_| A as u8),
             backed: None,
             testimony: None,
+            resigned_at: None,
             marked: self.heir().filter(|it| it.needs_marked_starts).map(|_| [0; 3]),
         };
         let leader = Leader { commit: Some(0), is_term_checked: true, ..Leader::default() };
@@ -372,7 +373,10 @@ impl Model for Case {
                 state.restarts += 1;
                 self.start(&mut state, follower, before.processes[follower]?, true);
             }
-            Step::Resign(leader) => state.at(leader).role = Role::Follower,
+            Step::Resign(leader) => {
+                let own = state.at(leader);
+                (own.resigned_at, own.role) = (self.heir().and(own.leader()?.commit), Role::Follower);
+            }
             Step::CallArchive(leader, store) => self.call_archive(&mut state, leader, store)?,
             Step::BeginRead(leader) => state.at(leader).leader()?.read = Some([false; 3]),
             Step::Confirm(leader, follower) => self.confirm(&mut state, leader, follower)?,

@@ -65,13 +65,15 @@ pub struct Process {
     pub backed: Option<u8>,
     /// Its log when a message brought it into its term, if it was settled.
     pub testimony: Option<Log>,
+    /// How much it had committed, if it has led its term and stepped down.
+    pub resigned_at: Option<u8>,
     /// The starts with which it has last heard that a leader had the shortcut.
     pub marked: Option<[u8; 3]>,
 }
 
 impl Process {
     pub fn disk(self) -> Self {
-        Self { role: Role::Follower, backed: None, testimony: None, marked: None, ..self }
+        Self { role: Role::Follower, backed: None, testimony: None, resigned_at: None, marked: None, ..self }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -103,6 +105,7 @@ impl Process {
         }
         if term > self.term {
             (self.term, self.vote, self.backed, self.testimony) = (term, None, None, None);
+            self.resigned_at = None;
         }
     }
 
