@@ -7,6 +7,7 @@ use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, LogHash, Membership, ReplicaId, Slowness};
 
+use crate::archive_contact::ArchiveReach;
 use crate::disk::{Cursor, Lineage, Piece, Position};
 use crate::replica::{HashedPosition, Testimony};
 use crate::starts::{ReplicaStarts, Start};
@@ -85,6 +86,7 @@ pub(crate) struct Envelope {
     pub starts: ReplicaStarts,
     /// The slowness of the sender's node, or `None` if the sender could not take over as the leader.
     pub slowness: Option<Slowness>,
+    pub reach: ArchiveReach,
     /// An entry of the sender's log, which the recipient of a Raft message compares with its own.
     pub compared: Option<HashedPosition>,
     /// An operator has accepted the loss of the group's marks up to this position.

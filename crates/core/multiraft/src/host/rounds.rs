@@ -26,14 +26,16 @@ pub struct RoundOutcome {
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub(super) fn round_due(&self) -> Option<Now> {
         let earliest = self.next_round?;
-        Some(self.replicas.values().filter_map(|replica| replica.round_due()).min()?.max(earliest))
+        let wanted = self.replicas.values().filter_map(|replica| replica.round_due());
+        Some(wanted.chain(self.io.archive.trial_due()).min()?.max(earliest))
     }
 
     /// Call it after each poll. A request must be answered by one call of [`Self::finish_round`].
     pub fn take_round(&mut self) -> Option<RoundRequest> {
         let now = self.io.now;
         self.round_due().filter(|&due| due <= now)?;
-        let mut request = RoundRequest::default();
+        let mut request =
+            RoundRequest { needs_every_store: self.io.archive.is_asked(), ..Default::default() };
         for replica in self.replicas.values_mut() {
             // One that would soon want a round of its own takes part in this one.
             if replica.round_due().is_some_and(|due| due <= now + SHORTCUT_PATIENCE) {
@@ -52,6 +54,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// `None` if no store has finished.
     pub fn finish_round(&mut self, now: Now, outcome: Option<RoundOutcome>) {
         self.io.now = now;
+        self.io.archive.note_round(self.round_began, now, outcome.as_ref());
         assert!(self.next_round.replace(self.round_began + ROUND_GAP).is_none(), "a round ends once");
         self.replicas.values_mut().for_each(|replica| replica.finish_round(&self.io, outcome.as_ref()));
     }

@@ -115,6 +115,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             ChangeKind::Lead(node) => {
                 if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
+                    // Nobody can inherit the shortcut from a term that has released nothing.
+                    if self.would_lead_without_archive(io, successor)
+                        && self.released().term < self.raft.term()
+                    {
+                        return false;
+                    }
                     self.raft.transfer_leader(successor);
                 }
             }

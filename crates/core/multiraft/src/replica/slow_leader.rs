@@ -92,8 +92,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
     /// that has not said counts as slow, or the planner could choose a slow one that a new leader has yet to hear from.
-    pub fn slow_voters(&self, own: Option<Slowness>) -> Vec<NodeId> {
-        let (Some(membership), Some(own), true) = (self.membership(), own, self.is_serving()) else {
+    /// So does one that [lacks the archive](super::outage).
+    pub fn slow_voters(&self, io: &HostContext<D>) -> Vec<NodeId> {
+        let (Some(membership), Some(own), true) = (self.membership(), io.slowness, self.is_serving()) else {
             return Vec::new();
         };
         let expected =
@@ -103,6 +104,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_unfit = |id: ReplicaId| {
             let stated = self.slowness.current.get(&id.node).filter(|_| id != self.id);
             stated.is_some_and(|&(it, _)| Duration::from(it) > TOO_SLOW_TO_TAKE_OVER)
+                || self.would_lead_without_archive(io, id)
         };
         let is_slow =
             |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);
@@ -130,7 +132,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn quicker_followers(&self, io: &HostContext<D>) -> Vec<ReplicaId> {
-        let slow = self.slow_voters(io.slowness);
+        let slow = self.slow_voters(io);
         let (Some(own), Some(membership), true) = (io.slowness, self.membership(), slow.contains(&io.node))
         else {
             return Vec::new();

@@ -1,0 +1,57 @@
+//! What a host's exchanges with the archive have lately shown, which bears on [who should lead](crate::replica).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::Now;
+
+use crate::RoundOutcome;
+use crate::timeouts::{ALIVE_FOR, QUICK_ROUND, READ_MARKS_AGAIN_AFTER};
+
+/// How well a replica could make rounds if it led.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum ArchiveReach {
+    Unknown,
+    /// No store has answered its host's last exchange.
+    Down,
+    /// Every store has just answered, and quickly.
+    Sound,
+    /// It leads, and has been unable to answer for some time. Its followers should find out how they would fare.
+    Stalled,
+}
+
+#[derive(Default)]
+pub(crate) struct ArchiveContact {
+    is_down: bool,
+    sound_until: Option<Now>,
+    /// A stalled leader has asked how this host would fare, since the last exchange ended.
+    is_asked: bool,
+    last_ended: Now,
+}
+
+impl ArchiveContact {
+    pub fn note_round(&mut self, began: Now, now: Now, outcome: Option<&RoundOutcome>) {
+        let is_sound = outcome.is_some_and(|it| it.is_from_every_store) && now <= began + QUICK_ROUND;
+        let sound_until = is_sound.then_some(now + READ_MARKS_AGAIN_AFTER + ALIVE_FOR);
+        *self = Self { is_down: outcome.is_none(), sound_until, is_asked: false, last_ended: now };
+    }
+
+    pub fn ask(&mut self) {
+        self.is_asked = true;
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.is_asked
+    }
+
+    /// When the host should try the archive, even if no leader of its own wants a round.
+    pub fn trial_due(&self) -> Option<Now> {
+        (self.is_down || self.is_asked).then_some(self.last_ended + READ_MARKS_AGAIN_AFTER)
+    }
+
+    pub fn reach(&self, now: Now) -> ArchiveReach {
+        match self.sound_until {
+            Some(until) if now <= until => ArchiveReach::Sound,
+            _ if self.is_down => ArchiveReach::Down,
+            _ => ArchiveReach::Unknown,
+        }
+    }
+}
