@@ -101,9 +101,9 @@ So we can have the shortcut or the cure, and have found no way to have both.
 - With a voter down or slow, each batch waits for a write and a read in every store, and each batch of reads for a read. A lane begins at most 100 such exchanges a second.
 - After an election that lacked a voter, the first answer waits for two exchanges. Each step of a move waits for one.
 - An exchange is several calls to a store in a row. With a zone dead, the independent checker found the promises kept at 25 ms a call, and not at 150 ms.
-- **A shard that lacks a voter answers nothing while any store is down.** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
+- **A shard that lacks a voter answers nothing [while any store is down](bug-voter-and-store-down.md).** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
   Nor can the voter be replaced until the store is back.
-- **A shard whose leader was elected while a voter was down answers nothing while every store is down,** even once that voter is back. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
+- **While every store is down, a shard answers nothing after [a voter's restart](bug-restart-in-an-outage.md) or [two elections in a row](bug-elections-in-an-outage.md),** even once every voter is back. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
 - A node whose stores the panel has not confirmed can make no rounds.
 - The formats of marks, entries, checkpoints and messages have changed.
 
@@ -164,3 +164,7 @@ They then read the code for anything that could get out unreleased: replies, gra
 - The documents said that the marks bound what a majority can forget. They do not if [several machines are reverted with their memory](bug-shortcut-forgotten.md), which now has a test.
 
 `audit` and the metrics show the applied state, which may be ahead of the released one. They did not examine what happens while nodes have different lists of stores.
+
+A second independent reviewer looked only at progress. They fixed [needless handovers in an outage](bug-handovers-in-an-outage.md), [the stall after one election](bug-deposed-leader-in-an-outage.md),
+[a leader that kept its shard without the archive](bug-leader-without-archive.md) and [a move among starved nodes](bug-starved-move.md). The waits in [the price](#the-price) stay, and so does
+[the stop after twins with a store each](bug-twins-with-a-store-each.md). Each now has a test that is expected to fail.

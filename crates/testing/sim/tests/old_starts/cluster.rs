@@ -145,6 +145,8 @@ pub struct Cluster {
     /// While they do, no mark can be read either.
     pub do_reads_fail: bool,
     pub is_one_store_down: bool,
+    /// The rounds of these processes fail, while those of the others pass.
+    pub without_archive: Vec<Name>,
 }
 
 impl Cluster {
@@ -199,7 +201,9 @@ impl Cluster {
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
                 if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round {
-                    let outcome = (!self.is_archive_down && !self.do_reads_fail).then(|| {
+                    let is_down =
+                        self.is_archive_down || self.do_reads_fail || self.without_archive.contains(&name);
+                    let outcome = (!is_down).then(|| {
                         self.archive.entry(node(name)).or_default().raise(own.iter());
                         let mut marks = Marks::default();
                         marks.raise(nodes.iter().filter_map(|it| self.archive.get(it)).flat_map(Marks::iter));

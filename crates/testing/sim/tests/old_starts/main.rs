@@ -8,6 +8,7 @@ mod forked_rows;
 mod four_voters;
 mod new_starts;
 mod old_disks;
+mod outages;
 mod releasing;
 mod reverted;
 mod stalls;

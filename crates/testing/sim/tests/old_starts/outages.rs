@@ -1,0 +1,150 @@
+//! Whether a shard that holds its answers goes on, when the archive is down or some nodes cannot reach it.
+
+use std::time::Duration;
+
+use tollgate_known_bug::known_bug;
+use tollgate_topology::ChangeKind;
+
+use crate::cluster::*;
+
+const HELD: &str = "is not released after 10 s";
+
+fn assert_releases(cluster: &mut Cluster, word: &str) {
+    cluster.commit(SHARD, word);
+    cluster.run(10.0);
+    assert!(cluster.is_released(SHARD, word), "{word} {HELD}");
+}
+
+fn unfit_voters(cluster: &Cluster, leader: Name) -> usize {
+    cluster.processes[leader].host.slow_voters(SHARD).len()
+}
+
+#[test]
+fn a_leader_without_the_archive_hands_over_to_a_voter_that_has_it() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.processes.remove("c");
+    cluster.without_archive.push("a");
+    cluster.commit(SHARD, "apple");
+    cluster.run(3.0);
+    assert!(cluster.is_released(SHARD, "apple"));
+    cluster.run(30.0);
+    assert!(cluster.processes["b"].host.slow_voters(SHARD).contains(&node("a")), "a may be given it back");
+}
+
+#[test]
+fn nobody_is_offered_the_leadership_during_an_outage() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    // A voter that is late makes the leader try a round.
+    cluster.at("c").is_paused = true;
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    cluster.run(0.2);
+    cluster.at("c").is_paused = false;
+    assert_releases(&mut cluster, "berry");
+    assert_eq!(unfit_voters(&cluster, "a"), 2);
+    cluster.is_archive_down = false;
+    cluster.run(2.0);
+    assert_eq!(unfit_voters(&cluster, "a"), 0);
+}
+
+/// The second order reaches `b` before `c` has been able to testify to it.
+#[test]
+fn a_shard_goes_on_after_two_handovers_in_quick_succession() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    cluster.link_only(&[("a", "b")]);
+    cluster.send_order(SHARD, ChangeKind::Lead(node("b")));
+    cluster.run_until("the handover", |it| it.leader(SHARD) == Some("b"));
+    cluster.run(0.1);
+    cluster.send_order(SHARD, ChangeKind::Lead(node("a")));
+    cluster.run(0.1);
+    cluster.links = None;
+    assert_releases(&mut cluster, "apple");
+}
+
+/// `a` appends an entry that reaches nobody, and is replaced by an election.
+fn depose_a_busy_leader(cluster: &mut Cluster) {
+    cluster.link_only(&[("b", "c")]);
+    cluster.at("a").take(Input::Write(SHARD, "lost".into()));
+    cluster.run(3.0);
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_once_its_deposed_leader_is_back() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    depose_a_busy_leader(&mut cluster);
+    cluster.links = None;
+    assert_releases(&mut cluster, "apple");
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_after_two_elections_in_a_row() {
+    known_bug("elections-in-an-outage", HELD, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.is_archive_down = true;
+        depose_a_busy_leader(&mut cluster);
+        let second = cluster.leader(SHARD).expect("the script needs a leader");
+        cluster.link_only(&[("a", if second == "b" { "c" } else { "b" })]);
+        cluster.run(3.0);
+        cluster.links = None;
+        assert_releases(&mut cluster, "apple");
+    });
+}
+
+#[test]
+fn a_shard_goes_on_after_a_follower_has_restarted_in_an_outage() {
+    known_bug("restart-in-an-outage", HELD, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.is_archive_down = true;
+        cluster.restart("b");
+        assert_releases(&mut cluster, "apple");
+    });
+}
+
+/// A clone of `a` goes on with `b` and one store, and the first `a` with `c` and the other. Neither side can release anything.
+/// Then the first `a` is switched off, and everybody reaches both stores.
+#[test]
+fn a_shard_goes_on_after_twins_that_each_reached_one_store() {
+    known_bug("twins-with-a-store-each", "has no leader after 30 s", || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        let run_only = |cluster: &mut Cluster, names: [Name; 2]| {
+            cluster.processes.iter_mut().for_each(|(name, it)| it.is_paused = !names.contains(name));
+        };
+        let (clone, second_store) = (cluster.image("a"), cluster.archive.clone());
+        cluster.is_one_store_down = true;
+        cluster.start("a2", clone);
+        cluster.at("a2").take(Input::Vouch);
+        cluster.link_only(&[("a2", "b"), ("a", "c")]);
+        run_only(&mut cluster, ["a2", "b"]);
+        cluster.run(2.0);
+        cluster.commit(SHARD, "apple");
+
+        let first_store = std::mem::replace(&mut cluster.archive, second_store);
+        run_only(&mut cluster, ["a", "c"]);
+        cluster.commit(SHARD, "avocado");
+        assert!(!cluster.is_released(SHARD, "apple") && !cluster.is_released(SHARD, "avocado"));
+
+        for (node, marks) in first_store {
+            cluster.archive.entry(node).or_default().raise(marks.iter());
+        }
+        cluster.processes.remove("a");
+        cluster.processes.values_mut().for_each(|it| it.is_paused = false);
+        (cluster.links, cluster.is_one_store_down) = (None, false);
+        cluster.assert_serves("berry");
+    });
+}
+
+/// Each turn of each node comes later than a round stays fresh.
+#[test]
+fn a_move_ends_among_starved_nodes() {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d"]);
+    let members = |cluster: &Cluster| cluster.status("a").route.unwrap().membership;
+    cluster.send_order(SHARD, ChangeKind::Move { from: Some(node("c")), to: node("d") });
+    cluster.run_until("a learner", |it| members(it).learner().is_some());
+    for _ in 0..1_000 {
+        cluster.processes.values_mut().for_each(|it| drop(it.take(Input::Wake(Duration::from_millis(130)))));
+        cluster.run(0.006);
+    }
+    assert!(members(&cluster).on(node("c")).is_none(), "the move has not ended");
+}
