@@ -34,3 +34,5 @@
 - **`inherit-overwritten` names another test,** and the earlier one remains. The reviewer read these last three changes, and did not run the planted bugs.
 
 One thing is still weaker. An attack's `pay` and `is_accepted` wait until a payment is applied, which used to be when it was answered. Time limits that rest on them do not include the wait for its release.
+The reviewer tried waiting for the release, on 8 seeds of every attack. Two then broke their limits, in seeds that draw a slow archive: `urgent-snapshot` took 5.7 s for its 5 s, and `reused-term` over its 600 ms.
+That is [the known cost](bug-claims-on-a-slow-archive.md) again, and no answer was wrong. The change is not made, since it shifts every script, and the planted bugs would have to be run again.
