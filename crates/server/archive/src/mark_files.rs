@@ -157,6 +157,22 @@ impl MarkFiles {
         Err(Error::Untrusted)
     }
 
+    /// Adds marks of any node that were found in another store. The file belongs to no start and has the lowest sequence,
+    /// so it displaces nothing, and the node takes it over like any other.
+    pub async fn copy_in(&self, archive: &Archive, node: NodeId, marks: &Marks) -> Result<()> {
+        if self.read(archive, node).await?.covers(marks) {
+            return Ok(());
+        }
+        let bytes = frame::encode(archive.ledger(), marks);
+        let name =
+            FileName { sequence: 0, start: 0, hash: LogHash(0).followed_by(&[&bytes]).0, supersedes: 0 };
+        archive
+            .store
+            .create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into())
+            .await
+            .map(drop)
+    }
+
     async fn list_and_fetch(&self, archive: &Archive, node: NodeId) -> Result<(BTreeSet<FileName>, Marks)> {
         for _ in 0..LISTINGS {
             let listed = archive.store.list_at_once(&folder(archive, node)).await?;
@@ -204,6 +220,12 @@ impl MarkFiles {
         self.fetched.lock().insert(node, files);
         Ok(Some(marks))
     }
+}
+
+/// The nodes that have a folder of marks.
+pub(crate) async fn nodes_with_marks(archive: &Archive) -> Result<Vec<NodeId>> {
+    let folders = archive.store.folders(&names::all_marks(archive.epoch().number)).await?;
+    Ok(folders.iter().filter_map(|name| name.strip_prefix('n')?.parse().ok().map(NodeId)).collect())
 }
 
 fn folder(archive: &Archive, node: NodeId) -> String {

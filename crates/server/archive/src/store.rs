@@ -210,15 +210,20 @@ impl Store {
         Ok(())
     }
 
-    /// The folders directly in `folder` whose names are numbers, in order.
-    pub(crate) async fn numbered_folders(&self, folder: &str, radix: u32) -> Result<Vec<u32>> {
+    /// The names of the folders directly in `folder`.
+    pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
         let path = Path::from(folder);
         let listing = self
             .read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await })
             .await?;
         let folders = listing.iter().flat_map(|listing| &listing.common_prefixes);
-        let mut numbers: Vec<_> =
-            folders.filter_map(|path| u32::from_str_radix(path.filename()?, radix).ok()).collect();
+        Ok(folders.filter_map(|path| path.filename().map(String::from)).collect())
+    }
+
+    /// The folders directly in `folder` whose names are numbers, in order.
+    pub(crate) async fn numbered_folders(&self, folder: &str, radix: u32) -> Result<Vec<u32>> {
+        let folders = self.folders(folder).await?;
+        let mut numbers = Vec::from_iter(folders.iter().filter_map(|it| u32::from_str_radix(it, radix).ok()));
         numbers.sort_unstable();
         Ok(numbers)
     }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_topology::{Incarnation, Marks, NodeId};
 
 use super::{Mirror, Mirrors};
+use crate::mark_files::nodes_with_marks;
 use crate::{Error, Result};
 
 /// How long a read waits for a store to be opened, and for the other stores once one has answered.
@@ -89,6 +90,20 @@ impl Mirrors {
             }
         }
         give_up_at.map(|_| (all, finished == self.stores.len())).ok_or(failure)
+    }
+
+    /// Gives each store that has been replaced the marks that the others have. No node that is down would do so itself.
+    pub(super) async fn copy_marks_to_new_stores(&self) -> Result<()> {
+        let (new, known): (Vec<_>, Vec<_>) = self.stores.iter().partition(|store| store.is_write_only());
+        for source in known {
+            for node in source.read(nodes_with_marks).await? {
+                let marks = source.read(|archive| source.marks.read(archive, node)).await?;
+                for store in &new {
+                    store.call(|archive| store.marks.copy_in(archive, node, &marks)).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     /// A node's marks in the stores that answer. `None` if none does.

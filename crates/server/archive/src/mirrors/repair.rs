@@ -62,6 +62,16 @@ enum Content {
 }
 
 impl Mirrors {
+    /// Compares the whole archive, and fills the stores that have been replaced. Also returns whether they may now be believed.
+    pub async fn vet_new_stores(&self) -> Result<(Comparison, bool)> {
+        let comparison = self.compare(names::EPOCHS).await?;
+        let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
+        if is_clean {
+            self.copy_marks_to_new_stores().await?;
+        }
+        Ok((comparison, is_clean))
+    }
+
     /// Compares the names and sizes of the files below `folder`, and restores those that differ.
     pub async fn compare(&self, folder: &str) -> Result<Comparison> {
         let hasher = &RandomState::new();

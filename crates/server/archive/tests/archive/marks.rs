@@ -109,3 +109,32 @@ async fn a_store_that_has_lost_a_mark_counts_only_once_it_has_it_again() {
     assert_eq!(exchange(&writer, 1, &own).await, [10]);
     assert_eq!(exchange(&sites.node(2).await, 2, &marks(5, 20, 3)).await, [10, 20]);
 }
+
+/// The writer is down while each store in turn is replaced by an empty one.
+#[tokio::test]
+async fn a_store_that_replaces_another_has_the_marks_of_dead_nodes_before_it_is_believed() {
+    let sites = Sites::new().await;
+    exchange(&sites.node(1).await, 1, &marks(5, 10, 3)).await;
+    for (number, folder) in sites.paths(&names::all_marks(0)).iter().enumerate() {
+        fs::remove_dir_all(folder).unwrap();
+        let node = sites.node(2).await;
+        let new = &node.stores()[number];
+        let mut probe = node.leave_probe(new, NodeId(2)).await.unwrap();
+        probe.is_write_only = true;
+        new.confirm(probe).await;
+        assert!(node.vet_new_stores().await.unwrap().1);
+
+        let reader = sites.node(3).await;
+        reader.stores()[1 - number].distrust();
+        let (own, nothing) = ((NodeId(3), Incarnation(3)), Marks::default());
+        let (found, _) = reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await.unwrap();
+        assert_eq!(found, marks(5, 10, 3), "a round in the new store alone misses the mark");
+    }
+
+    let writer = sites.node(1).await;
+    for _ in 0..2 {
+        tidy(&writer, 2).await;
+    }
+    assert_eq!(files(&sites).len(), 1);
+    assert_eq!(exchange(&writer, 2, &Marks::default()).await, [10]);
+}

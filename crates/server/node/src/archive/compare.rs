@@ -4,7 +4,7 @@
 //! the first shard compare them all, and the revocations.
 //!
 //! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
-//! file that a known store lacks or contradicts.
+//! file that a known store lacks or contradicts, and once it has been given every node's marks.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -70,8 +70,7 @@ async fn vet_new_stores(node: &Node) -> Result<Option<Error>, Error> {
     if candidates.is_empty() {
         return Ok(None);
     }
-    let comparison = stores.compare(names::EPOCHS).await?;
-    let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
+    let (comparison, is_clean) = stores.vet_new_stores().await?;
     node.archive.health.note_restored(comparison.restored);
     if is_clean && known.candidates() == candidates {
         candidates.into_iter().for_each(|(store, identity)| known.set_identity(store, identity));
