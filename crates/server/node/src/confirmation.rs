@@ -142,18 +142,22 @@ pub async fn save_revocation(node: &Node, version: u64, token_sha256: [u8; 32]) 
     if !node.config.secure {
         return true;
     }
-    let has_saved = |voter| {
+    let has_saved = |voter, since: Option<Instant>| {
         let state = node.confirmation.0.borrow();
-        let answered = state.answers.get(&voter).map(|answer| answer.saved_version);
+        let answer = state.answers.get(&voter).filter(|answer| Some(answer.asked_at) >= since);
+        let answered = answer.map(|answer| answer.saved_version);
         Some(version) <= if voter == node.id { Some(state.saved_version) } else { answered }
     };
     let members = || node.view.borrow().directory.membership.clone();
     let recording = record_revocation(node, token_sha256);
     let by_most = async {
-        timeout(SAVED_WITHIN, recording).await.is_ok_and(|ended| ended.is_ok())
-            && wait(node, SAVED_WITHIN, |_| members().has_quorum(has_saved)).await
+        let is_archived = timeout(SAVED_WITHIN, recording).await.is_ok_and(|ended| ended.is_ok());
+        // A voter that answered earlier may have restarted on an old disk, and been checked against a list that lacked the hash.
+        let since = Some(Instant::now());
+        is_archived
+            && wait(node, SAVED_WITHIN, |_| members().has_quorum(|voter| has_saved(voter, since))).await
     };
-    let by_all = wait(node, SAVED_WITHIN, |_| members().voters().all(|voter| has_saved(voter.node)));
+    let by_all = wait(node, SAVED_WITHIN, |_| members().voters().all(|voter| has_saved(voter.node, None)));
     tokio::select! {
         true = by_most => true,
         is_saved = by_all => is_saved,

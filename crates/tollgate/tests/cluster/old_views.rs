@@ -1,11 +1,11 @@
 //! A node comes back with a view from before a revocation, or from before the directory moved.
 
 use std::fs::{self, DirEntry};
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, time::Duration};
 
 use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch, VouchHere};
 use tollgate_client::{Client, Endpoint};
-use tollgate_known_bug::known_bug_async;
+use tollgate_known_bug::{known_bug, known_bug_async};
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentLookup, RetryReason, Verdict};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
@@ -181,6 +181,55 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
     let is_decided = async || Some(vouch().await).filter(|code| code == "ok" || code == "credential_revoked");
     assert_ne!(eventually("an answer", is_decided).await, "ok", "the revoked admin has vouched");
+}
+
+/// The third node is down, and the archive can take no revocation until the files that this returns are deleted.
+async fn hinder_revocations(validators: usize) -> (TestCluster, [PathBuf; 2]) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators, ..Spec::new(3) }).await;
+    issue_admin(&cluster, "leaked", Some(1)).await;
+    cluster.local.node_mut(2).kill();
+    issue_admin(&cluster, "heir", Some(1)).await;
+    let obstacles = cluster.local.archive_dirs().map(|store| store.join("revocations"));
+    obstacles.iter().for_each(|path| fs::write(path, "").unwrap());
+    (cluster, obstacles)
+}
+
+/// The second node could be back on an old disk, and have confirmed the token to the third before the archive listed it.
+#[tokio::test]
+async fn a_voter_that_stops_before_the_archive_has_a_revocation_does_not_count_as_having_saved_it() {
+    let (mut cluster, obstacles) = hinder_revocations(0).await;
+    let (admin, disk) = (cluster.admin(0), tollgate_node::DataDir(cluster.local.node(1).data_dir()));
+    let stop_the_voter = async {
+        let is_saved = async || disk.load().ok()??.view.credential("leaked").is_none().then_some(());
+        eventually("the revocation to be saved", is_saved).await;
+        // Nothing shows when the first node has heard so. If it has not, the test passes and proves less.
+        tokio::time::sleep(Duration::from_millis(2_500)).await;
+        cluster.local.node_mut(1).kill();
+        obstacles.iter().for_each(|path| fs::remove_file(path).unwrap());
+    };
+    let (answer, ()) = tokio::join!(admin.revoke("leaked"), stop_the_voter);
+    assert_eq!(code(answer), "directory_unavailable");
+}
+
+/// An operator takes `not_found` to mean that the first try has worked.
+#[tokio::test]
+async fn a_revocation_that_is_tried_again_after_its_node_has_died_reaches_the_archive() {
+    let (mut cluster, obstacles) = hinder_revocations(1).await;
+    eventually("the validator", async || cluster.admin(3).status().await.ok()).await;
+    assert_eq!(code(cluster.admin(3).revoke("leaked").await), "directory_unavailable");
+    let disk = tollgate_node::DataDir(cluster.local.node(1).data_dir());
+    let is_saved = async || disk.load().ok()??.view.credential("leaked").is_none().then_some(());
+    eventually("the revocation to be saved", is_saved).await;
+    cluster.local.node_mut(3).kill();
+    obstacles.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    let is_final = |code: &String| code == "ok" || code == "not_found";
+    let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_final);
+    eventually("the second try", revoke).await;
+    let is_listed = |folder: &PathBuf| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
+    known_bug("revocation-never-archived", "the archive lacks the revocation", || {
+        assert!(obstacles.iter().all(is_listed), "the archive lacks the revocation");
+    });
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
