@@ -259,3 +259,21 @@ fn a_last_write_that_is_lost_with_its_copy_spares_the_replicas_that_it_did_not_t
         assert_eq!(vote, Ok(vec![1]), "the untouched replica is lost too");
     });
 }
+
+/// The power cut sets `synced` back. The disk then holds just what a cut in the middle of that write could have left.
+#[test]
+fn a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_for_a_torn_one() {
+    let dir = tempdir().unwrap();
+    let before = vote_last(dir.path(), 1_000);
+    fs::write(newest_copy(dir.path(), &before), [0; 512]).unwrap();
+    fs::write(dir.path().join("synced"), &before[0]).unwrap();
+    zero(dir.path(), |bytes| bytes - 1_000..bytes);
+    let is_noticed = on_new_thread(|| {
+        open(dir.path())
+            .ok()
+            .is_none_or(|it| it.disk.stored().unwrap()[0].state == [2] || it.storage.doubts() > 0)
+    });
+    known_bug("damaged-write-passes-for-torn", "an older vote passes", || {
+        assert!(is_noticed, "an older vote passes for the latest");
+    });
+}

@@ -17,3 +17,4 @@ mod scenarios;
 mod traffic;
 
 pub use command::{Args, run, server_binary};
+pub use faults::network::Network;

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_admin::Audit;
+use tollgate_admin::{Audit, ShardStatus};
 use tollgate_archive::Depth;
 use tollgate_client::PaymentState;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
@@ -225,6 +225,98 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     cluster.assert_spent(&[coin]).await;
     cluster.assert_accepted(&[first]).await;
     cluster.audit().await;
+}
+
+/// A node's shards split, and one of the new shards moves away. That node and a validator then go back to before the splits.
+/// Returns the coins, the shard that has moved, and the numbers of a node that has stayed up and of the restored one.
+async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
+    let spec = Spec { settings: spec(&[]).settings, validators: 1, proxied: true, ..Spec::new(2) };
+    let (mut cluster, validator) = (TestCluster::start_as(spec).await, 2);
+    let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
+    let kept = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
+    let (restored, mut coins) = (1 - kept, Vec::new());
+    let on_restored = [status.nodes[restored].id];
+    // Each source keeps only a sliver of its range, so that the planner would rather move the new shard.
+    let sources = Vec::from_iter(status.shards.iter().filter(|it| it.voters == on_restored));
+    for (source, slice) in sources.iter().flat_map(|it| (0..4).map(move |slice| (it, slice << 24))) {
+        let mut sliver = (*source).clone();
+        sliver.range.first += slice;
+        sliver.range.last = sliver.range.first + (1 << 24) - 1;
+        coins.push(cluster.coin_on(&sliver, &cluster.alice).await);
+    }
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+
+    let mut settings = status.settings;
+    settings.split_coins = 3;
+    eventually("the setting", async || cluster.admin(kept).configure(&settings).await.ok()).await;
+    let has_split = async || cluster.shards().await.len() >= status.shards.len() + sources.len();
+    eventually("the splits", async || has_split().await.then_some(())).await;
+    settings.split_coins = status.settings.split_coins;
+    cluster.admin(kept).configure(&settings).await.unwrap();
+    let added = cluster.local.add_node().unwrap();
+    let node = cluster.local.node(added);
+    cluster.network.proxy(node.peer_address, node.peer_listen).await.unwrap();
+    cluster.local.start().await.unwrap();
+    let moved = eventually("a new shard to move", async || {
+        let now = cluster.admin(kept).status().await.ok().filter(|it| it.settled)?;
+        let is_new = |group| status.shards.iter().all(|old| old.group != group);
+        now.shards.into_iter().find(|it| is_new(it.group) && !it.voters.contains(&on_restored[0]))
+    })
+    .await;
+    coins.push(cluster.coin_on(&moved, &cluster.alice).await);
+    cluster.wait_until_archived().await;
+
+    for number in [restored, validator] {
+        cluster.local.node_mut(number).kill();
+        for other in [kept, added].into_iter().filter(|_| is_cut_off) {
+            let [one, other] = [number, other].map(|it| cluster.local.node(it).peer_listen.ip());
+            cluster.network.cut(one, other);
+            cluster.network.cut(other, one);
+        }
+    }
+    for number in [restored, validator] {
+        let node = cluster.local.node_mut(number);
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(&node.dir().join("backup"), &node.data_dir());
+        node.start().unwrap();
+    }
+    cluster.accept_loss(&cluster.local.node(restored).endpoint()).await;
+    (cluster, coins, moved, [kept, restored])
+}
+
+#[tokio::test]
+async fn a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away() {
+    let (cluster, coins, ..) = go_back_to_before_a_split(false).await;
+    cluster.assert_spendable(&coins).await;
+    cluster.audit().await;
+}
+
+#[tokio::test]
+async fn a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard() {
+    let (cluster, coins, moved, sides) = go_back_to_before_a_split(true).await;
+    let (coin, done) = (*coins.last().unwrap(), format!("every stream has been read group={}", moved.group));
+    let has_replayed = async || cluster.local.node(sides[1]).log_tail(1_000).contains(&done).then_some(());
+    eventually("the replay", has_replayed).await;
+    // The first upload of a payment would stop the other side, so the stream takes none.
+    for store in cluster.local.archive_dirs() {
+        let stream = store.join(format!("epochs/000000/streams/{}", moved.group));
+        // An upload may make the folder again in between.
+        let block = async || {
+            _ = fs::remove_dir_all(&stream);
+            fs::write(&stream, "").ok()
+        };
+        eventually("the stream to be blocked", block).await;
+    }
+    let mut accepted = 0;
+    for side in sides {
+        let payment = cluster.sign(&with_home(&moved, cluster.draft(&[coin])));
+        accepted += usize::from(cluster.via(side).submit(&payment).await.is_ok());
+    }
+    known_bug_async("replayed-split-makes-a-twin", "spent twice", async {
+        assert!(accepted < 2, "the coin was spent twice");
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use tollgate_admin::{Admin, Audit, ShardStatus};
 use tollgate_bench::{audit_when_quiet, endpoints_of, is_premature};
+use tollgate_chaos::Network;
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
@@ -20,6 +21,8 @@ pub static EXPIRY: LazyLock<Expiry> = LazyLock::new(|| Expiry::after(Duration::f
 
 pub struct TestCluster {
     pub local: LocalCluster,
+    /// It carries nothing unless the cluster is proxied.
+    pub network: Network,
     pub endpoints: Vec<Endpoint>,
     /// One for each node, which talks to no other.
     pub clients: Vec<Client>,
@@ -40,12 +43,16 @@ impl TestCluster {
         let mut local =
             LocalCluster::temporary(Spec { binary, shards: Some(6), cores_per_node: Some(2), ..spec })
                 .unwrap();
+        let mut network = Network::default();
+        for node in local.nodes().iter().filter(|_| local.spec().proxied) {
+            network.proxy(node.peer_address, node.peer_listen).await.unwrap();
+        }
         local.start().await.unwrap();
         let endpoints = endpoints_of(&local).unwrap();
         let client = |endpoint: &Endpoint| Client::new([endpoint.clone()]).unwrap().with_deadline(PATIENCE);
         let clients = endpoints.iter().map(client).collect();
         let (ledger, issuer) = (local.ledger().unwrap(), local.issuer().unwrap());
-        Self { local, endpoints, clients, ledger, issuer, alice: new_key() }
+        Self { local, network, endpoints, clients, ledger, issuer, alice: new_key() }
     }
 
     /// Any number picks some node.

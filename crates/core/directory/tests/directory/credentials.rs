@@ -5,6 +5,7 @@ use std::time::Duration;
 use tollgate_directory::{
     Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport, View,
 };
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
 use tollgate_topology::{NodeId, Now, Scope};
@@ -151,6 +152,36 @@ fn a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_return
 #[test]
 fn a_revocation_reaches_a_node_that_alone_was_ahead_and_returns_late() {
     go_back_and_revoke(0, 25);
+}
+
+/// The sixth node alone keeps a view from between the two losses. Nodes take a peer's view if it supersedes their own.
+#[test]
+fn a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_back_twice() {
+    let mut model = SimulatedCluster::new(6);
+    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
+    model.run(2);
+    let (first, second) = (model.copy_directory(), model.copy_directory());
+    (1..6).for_each(|node| model.stop(node));
+    let older_views = model.saved_views.clone();
+    (1..6).for_each(|node| model.start(node));
+    for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
+        issue(&mut model, Credential::new(name, [Scope::Pay], name)).unwrap();
+    }
+    model.run(2);
+    model.restore_directory(first);
+    model.run(10);
+    (1..=6).for_each(|node| model.stop(node));
+    model.saved_views.extend(older_views);
+    model.restore_directory(second);
+    (1..6).for_each(|node| model.start(node));
+    model.command(DirectoryCommand::Revoke("leaked".into())).unwrap();
+    model.run(2);
+
+    let (lost, informed) = (&model.saved_views[&NodeId(6)], model.agents[&NodeId(5)][0].view());
+    assert!(lost.credential("leaked").is_some() && informed.credential("leaked").is_none());
+    known_bug("lost-view-spreads", "the token is back", || {
+        assert!(!lost.label().supersedes(&informed.label()), "the token is back");
+    });
 }
 
 #[test]
