@@ -6,18 +6,24 @@ Older bugs are in [bugs.md](bugs.md).
 ## Not reached
 
 - [Claims outlast 10 s when a voter is down and the archive is slow](bug-claims-on-a-slow-archive.md)
+- [After a power cut, a last write that is damaged in both places passes for a torn one](bug-damaged-write-passes-for-torn.md)
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
 - [A small file that is lost whole costs a node all its replicas](bug-lost-small-file-costs-every-replica.md)
+- [After the directory has gone back twice, a lost view can bring back a revoked token](bug-lost-view-spreads.md)
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
+- [A shard that replays its own split behind a cut makes a second new shard](bug-replayed-split-makes-a-twin.md)
 - [After a fork, the true replicas need an accepted loss to serve again](bug-restart-does-not-end-a-fork.md)
 - [After a restart while every store is down, a shard answers nothing](bug-restart-in-an-outage.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [A restore can leave more money than was minted](bug-restore-creates-money.md)
 - [A cluster that is restored beside an archive without its marks spends coins twice](bug-restore-without-marks.md)
 - [The route of a revived shard keeps the true one from serving again](bug-revived-route-outlasts-its-shard.md)
+- [A revocation whose first try failed may never reach the archive](bug-revocation-never-archived.md)
+- [A losing fork's payments count on a node that never notices the fork](bug-rows-of-a-lost-history.md)
 - [Clients that share a proxy's connection are evicted together](bug-shared-proxy-connection.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
+- [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [A last write that is lost together with its copy costs a node all its replicas](bug-two-damaged-files-cost-every-replica.md)
 
 ## Tried and failed
@@ -34,6 +40,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
+- [Two elections in a row stop a shard while the archive is down](bug-elections-in-an-outage.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
@@ -57,6 +64,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A few tokens kept every admin out of a node](bug-admin-locked-out.md)
 - [One token filled a node's memory by announcing long messages](bug-announced-length.md)
 - [Strangers filled a small node's memory](bug-anonymous-memory.md)
+- [The archive's checks ran at the pace of its uploads, however quick or slow](bug-archive-checks-follow-uploads.md)
 - [The audit passed with wrong totals while shards were stalled](bug-audit-of-stalled-shards.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bug-bench-mints-real-money.md)
 - [A hung process and its stand-in could both exit](bug-both-twins-exit.md)
@@ -65,9 +73,11 @@ Older bugs are in [bugs.md](bugs.md).
 - [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
 - [A cursor that had been cut short was taken for a whole one](bug-cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](bug-damage-costs-every-replica.md)
+- [One election under load stopped a shard for the rest of an outage](bug-deposed-leader-in-an-outage.md)
 - [Alarms advised giving up a disk that was still needed](bug-disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](bug-doomed-rivals-pass-dry-runs.md)
 - [`node drain` gave up when one endpoint died, and could watch another node](bug-drain-watch.md)
+- [Dropping a voter let a shard do without both that voter and a store](bug-drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](bug-dropped-before-successor.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](bug-failed-read-taken-for-damage.md)
 - [`archive_unusable` rose when a replica was merely behind](bug-false-archive-alarm.md)
@@ -84,6 +94,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Empty disks founded the same ledger again from a read-only folder](bug-founder-starts-twice.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](bug-full-disks.md)
 - [The holders of a move that had been given up came back and served](bug-given-up-history-serves.md)
+- [Needless handovers stopped shards during an outage of the archive](bug-handovers-in-an-outage.md)
 - [The sound nodes ran out of memory when a follower's disk hung](bug-hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](bug-hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](bug-hung-mount.md)
@@ -95,11 +106,13 @@ Older bugs are in [bugs.md](bugs.md).
 - [The last working admin's token could be revoked](bug-last-admin.md)
 - [Disks that went back by less than a second could spend a coin twice](bug-last-second.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](bug-late-vouch.md)
+- [A leader that could not reach the archive kept its shard](bug-leader-without-archive.md)
 - [A stranger flooded a node's log](bug-log-flood.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](bug-lost-entries-deleted-unseen.md)
 - [A request that was lost just after its shard had been slow was never sent again](bug-lost-request-taken-for-queued.md)
 - [A load that ran out of coins dropped its open requests from the record](bug-lost-requests-in-the-harness.md)
 - [With many shards and a slow store, no old record could be read](bug-many-streams.md)
+- [A store that replaced another was believed without the marks of dead nodes](bug-marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](bug-old-disks-in-an-outage.md)
@@ -143,6 +156,8 @@ Older bugs are in [bugs.md](bugs.md).
 - [A flood of small HTTP batches was not recognised as a flood](bug-small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](bug-snapshot-floods-a-slow-link.md)
 - [A snapshot could use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
+- [A voter's word that it had saved a revocation outlived its disk](bug-stale-word-of-a-saved-revocation.md)
+- [A move never ended among starved nodes](bug-starved-move.md)
 - [Queries that no follower could answer crowded out those that one could](bug-statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
