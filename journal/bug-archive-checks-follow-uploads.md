@@ -20,3 +20,7 @@ The comparison and the scrub make five requests a second, whatever the interval 
 
 In one profile of each version, on the same idle cluster, the archive's threads of all six nodes took 14% of a core, against 20%. The rest includes the walk, and about 55 threads that a node starts each second, since
 [idle ones end after 20 ms](flat-memory.md). We changed neither, and did not run the schedule `overload` again.
+
+## Review
+
+An independent reviewer read the fix, and found no fault. With the default interval no pace has changed.

@@ -20,3 +20,11 @@ That is safe because a released entry was committed by a majority, which has a s
 No later leader can have counted the deposed leader's copy, since that would have brought it into a later term. A leader that restarts has forgotten that it led, and its new start takes the shortcut away.
 
 The model has the change, and its counter-examples for the other conditions still stand. It found no wrong answer with a vouched twin, an old disk with a vouch, two old disks or a reverted machine, nor with a twin beside an old disk.
+
+## Review
+
+An independent reviewer compared the code with the argument and the model, and found no way to a wrong answer. A leader testifies to its commit index only if it has committed an entry of its own term,
+so the index also covers what it inherited. One that steps down because it has forgotten entries gives no testimony for the next term.
+
+They searched the model further under the rules of the code, and it found no wrong answer. A reverted leader, a reverted follower, and an old disk with a vouch were each searched in three terms. Those three, a vouched twin,
+and two old disks were searched in two terms with delayed acknowledgements and leaders that resign. Five voters and changes of members are not modelled.

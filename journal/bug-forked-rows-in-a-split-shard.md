@@ -30,3 +30,5 @@ They also showed two ways in which a fork's rows count with no split at all, whi
 
 By reading, they found no way for the comparison to stop two sound replicas: a source overlaps a new shard only until it applies the split, and up to there their lineages agree. Shards never merge.
 The new rule does stop a sound new shard's replica beside a source that lags and has stopped for a rival. No existing test was changed; the first was moved.
+
+A second reviewer read that new rule, and found no way to a wrong answer. A source remembers across a restart that it has met a fork. So while it overlaps a new shard it stops again before it can rejoin, and the node must be started empty.

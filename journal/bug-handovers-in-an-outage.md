@@ -19,3 +19,8 @@ While rounds fail, a leader [counts its followers as unfit to lead](../crates/co
 An order that was already on its way waits until the term has released an entry. A node that stops still hands over.
 
 A lane learns of an outage only when it tries a round, which a late voter or a new term makes it do. So a first handover can still begin, and [elections that nobody asked for](bug-elections-in-an-outage.md) can still stop a shard.
+
+## Review
+
+An independent reviewer read the rule. It cannot keep the leadership on a hung disk, since a leader that a follower has left behind steps down by another rule, which this one does not touch.
+The rule for [a leader without the archive](bug-leader-without-archive.md#review) can still lose the shortcut by needless handovers.

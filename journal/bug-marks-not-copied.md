@@ -17,3 +17,12 @@ Only a node itself wrote its marks, and only when they changed. The comparison o
 
 Vetting a new store ends by copying into it the marks of every node that has a folder in a known store. Until that has succeeded the store is not believed. Nothing is copied out of a store that may be a fork's.
 The copy is a new file in the node's folder, which supersedes none. The node takes it over and deletes it like a file of one of its earlier starts.
+
+## Review
+
+An independent reviewer read the fix. The copy hides no file, its owner deletes it only once another covers it, and a failed copy leaves the store unbelieved. They saw two gaps, and reproduced neither.
+
+- A node with an empty data directory knows no earlier store, so it believes the new one before anybody has vetted it. A read that it leads may then rest on that store alone. Vetting needs the whole panel, so this lasts while one of those is down.
+- A store that loses files of marks, and keeps its `archive.json`, does not count as replaced. It gets back only the marks of nodes that run.
+
+Either gives a wrong answer only beside a voter that has forgotten entries, and while the other store is down or slow.

@@ -16,3 +16,8 @@ The check looked only at replicas.
 ## The fix
 
 It also says no while the directory shows `archive_unusable` for any node. That alarm takes a few seconds to rise, so a restart that begins in the first seconds of an outage is still allowed, as is one just before it.
+
+## Review
+
+An independent reviewer read the fix. It can only refuse more. It also refuses while a node raises the same alarm because it cannot read one old payment, and while the only node in trouble is the one that a restart would mend.
+An orchestrator then waits for an operator.

@@ -16,3 +16,7 @@ The comparison of the stores covers the revocations. None is copied out of a sto
 ## Changed tests
 
 `a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment` now stops the nodes before it deletes the two lists, since one could otherwise be copied back in between.
+
+## Review
+
+An independent reviewer found the changed test as strict. Only the order of two steps of its setup has changed.

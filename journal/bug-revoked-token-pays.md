@@ -25,3 +25,5 @@ So the payment timed out whatever its token was, and the bug did not show. With 
 
 An independent reviewer read the argument, and agrees with it, given that payments must go on without the directory and that a token can be revoked while a node is down.
 It is a choice between two promises, and does not show that no system could refuse the token.
+
+A second reviewer found the two changed tests as strict as before. The one that passes accepts any error, even a timeout. The other shows that the same cluster takes the payment when the archive does not tell, so the error is due to the revocation.

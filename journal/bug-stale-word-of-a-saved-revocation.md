@@ -16,3 +16,7 @@ The acknowledgement counted each voter's last answer, however old.
 ## The fix
 
 Towards a majority, only answers count that were asked for after every store had the hash. A voter that forgets after such an answer has a new start, which makes its askers read the list again.
+
+## Review
+
+An independent reviewer read the fix, and found no gap. Earlier answers still count if every voter has given one. A voter that forgets afterwards is checked against all the others, which then have the revocation.

@@ -15,3 +15,8 @@ A change of voters needs a round that passed within the last 120 ms, and a leade
 ## The fix
 
 The ticks that the lane has just missed do not count towards the round's age. That age only keeps a move from beginning in an outage, and no answer rests on it.
+
+## Review
+
+An independent reviewer read the fix, and agrees that no answer rests on the age. A pause counts as missed ticks too, so a leader that wakes in an outage may begin a move on a round from before its pause.
+That can stop the shard until the outage ends. They did not reproduce it.

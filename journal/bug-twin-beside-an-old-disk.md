@@ -23,3 +23,7 @@ The model has the leader append an empty entry for this. We use the next entry, 
 ## Changed tests
 
 The attacks `hidden-promotion` and `hidden-swap` now lose the marks in half of their runs, as `revival` does. Since answers are held, the marks would otherwise hide the planted bugs `skip-promoted` and `skip-newcomer`.
+
+## Review
+
+An independent reviewer found both changed attacks as strict. Half of their runs keep the marks as before, the others take a defence away, and the checks are the same.
