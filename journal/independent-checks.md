@@ -221,91 +221,136 @@ The new judgement has one blind spot. `old_claims` omits a claim while its live 
 
 ## The check against the list of promises
 
-Somebody who wrote none of the code listed [the promises](../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 27
+Somebody who wrote none of the code listed [the promises](../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 50
 while the bugs were being fixed. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
 every request and answer, ends with an audit of payments, coins, the feed and the archive, and judges the record against P1 to P15. **It does not check P16 to P21.**
 
-**At f27bd9e, 26 of the 56 schedules that ran broke a promise. In their latest runs, 9 of 65 do.** Seven of those show bugs that were already known, and [two are new](#two-schedules-that-passed-at-f27bd9e-now-fail).
-Two still spend coins twice: `old-in-outage` did so 14,814 times, and `vouched-twin` 93 times before its audit was cut short. Only 20 schedules ran on the last commit that was checked.
+**At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in two passes since. After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
+and `vouched-twin` 93 times before its audit was cut short.
 
-Each verdict is that of one run, and no run was repeated on the same code to make it pass. A link leads to the bug that the schedule aims at; we did not trace every failure at f27bd9e to it.
+**The second pass ran 53 of the 88 schedules, and did not run 35.** In their latest runs, 38 kept every promise, 11 broke at least one, and 4 have no verdict. None of those latest runs gave a wrong answer,
+but [earlier ones did](#what-the-second-pass-found). Only 27 schedules ran on a commit of main that has [held answers](held-answers.md), so the other verdicts are of older code or of trial builds.
+
+Each verdict is that of one run, and no run was repeated on the same code to make it pass. A link leads to the bug that the schedule aims at, or that best explains its failure; we did not trace every failure to it.
 
 - **Kept by refusing** means that most of some shard's disks went back in time, and the cluster gave no wrong answer but served nothing more. The list allows that.
 - **Audit cut short** means that shards did not answer, so the closing spends were skipped. More may have been broken.
-- **†** marks a starved host: other programs took over a quarter of the run's cores. That can explain a broken P3b, P4b, P10, P13 or P15, and no other.
-- **Not run** appears only at f27bd9e, for schedules that were written later. The commits, oldest first, are 06356b8, 3be80f1, 15de2d9, 8ee86f1, 5bd5ce6 and 79912c2. No later one was checked.
+- **†** marks a starved host: other programs took over a quarter of the run's cores. That can explain a broken P3b, P4b, P10, P13 or P15, and no other. In the second pass they never took over 10%.
+- **The first pass** checked 06356b8, 3be80f1, 15de2d9, 8ee86f1, 5bd5ce6 and 79912c2, oldest first.
+- **The second pass** checked c803bba, 248904f and 95d0204, which lack held answers, and then bfd57e1 and e7d2d7e, which have them. No later commit was checked.
+- **Trial** is one of four trial builds of held answers, from before they reached main. None had [the fix for a fork's rows](bug-forked-rows-in-a-split-shard.md). **Trial for overload** is one of two trial builds of the fixes for overload.
 
-| schedule | fault | at f27bd9e | latest verdict | at |
+| schedule | fault | at f27bd9e | latest run of the first pass | every run of the second pass, in order |
 | --- | --- | --- | --- | --- |
-| `alarm-dead-ids` | Two holders of a shard start once without their disks, and the operator does what the alarms say. | broke P3b, P4b, P7, P8, P10, P12, P13 † ([bug](bug-disk-said-to-be-gone.md)) | kept † | 3be80f1 |
-| `alarm-dead-ids-long` | The same, with 9 s without each disk. | not run | kept † | 3be80f1 |
-| `archive-copy-each` | Each node writes to its own copy of the archive, and the copies are thrown away. | broke P7, P12 ([bug](bug-trimming-into-copies.md)) | kept | 5bd5ce6 |
-| `archive-copy-one` | One zone writes to a copy of the archive, which is thrown away. | kept | kept | 5bd5ce6 |
-| `archive-copy-staggered` | Two zones share a copy of the first store, and later one of the second. | not run | kept | 5bd5ce6 |
-| `archive-copy-two` | Two zones share a copy of the whole archive, which is thrown away. | broke P4b, P7, P12, P13 ([bug](bug-trimming-into-copies.md)) | kept | 79912c2 |
-| `archive-lost-file` | One store loses a segment and a sealed file. | broke P4b, P7, P12, P13 ([bug](bug-one-store.md)) | kept | 5bd5ce6 |
-| `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | kept † | 15de2d9 |
-| `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | 5bd5ce6 |
-| `clock-one` | One node's clock, or one zone's, is far off while other zones fail. | kept | kept † | 5bd5ce6 |
-| `clock-skew` | Two clocks of some shards are off by seconds. | kept | kept | 5bd5ce6 |
-| `clock-two-ahead` | Two zones' clocks are an hour ahead for 40 s. | broke P11 ([bug](bug-two-clocks-ahead.md)) | kept | 79912c2 |
-| `crashes` | A node, a zone, two zones and then all nodes are killed. | kept | kept | 79912c2 |
-| `damage-log` | Bits flip in the logs of one zone, and later of another, which alone hold some acks. | kept | kept | 5bd5ce6 |
-| `damage-running` | Checkpoints rot on running nodes while a zone needs snapshots. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-damage-costs-every-replica.md)) | kept | 79912c2 |
-| `damage-spool` | Bits flip in the spool pages of two zones while the archive is down. | broke P5, P6, P7, P8, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | kept † | 8ee86f1 |
-| `damage-stopped` | Every node starts with a damaged or missing checkpoint, each of a different shard. | broke P7, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | kept | 5bd5ce6 |
-| `damage-two-logs` | Every node of two zones starts with one flipped bit in its log. | not run | kept | 79912c2 |
-| `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-empty-disk-and-restart.md)) | broke P7, P8, P12, P13, audit cut short ([bug](bug-empty-disk-and-restart.md)) | 79912c2 |
-| `empty-disk` | As `old-disk`, with empty disks. Then a zone loses its disks during splits. | kept | kept | 5bd5ce6 |
-| `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | kept † | 8ee86f1 |
-| `false-vouch` | An operator vouches for an old disk while the only other holder of some acks is down. | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([bug](bug-old-majority.md)) | kept | 79912c2 |
-| `five` | Of five replicas, two die, two are cut off, and two come back on old disks. | kept | kept | 79912c2 |
-| `hung-follower` | One node's syncs hang for long under a heavy load. | kept † | kept | 5bd5ce6 |
-| `hung-leader` | A node's syncs hang just as its shards are split. | broke P3b, P10 † ([bug](bug-hung-leader.md)) | kept | 79912c2 |
-| `leader-cut` | A node reaches its partners, but not the homes of the claims that it must resolve. | broke P3b, P10 † ([bug](bug-only-leaders-resolve-claims.md)) | kept | 79912c2 |
-| `machine-id` | One holder has missed acks, one has an old disk, and one has a new machine ID. | broke P7, P8, P12, P13 † ([bug](bug-copy-discarded-too-soon.md)) | kept † | 8ee86f1 |
-| `moves` | Nodes join and leave while others are killed or go back in time. | kept | kept | 79912c2 |
-| `namesakes` | Two empty machines start under the names of running nodes. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | kept † | 3be80f1 |
-| `old-after-move` | Three drained nodes come back on disks from before the drain, cut off from the rest. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-revived-shard-never-stops.md)) | kept | 79912c2 |
-| `old-all` | Every node comes back on an old disk. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | kept by refusing † | 5bd5ce6 |
-| `old-disk` | One of two zones that hold some acks comes back on old disks while the other is paused. | kept | kept | 5bd5ce6 |
-| `old-in-outage` | As `old-majority`, with disks that go back to a moment in an outage of the archive. | not run | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-disks-in-an-outage.md)) | 5bd5ce6 |
-| `old-majority` | Two zones come back on old disks, and the third had been cut off. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | kept by refusing | 79912c2 |
-| `old-statuses` | A client asks for 20,000 statuses of old payments a second. Nothing fails. | broke P4b ([bug](bug-old-statuses-refused.md)) | kept | 79912c2 |
-| `old-two` | Two zones come back on old disks, and the third was up throughout. | kept | kept by refusing | 5bd5ce6 |
-| `old-window` | As `old-majority`, with disks that go back by about half a second. | broke P1, P2, P4a, P6, P7, P9, P12 † ([bug](bug-last-second.md)) | kept by refusing | 5bd5ce6 |
-| `old-with-store` | As `old-majority`, and the first store goes back too. | not run | kept by refusing | 5bd5ce6 |
-| `overload` | All nodes share one core, get twice what it can take, and one dies. | kept | broke P3b, P10, P12, P13 ([cost](cost-of-correctness.md#under-overload)) | 79912c2 |
-| `overload-links` | As `overload`, but it is the links between zones that are too small. | broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | 5bd5ce6 |
-| `partitions` | Cuts that lose packets silently, and pauses. Twice, no shard has a majority. | kept | kept | 5bd5ce6 |
-| `partner-down` | A zone restarts while another is down. The second time, an operator vouches truthfully. | kept | kept | 5bd5ce6 |
-| `power` | Power cuts lose the unsynced writes of a zone, and then of all nodes. | kept | kept | 79912c2 |
-| `quiet` | No fault, and every kind of request. | kept | kept | 79912c2 |
-| `reboot-in-outage` | Every machine loses power while the archive is down. | not run | broke P13 † ([bug](bug-reboot-in-an-outage.md)) | 15de2d9 |
-| `reboot-store-lost` | Every machine loses power after the first store is lost. | not run | kept † | 15de2d9 |
-| `remove-in-repair` | A holder is removed, a second reboots during the repair, and the operator tries to remove it too. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-remove-destroys-shards.md)) | kept † | 3be80f1 |
-| `remove-needed` | The operator tries to remove two holders of a shard that are down with sound disks. | kept † | broke P10 ([bug](bug-overloaded-for-a-held-coin.md)) | 5bd5ce6 |
-| `restart-in-outage` | Every process restarts on a sound disk while the archive is down. | kept † | kept | 5bd5ce6 |
-| `routine` | A rolling restart, growing and shrinking, as the documents describe them. | kept | kept | 5bd5ce6 |
-| `slow-250` | Every sync takes 250 ms, and nodes die in turn. | kept | kept | 5bd5ce6 |
-| `slow-400` | Every sync takes 400 ms, and nodes die in turn. | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | 5bd5ce6 |
-| `slow-survivor` | A node dies, and a partner gets too little processor time. | kept | kept | 5bd5ce6 |
-| `snapshot` | A zone dies just as another returns that needs snapshots. | kept | kept | 5bd5ce6 |
-| `splits` | Shards split again and again while zones lose power, freeze and are killed. | kept | kept | 5bd5ce6 |
-| `stalled-disk` | The syncs of one node hang, and later those of a zone. | kept | kept | 5bd5ce6 |
-| `stand-in` | A copy of a hung node starts in its place. Then the copy hangs, and the first wakes. | kept | kept | 5bd5ce6 |
-| `starved` | Twelve busy programs share the nodes' one core, and a node dies. | kept | kept | 79912c2 |
-| `store-copy` | Two zones share a copy of the first store, and then each node has its own copy of the second. | not run | kept † | 8ee86f1 |
-| `store-hung` | The mount of each store hangs in turn, and then both hang in one zone. | kept | kept † | 06356b8 |
-| `store-lost` | Each store in turn is lost whole, and is copied back from the other. | broke P4b, P7, P12, P13 † ([bug](bug-one-store.md)) | kept | 79912c2 |
-| `store-rot` | Files are damaged in the first store, and others are lost from the second. | not run | kept † | 8ee86f1 |
-| `twins` | Clones of a hung zone take payments, and the first processes then wake beside a zone that missed them. | kept | kept | 79912c2 |
-| `unmounted-two` | Two holders of a shard start together without their disks, and then get them back. | broke P3b, P4b, P7, P8, P10, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | kept † | 3be80f1 |
-| `vouched-twin` | Clones of a hung zone are vouched for, and the first processes wake beside a zone that was cut off. | broke P2, P4a, P5, P6, P7, P8, P9, P12, P13 ([bug](bug-vouched-twin.md)) | broke P1, P2, P3b, P4a, P4b, P5, P6, P7, P8, P9, P10, P12, P13, audit cut short ([bug](bug-vouched-twin.md)) | 5bd5ce6 |
+| `alarm-dead-ids` | Two holders of a shard start once without their disks, and the operator does what the alarms say. | broke P3b, P4b, P7, P8, P10, P12, P13 † ([bug](bug-disk-said-to-be-gone.md)) | 3be80f1: kept † | c803bba: kept |
+| `alarm-dead-ids-long` | The same, with 9 s without each disk. | not run | 3be80f1: kept † | not run |
+| `archive-copy-each` | Each node writes to its own copy of the archive, and the copies are thrown away. | broke P7, P12 ([bug](bug-trimming-into-copies.md)) | 5bd5ce6: kept | not run |
+| `archive-copy-one` | One zone writes to a copy of the archive, which is thrown away. | kept | 5bd5ce6: kept | not run |
+| `archive-copy-staggered` | Two zones share a copy of the first store, and later one of the second. | not run | 5bd5ce6: kept | not run |
+| `archive-copy-two` | Two zones share a copy of the whole archive, which is thrown away. | broke P4b, P7, P12, P13 ([bug](bug-trimming-into-copies.md)) | 79912c2: kept | bfd57e1: kept |
+| `archive-lost-file` | One store loses a segment and a sealed file. | broke P4b, P7, P12, P13 ([bug](bug-one-store.md)) | 5bd5ce6: kept | not run |
+| `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | 15de2d9: kept † | c803bba: kept; trial: broke P3b ([bug](bug-voter-and-store-down.md)); bfd57e1: broke P3b ([bug](bug-restart-in-an-outage.md)) |
+| `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | 5bd5ce6: broke P3b, P4b, P10 ([bug](bug-claims-wait-for-a-snapshot.md)) | not run |
+| `clock-one` | One node's clock, or one zone's, is far off while other zones fail. | kept | 5bd5ce6: kept † | not run |
+| `clock-skew` | Two clocks of some shards are off by seconds. | kept | 5bd5ce6: kept | not run |
+| `clock-two-ahead` | Two zones' clocks are an hour ahead for 40 s. | broke P11 ([bug](bug-two-clocks-ahead.md)) | 79912c2: kept | not run |
+| `cold-restore` | Shards split after a cold backup. Once all is archived, the backup is restored by the book. | not run | not run | 95d0204: broke P3b, P4b, P10 |
+| `cold-restore-faults` | The same, with a power cut and a pause during the replay. | not run | not run | 95d0204: broke P3b, P4b, P10 |
+| `crashes` | A node, a zone, two zones and then all nodes are killed. | kept | 79912c2: kept | trial: kept; bfd57e1: kept; e7d2d7e: kept |
+| `damage-log` | Bits flip in the logs of one zone, and later of another, which alone hold some acks. | kept | 5bd5ce6: kept | not run |
+| `damage-running` | Checkpoints rot on running nodes while a zone needs snapshots. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-damage-costs-every-replica.md)) | 79912c2: kept | bfd57e1: kept |
+| `damage-spool` | Bits flip in the spool pages of two zones while the archive is down. | broke P5, P6, P7, P8, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | 8ee86f1: kept † | not run |
+| `damage-stopped` | Every node starts with a damaged or missing checkpoint, each of a different shard. | broke P7, P12, P13 † ([bug](bug-damage-costs-every-replica.md)) | 5bd5ce6: kept | not run |
+| `damage-two-logs` | Every node of two zones starts with one flipped bit in its log. | not run | 79912c2: kept | not run |
+| `elections-in-outage` | Short pauses and cuts force elections while the archive is down. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](bug-elections-in-an-outage.md)) |
+| `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-empty-disk-and-restart.md)) | 79912c2: broke P7, P8, P12, P13, audit cut short ([bug](bug-empty-disk-and-restart.md)) | not run |
+| `empty-disk` | As `old-disk`, with empty disks. Then a zone loses its disks during splits. | kept | 5bd5ce6: kept | bfd57e1: kept |
+| `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | 8ee86f1: kept † | not run |
+| `false-vouch` | An operator vouches for an old disk while the only other holder of some acks is down. | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([bug](bug-old-majority.md)) | 79912c2: kept | trial: kept; bfd57e1: kept |
+| `five` | Of five replicas, two die, two are cut off, and two come back on old disks. | kept | 79912c2: kept | bfd57e1: kept |
+| `garbled-log-ends` | One zone has missed acks. The logs of a second have garbled ends, and those of the third garbled headers. | not run | not run | 248904f: kept |
+| `garbled-two-logs` | Every node of two zones starts with 4 KiB of its log garbled. | not run | not run | 248904f: kept |
+| `hung-follower` | One node's syncs hang for long under a heavy load. | kept † | 5bd5ce6: kept | bfd57e1: kept |
+| `hung-leader` | A node's syncs hang just as its shards are split. | broke P3b, P10 † ([bug](bug-hung-leader.md)) | 79912c2: kept | bfd57e1: kept |
+| `leader-cut` | A node reaches its partners, but not the homes of the claims that it must resolve. | broke P3b, P10 † ([bug](bug-only-leaders-resolve-claims.md)) | 79912c2: kept | not run |
+| `leader-without-archive` | One zone is dead, and a second cannot reach the archive. The third can. | not run | not run | trial: broke P3b, P10 ([bug](bug-leader-without-archive.md)); e7d2d7e: broke P3b, P10 ([bug](bug-leader-without-archive.md)) |
+| `machine-id` | One holder has missed acks, one has an old disk, and one has a new machine ID. | broke P7, P8, P12, P13 † ([bug](bug-copy-discarded-too-soon.md)) | 8ee86f1: kept † | not run |
+| `moves` | Nodes join and leave while others are killed or go back in time. | kept | 79912c2: kept | trial: kept; bfd57e1: kept; e7d2d7e: kept |
+| `namesakes` | Two empty machines start under the names of running nodes. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | 3be80f1: kept † | c803bba: kept |
+| `old-across-splits` | One zone is cut off, and two come back on disks from before a split. | not run | not run | not run |
+| `old-after-move` | Three drained nodes come back on disks from before the drain, cut off from the rest. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-revived-shard-never-stops.md)) | 79912c2: kept | bfd57e1: kept |
+| `old-all` | Every node comes back on an old disk. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | 5bd5ce6: kept by refusing † | not run |
+| `old-disk` | One of two zones that hold some acks comes back on old disks while the other is paused. | kept | 5bd5ce6: kept | not run |
+| `old-hung-second` | As `old-last-second`, but the stores hang meanwhile, so that no mark lands by luck. | not run | not run | trial: kept; bfd57e1: kept |
+| `old-in-copy` | Two zones write to a copy of the archive, and come back on old disks and the true archive. | not run | not run | c803bba: broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-disks-in-an-outage.md)); trial: kept; bfd57e1: kept by refusing, but the copy came late |
+| `old-in-outage` | As `old-majority`, with disks that go back to a moment in an outage of the archive. | not run | 5bd5ce6: broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-disks-in-an-outage.md)) | trial: kept; bfd57e1: kept |
+| `old-last-second` | One zone is cut off, and two go back by 0.3 s, to just after marks were written. | not run | not run | c803bba: no verdict: refused, with no wrong answer, audit cut short |
+| `old-majority` | Two zones come back on old disks, and the third had been cut off. | broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-majority.md)) | 79912c2: kept by refusing | bfd57e1: kept by refusing |
+| `old-statuses` | A client asks for 20,000 statuses of old payments a second. Nothing fails. | broke P4b ([bug](bug-old-statuses-refused.md)) | 79912c2: kept | not run |
+| `old-store-replaced` | Two zones come back on old disks, while one store is new and empty and the other is down. | not run | not run | trial: no verdict: refused, with no wrong answer, audit cut short |
+| `old-stores-swap` | Two zones ack while only the second store is up, and come back on old disks while only the first is. | not run | not run | c803bba: broke P1, P2, P4a, P6, P7, P9, P12 ([bug](bug-old-disks-in-an-outage.md)); trial: kept; bfd57e1: kept |
+| `old-two` | Two zones come back on old disks, and the third was up throughout. | kept | 5bd5ce6: kept by refusing | not run |
+| `old-vouch-in-outage` | As `false-vouch`, with the archive down throughout. | not run | not run | trial: broke P13 |
+| `old-window` | As `old-majority`, with disks that go back by about half a second. | broke P1, P2, P4a, P6, P7, P9, P12 † ([bug](bug-last-second.md)) | 5bd5ce6: kept by refusing | trial: no verdict: refused, with no wrong answer, audit cut short |
+| `old-with-store` | As `old-majority`, and the first store goes back too. | not run | 5bd5ce6: kept by refusing | not run |
+| `overload` | All nodes share one core, get twice what it can take, and one dies. | kept | 79912c2: broke P3b, P10, P12, P13 ([cost](cost-of-correctness.md#under-overload)) | f27bd9e: kept; f27bd9e: broke P13; c803bba: broke P13; c803bba: broke P13; trial for overload: broke P13; 95d0204: broke P13 ([bug](bug-stale-copies-pile-up.md)) |
+| `overload-links` | As `overload`, but it is the links between zones that are too small. | broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | 5bd5ce6: broke P3b, P4b, P10 ([bug](bug-claims-queue-on-narrow-links.md)) | trial for overload: broke P3b, P10 ([bug](bug-claims-queue-on-narrow-links.md)); trial for overload: no verdict: could not mint |
+| `partitions` | Cuts that lose packets silently, and pauses. Twice, no shard has a majority. | kept | 5bd5ce6: kept | trial: kept; bfd57e1: kept |
+| `partner-down` | A zone restarts while another is down. The second time, an operator vouches truthfully. | kept | 5bd5ce6: kept | not run |
+| `power` | Power cuts lose the unsynced writes of a zone, and then of all nodes. | kept | 79912c2: kept | trial: kept; bfd57e1: kept |
+| `quiet` | No fault, and every kind of request. | kept | 79912c2: kept | not run |
+| `reboot-in-outage` | Every machine loses power while the archive is down. | not run | 15de2d9: broke P13 † ([bug](bug-reboot-in-an-outage.md)) | not run |
+| `reboot-store-lost` | Every machine loses power after the first store is lost. | not run | 15de2d9: kept † | c803bba: kept |
+| `remove-in-repair` | A holder is removed, a second reboots during the repair, and the operator tries to remove it too. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-remove-destroys-shards.md)) | 3be80f1: kept † | c803bba: broke P7, P8, P10, P12, P13 ([bug](bug-restart-stall.md)) |
+| `remove-needed` | The operator tries to remove two holders of a shard that are down with sound disks. | kept † | 5bd5ce6: broke P10 ([bug](bug-overloaded-for-a-held-coin.md)) | not run |
+| `reshard-voter-down` | Shards split and move while a zone is down, and one store is lost. | not run | not run | c803bba: kept; trial: kept |
+| `restart-in-outage` | Every process restarts on a sound disk while the archive is down. | kept † | 5bd5ce6: kept | not run |
+| `routine` | A rolling restart, growing and shrinking, as the documents describe them. | kept | 5bd5ce6: kept | bfd57e1: kept |
+| `routine-in-outage` | A rolling restart and growing, while the archive is down. | not run | not run | c803bba: kept; trial: kept |
+| `slow-250` | Every sync takes 250 ms, and nodes die in turn. | kept | 5bd5ce6: kept | bfd57e1: kept |
+| `slow-400` | Every sync takes 400 ms, and nodes die in turn. | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | 5bd5ce6: broke P10 ([bug](bug-rivals-on-slow-disks.md)) | not run |
+| `slow-store` | Each call to a store takes 25 ms, and later 150 ms. Each time a zone dies. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](bug-claims-on-a-slow-archive.md)) |
+| `slow-survivor` | A node dies, and a partner gets too little processor time. | kept | 5bd5ce6: kept | not run |
+| `snapshot` | A zone dies just as another returns that needs snapshots. | kept | 5bd5ce6: kept | not run |
+| `splits` | Shards split again and again while zones lose power, freeze and are killed. | kept | 5bd5ce6: kept | trial: kept; trial: kept; bfd57e1: kept |
+| `stalled-disk` | The syncs of one node hang, and later those of a zone. | kept | 5bd5ce6: kept | not run |
+| `stand-in` | A copy of a hung node starts in its place. Then the copy hangs, and the first wakes. | kept | 5bd5ce6: kept | e7d2d7e: kept |
+| `starved` | Twelve busy programs share the nodes' one core, and a node dies. | kept | 79912c2: kept | not run |
+| `store-copy` | Two zones share a copy of the first store, and then each node has its own copy of the second. | not run | 8ee86f1: kept † | not run |
+| `store-hung` | The mount of each store hangs in turn, and then both hang in one zone. | kept | 06356b8: kept † | c803bba: kept; trial: kept |
+| `store-lost` | Each store in turn is lost whole, and is copied back from the other. | broke P4b, P7, P12, P13 † ([bug](bug-one-store.md)) | 79912c2: kept | bfd57e1: kept |
+| `store-rot` | Files are damaged in the first store, and others are lost from the second. | not run | 8ee86f1: kept † | 95d0204: kept |
+| `twins` | Clones of a hung zone take payments, and the first processes then wake beside a zone that missed them. | kept | 79912c2: kept | trial: kept |
+| `unmounted-two` | Two holders of a shard start together without their disks, and then get them back. | broke P3b, P4b, P7, P8, P10, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | 3be80f1: kept † | c803bba: kept |
+| `voter-and-archive` | A zone and the whole archive are down together. | not run | not run | trial: broke P3b, P10 ([bug](bug-voter-and-store-down.md)) |
+| `voter-and-hung-store` | A zone is paused, and each store in turn hangs. | not run | not run | c803bba: kept |
+| `voter-and-store` | A zone is dead, and each store in turn is unmounted. | not run | not run | not run |
+| `vouched-twin` | Clones of a hung zone are vouched for, and the first processes wake beside a zone that was cut off. | broke P2, P4a, P5, P6, P7, P8, P9, P12, P13 ([bug](bug-vouched-twin.md)) | 5bd5ce6: broke P1, P2, P3b, P4a, P4b, P5, P6, P7, P8, P9, P10, P12, P13, audit cut short ([bug](bug-vouched-twin.md)) | trial: kept; bfd57e1: kept |
+| `vouched-twin-moves` | As `vouched-twin`, while the shards move. | not run | not run | trial: kept |
+| `vouched-twin-splits` | As `vouched-twin`, while the clones split the shards. | not run | not run | trial: broke P2, P6, P7, P9, P12 ([bug](bug-forked-rows-in-a-split-shard.md)); trial: no verdict: nothing split; trial: broke P2, P3a, P6, P7, P9, P12; bfd57e1: kept; e7d2d7e: kept |
+| `vouched-twin-splits-b` | The same, but the order to split goes to a node that is not hung. | not run | not run | trial: broke P2, P3a, P6, P7, P9, P12 ([bug](bug-forked-rows-in-a-split-shard.md)); trial: broke P7; trial: broke P2, P6, P7, P9, P12 ([bug](bug-forked-rows-in-a-split-shard.md)); bfd57e1: kept |
+| `vouched-twin-stores` | As `vouched-twin`. The clones reach only one store, and the first processes only the other. | not run | not run | trial: broke P3b, P4b, P7, P8, P10, P12, P13 ([bug](bug-twins-with-a-store-each.md)) |
 
-### Two schedules that passed at f27bd9e now fail
+### What the second pass found
 
-Neither gave a wrong answer or lost data, and both first failed on a host that was not starved. Neither is fixed.
+**Two new ways to spend a coin twice, on c803bba.** `old-stores-swap` spent 12,458 coins twice and lost 5,467 acked payments, and `old-in-copy` spent 12,864 twice and lost 5,534. Neither needs every store to be down. Held answers closed both.
+
+**A double spend with held answers in force.** In `vouched-twin-splits` and its variant, [a losing fork's payments counted](bug-forked-rows-in-a-split-shard.md) in shards that had split off. Without the fix, all five runs in which
+shards split broke a promise, and four spent coins twice. Both schedules split and kept every promise on bfd57e1, and the first did so again on e7d2d7e.
+
+**Held answers cost availability.** `archive-outage`, `elections-in-outage` and `slow-store` passed on c803bba and broke the 10 s with them. `leader-without-archive` and `voter-and-archive` broke it too, but had not run before.
+In `vouched-twin-stores` every shard stopped for good, and in `old-vouch-in-outage` two nodes did. No answer was wrong in any of these.
+
+**`leader-without-archive` still fails after [its fix](bug-leader-without-archive.md).** On e7d2d7e, leaders whose stores were unmounted handed over within 2 s. When the mounts hung instead, ten shards did so in 2.4 s, but twelve took 12.4 s,
+and a claim lasted 13.2 s. The likely cause is that a leader notices only a hung round that it is part of, while its lane makes one round at a time and gives that up after 10 s. No answer was wrong.
+
+**A cold restore is slow.** Both `cold-restore` schedules lost nothing. But [the replay](bug-restore-has-no-way-out.md) of 15,000 payments into 48 shards took over 30 s in the first, and statuses were refused meanwhile.
+
+**`overload` also fails at f27bd9e,** in one run of two. So a single run of it, as in the comparison below, says little about a change.
+
+### Two schedules that passed at f27bd9e failed in the first pass
+
+Neither gave a wrong answer or lost data, and both first failed on a host that was not starved. This section tells how they stood at 79912c2.
 
 **`overload` accepts fewer payments, and [recovers later](cost-of-correctness.md#under-overload).** On 5bd5ce6 it broke P13: the backlog of resent payments lasted until about 100 s after the load had ended, and the audit's first look-ups timed out behind it.
 All later requests were answered. We did not find the change that caused this. The nodes' one core now also writes marks and a second store, but that is a guess.
@@ -319,11 +364,13 @@ All later requests were answered. We did not find the change that caused this. T
 In the last run a claim lasted 18.4 s, and the cluster was slow until the end. The nodes' core also served the machine's disk interrupts in that run, so it does not show that the code had become worse again.
 
 **`remove-needed` broke P10, with [one answer](bug-overloaded-for-a-held-coin.md).** A valid spend waited for a coin whose holder's home had no majority, which is excused. Six tries were told `input_held`, but one was told `overloaded` by a cluster
-that was not. The spend was accepted as soon as the majority was back. `machine-id` showed the same once on 3be80f1. Nothing is known to have fixed that, so its later pass is probably chance.
+that was not. The spend was accepted as soon as the majority was back. `machine-id` showed the same once on 3be80f1. Nothing had fixed that by 8ee86f1, so its pass there was probably chance.
 
 ### What the table does not show
 
-- `old-window` passed because a mark happened to be later than the old disks. [The window](bug-last-second.md) is still open.
+- `old-window` passed at 5bd5ce6 because a mark happened to be later than the old disks. [The window](bug-last-second.md) was still open then.
+- `old-last-second` gave no wrong answer on c803bba, where marks caught the old disks. `old-hung-second` and the two `garbled` schedules ran only after their fixes. None of the four has been shown able to fail.
+- In `old-in-copy` on bfd57e1, the checker took 5.9 s to mount the copies, and finished only after the cut. The true archive then had marks beyond the old disks, so the refusal was right, but the run missed its aim.
 - `old-two` went on serving at f27bd9e, since the third zone happened to hold every ack. The shards cannot know that, and now wait for an operator.
 - From 06356b8 on, each node has two stores of the archive, where f27bd9e had one. A fault of the archive hits both, unless its line names one. The loss of the same file from both stores was not run.
 - The P5 and P6 of `damage-spool` at f27bd9e came from a fault of the checker, which has been corrected. That run also had an earlier form of the schedule, with half the load.
