@@ -31,6 +31,8 @@ pub fn node(name: Name) -> NodeId {
 pub enum Input {
     Message(NodeId, Box<ReplicaMessage>),
     Turn,
+    /// From now on its disk finishes nothing.
+    HangDisk,
     /// Its clock has run on while it was paused.
     Wake(Duration),
     Write(GroupId, String),
@@ -59,6 +61,7 @@ pub struct Process {
     pub disk: SimDisk,
     pub host: MultiRaft<Words, SimDisk>,
     pub is_paused: bool,
+    is_disk_hung: bool,
     mark_reads: Vec<NodeId>,
     round: Option<RoundRequest>,
 }
@@ -89,6 +92,7 @@ impl Process {
             disk,
             host: host.unwrap(),
             is_paused: false,
+            is_disk_hung: false,
             mark_reads: Vec::new(),
             round: None,
         };
@@ -107,6 +111,7 @@ impl Process {
             Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
+            Input::HangDisk => self.is_disk_hung = true,
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {
                 self.round = None;
@@ -116,7 +121,9 @@ impl Process {
                 self.now += STEP;
                 self.host.set_slowness(Some(Slowness(1_000)));
                 let jobs = mem::take(&mut self.disk.drive.borrow_mut().observations).len();
-                for queue in [DiskQueue::Log, DiskQueue::Bulk].repeat(jobs) {
+                for queue in
+                    [DiskQueue::Log, DiskQueue::Bulk].repeat(if self.is_disk_hung { 0 } else { jobs })
+                {
                     let done = self.disk.drive.borrow_mut().work(0, queue);
                     done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
                 }
@@ -145,6 +152,8 @@ pub struct Cluster {
     /// While they do, no mark can be read either.
     pub do_reads_fail: bool,
     pub is_one_store_down: bool,
+    /// No mark is written, but a round that has none to write passes.
+    pub is_archive_full: bool,
     /// The rounds of these processes fail, while those of the others pass.
     pub without_archive: Vec<Name>,
 }
@@ -201,8 +210,10 @@ impl Cluster {
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
                 if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round {
-                    let is_down =
-                        self.is_archive_down || self.do_reads_fail || self.without_archive.contains(&name);
+                    let is_down = self.is_archive_down
+                        || self.do_reads_fail
+                        || self.without_archive.contains(&name)
+                        || (self.is_archive_full && own.iter().next().is_some());
                     let outcome = (!is_down).then(|| {
                         self.archive.entry(node(name)).or_default().raise(own.iter());
                         let mut marks = Marks::default();
@@ -211,7 +222,7 @@ impl Cluster {
                     });
                     process.take(Input::RoundOver(outcome));
                 }
-                if process.now.subsec_millis() == 0 && !self.is_archive_down {
+                if process.now.subsec_millis() == 0 && !self.is_archive_down && !self.is_archive_full {
                     let marks = process.host.statuses().filter_map(|it| Some((it.group, it.mark?)));
                     self.archive.entry(node(name)).or_default().raise(marks);
                 }

@@ -148,3 +148,29 @@ fn a_move_ends_among_starved_nodes() {
     }
     assert!(members(&cluster).on(node("c")).is_none(), "the move has not ended");
 }
+
+fn release_beside_a_hung_disk(hung: Name) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.at(hung).take(Input::HangDisk);
+    cluster.without_archive.push("a");
+    assert_releases(&mut cluster, "apple");
+}
+
+#[test]
+fn a_leader_without_the_archive_passes_over_a_voter_whose_disk_hangs() {
+    release_beside_a_hung_disk("c");
+    known_bug("handover-to-a-hung-disk", HELD, || release_beside_a_hung_disk("b"));
+}
+
+#[test]
+fn a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full() {
+    known_bug("handovers-on-a-full-archive", HELD, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        (cluster.is_archive_full, cluster.at("c").is_paused) = (true, true);
+        cluster.commit(SHARD, "apple");
+        cluster.run(60.0);
+        cluster.at("c").is_paused = false;
+        cluster.run(10.0);
+        assert!(cluster.is_released(SHARD, "apple"), "apple {HELD}");
+    });
+}
