@@ -33,7 +33,7 @@ A shard [replays the archive](../docs/archive.md#replaying-after-a-loss) before 
 
 ## Changed tests
 
-`a_cluster_that_is_restored_from_a_backup_can_be_brought_back` only lost its marker. The helper `short_lived_mints` now sets the grace period after its mints, and not before.
+`a_cluster_that_is_restored_from_a_backup_can_be_brought_back` only lost its marker. The function `short_lived_mints` now sets the grace period after its mints, and not before.
 `a_search_by_time_skips_nothing_that_is_wanted` needs a split whose new stream has no origin. The source shard now stores that, so the test deletes it. Its assertions are the same.
 
 ## Review

@@ -8,6 +8,8 @@ Older bugs are in [bugs.md](bugs.md).
 - [Claims outlast 10 s when a voter is down and the archive is slow](bug-claims-on-a-slow-archive.md)
 - [After a power cut, a last write that is damaged in both places passes for a torn one](bug-damaged-write-passes-for-torn.md)
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
+- [A leader without the archive keeps choosing a successor whose disk hangs](bug-handover-to-a-hung-disk.md)
+- [Handovers stop a shard while the archive can be read but not written](bug-handovers-on-a-full-archive.md)
 - [A small file that is lost whole costs a node all its replicas](bug-lost-small-file-costs-every-replica.md)
 - [After the directory has gone back twice, a lost view can bring back a revoked token](bug-lost-view-spreads.md)
 - [A shard can stay without a leader if its majority needs a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
@@ -22,6 +24,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A losing fork's payments count on a node that never notices the fork](bug-rows-of-a-lost-history.md)
 - [Clients that share a proxy's connection are evicted together](bug-shared-proxy-connection.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
+- [A store that loses a dead node's marks does not get them back](bug-store-loses-marks.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [A last write that is lost together with its copy costs a node all its replicas](bug-two-damaged-files-cost-every-replica.md)
@@ -176,3 +179,4 @@ Older bugs are in [bugs.md](bugs.md).
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](bug-unseen-end-of-log.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](bug-up.md)
 - [A vouch for a clone forked the shard when the first process woke](bug-vouched-twin.md)
+- [Leaders that waited behind another's hung round did not hand over](bug-waiting-behind-a-hung-round.md)

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::Now;
 
 use crate::RoundOutcome;
-use crate::timeouts::{ALIVE_FOR, QUICK_ROUND, READ_MARKS_AGAIN_AFTER};
+use crate::timeouts::{ALIVE_FOR, QUICK_ROUND, READ_MARKS_AGAIN_AFTER, ROUND_HUNG_AFTER};
 
 /// How well a replica could make rounds if it led.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,13 +25,30 @@ pub(crate) struct ArchiveContact {
     /// A stalled leader has asked how this host would fare, since the last exchange ended.
     is_asked: bool,
     last_ended: Now,
+    /// When the exchange that is under way began.
+    under_way_since: Option<Now>,
 }
 
 impl ArchiveContact {
+    pub fn begin_round(&mut self, now: Now) {
+        self.under_way_since = Some(now);
+    }
+
+    /// No leader of this host can begin a round meanwhile, whether or not it takes part in this one.
+    pub fn is_hung(&self, now: Now) -> bool {
+        self.under_way_since.is_some_and(|began| now >= began + ROUND_HUNG_AFTER)
+    }
+
     pub fn note_round(&mut self, began: Now, now: Now, outcome: Option<&RoundOutcome>) {
         let is_sound = outcome.is_some_and(|it| it.is_from_every_store) && now <= began + QUICK_ROUND;
         let sound_until = is_sound.then_some(now + READ_MARKS_AGAIN_AFTER + ALIVE_FOR);
-        *self = Self { is_down: outcome.is_none(), sound_until, is_asked: false, last_ended: now };
+        *self = Self {
+            is_down: outcome.is_none(),
+            sound_until,
+            is_asked: false,
+            last_ended: now,
+            under_way_since: None,
+        };
     }
 
     pub fn ask(&mut self) {

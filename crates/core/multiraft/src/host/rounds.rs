@@ -48,6 +48,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         request.nodes.sort_unstable();
         request.nodes.dedup();
         (self.next_round, self.round_began) = (None, now);
+        self.io.archive.begin_round(now);
         Some(request)
     }
 

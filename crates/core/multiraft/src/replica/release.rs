@@ -29,8 +29,8 @@ use crate::disk::{Disk, Entry};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
 use crate::timeouts::{
-    ALIVE_FOR, READ_MARKS_AGAIN_AFTER, REPORT_REFUSAL_AFTER, RETRY_MARKS_AFTER, ROUND_HUNG_AFTER,
-    ROUND_IS_FRESH_FOR, SHORTCUT_PATIENCE, STALLED_AFTER, VOTER_MISSING_AFTER,
+    ALIVE_FOR, READ_MARKS_AGAIN_AFTER, REPORT_REFUSAL_AFTER, RETRY_MARKS_AFTER, ROUND_IS_FRESH_FOR,
+    SHORTCUT_PATIENCE, STALLED_AFTER, VOTER_MISSING_AFTER,
 };
 use crate::{Release, RoundOutcome, StateMachine};
 
@@ -86,7 +86,6 @@ enum Inherits {
 
 struct Round {
     token: u64,
-    began: Now,
     /// `None` if the round only reads.
     written: Option<u64>,
     /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
@@ -255,7 +254,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !self.holds_answers() {
             self.note_released(u64::MAX);
         }
-        let (released, is_stalled) = (self.released().index, self.is_stalled(io.now));
+        let (released, is_stalled) = (self.released().index, self.is_stalled(io));
         if let Some(state) = self.state_mut() {
             state.machine.release(io.now, Release { applied: state.applied.index, released, is_stalled });
         }
@@ -340,7 +339,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let mark = mark.map(|mark| releaser.last_mark.filter(is_of_use).unwrap_or(mark));
         releaser.last_mark = mark.or(releaser.last_mark);
         let written = mark.map(|mark| mark.position.index);
-        releaser.round = Some(Round { token: io.token(), began: io.now, written, read: None });
+        releaser.round = Some(Round { token: io.token(), written, read: None });
         releaser.is_round_wanted &= written.is_none();
         (mark.filter(|_| !planted(Bug::RoundWithoutWrite)), nodes, is_lacked && written.is_some())
     }
@@ -441,21 +440,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.releaser().is_some_and(|it| it.round.is_some() || (it.is_round_wanted && !it.has_failed))
     }
 
-    pub(super) fn is_stalled(&self, now: Now) -> bool {
+    pub(super) fn is_stalled(&self, io: &HostContext<D>) -> bool {
         let (Some(releaser), Some(serving)) = (self.releaser(), self.lifecycle.serving()) else {
             return false;
         };
-        let is_hung = releaser.round.as_ref().is_some_and(|round| now >= round.began + ROUND_HUNG_AFTER);
+        let (now, is_hung) = (io.now, io.archive.is_hung(io.now));
         let waits = releaser.unreleased.into_iter().chain(serving.read_asked());
         (releaser.has_failed || is_hung) && waits.into_iter().any(|(_, since)| now >= since + STALLED_AFTER)
     }
 
-    pub(super) fn hold(&self, now: Now) -> Option<Hold> {
-        let releaser = self.releaser()?;
+    pub(super) fn hold(&self, io: &HostContext<D>) -> Option<Hold> {
+        let (now, releaser) = (io.now, self.releaser()?);
         if let Some((mark, since)) = releaser.refusal {
             return (now >= since + REPORT_REFUSAL_AFTER).then_some(Hold::OtherHistory(mark));
         }
-        let serving = self.lifecycle.serving().filter(|_| self.is_stalled(now))?;
+        let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
         let oldest = releaser.unreleased.map_or(0, |(index, _)| index);
         let is_missing =
             |&id: &ReplicaId| self.raft.matched(id) < oldest || !serving.heard_within(id, now, ALIVE_FOR);

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use tollgate_archive::*;
+use tollgate_known_bug::known_bug;
 use tollgate_topology::{GroupId, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
 
 use crate::mirrors::{Sites, flip_a_bit};
@@ -137,4 +138,22 @@ async fn a_store_that_replaces_another_has_the_marks_of_dead_nodes_before_it_is_
     }
     assert_eq!(files(&sites).len(), 1);
     assert_eq!(exchange(&writer, 2, &Marks::default()).await, [10]);
+}
+
+/// The store keeps its `archive.json`, so nobody takes it for a new one.
+#[tokio::test]
+async fn a_store_that_has_lost_the_marks_of_a_dead_node_does_not_answer_without_them() {
+    let sites = Sites::new().await;
+    exchange(&sites.node(1).await, 1, &marks(5, 10, 3)).await;
+    fs::remove_dir_all(&sites.paths(&names::marks(0, WRITER))[0]).unwrap();
+
+    let reader = sites.node(3).await;
+    let (own, nothing) = ((NodeId(3), Incarnation(3)), Marks::default());
+    let (found, _) = reader.exchange_marks(own, &nothing, &[WRITER], Duration::from_secs(600)).await.unwrap();
+    assert_eq!(found, marks(5, 10, 3));
+    reader.stores()[1].distrust();
+    let alone = reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await;
+    known_bug("store-loses-marks", "misses the mark", || {
+        assert!(alone.ok().is_none_or(|(it, _)| it == found), "a round in that store alone misses the mark");
+    });
 }

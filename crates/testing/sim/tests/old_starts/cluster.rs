@@ -156,6 +156,8 @@ pub struct Cluster {
     pub is_archive_full: bool,
     /// The rounds of these processes fail, while those of the others pass.
     pub without_archive: Vec<Name>,
+    /// The rounds of these processes never end.
+    pub with_hung_archive: Vec<Name>,
 }
 
 impl Cluster {
@@ -209,7 +211,9 @@ impl Cluster {
                     let marks = self.archive.get(&of).cloned().unwrap_or_default();
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
-                if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round {
+                if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round
+                    && !self.with_hung_archive.contains(&name)
+                {
                     let is_down = self.is_archive_down
                         || self.do_reads_fail
                         || self.without_archive.contains(&name)

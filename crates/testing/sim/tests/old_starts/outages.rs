@@ -6,6 +6,7 @@ use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
+use crate::words::prefix;
 
 const HELD: &str = "is not released after 10 s";
 
@@ -29,6 +30,24 @@ fn a_leader_without_the_archive_hands_over_to_a_voter_that_has_it() {
     assert!(cluster.is_released(SHARD, "apple"));
     cluster.run(30.0);
     assert!(cluster.processes["b"].host.slow_voters(SHARD).contains(&node("a")), "a may be given it back");
+}
+
+/// A host makes one exchange at a time, so the second shard's round cannot even begin.
+#[test]
+fn every_leader_of_a_host_whose_exchange_hangs_hands_over() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.commit(UPPER, "pear");
+    cluster.run(2.0);
+    assert_eq!([SHARD, UPPER].map(|shard| cluster.leader(shard)), [Some("a"); 2]);
+    cluster.processes.remove("c");
+    cluster.with_hung_archive.push("a");
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    cluster.run(0.2);
+    cluster.at("a").take(Input::Write(UPPER, "plum".into()));
+    cluster.run(5.0);
+    assert!(cluster.is_released(SHARD, "apple"));
+    assert!(cluster.is_released(UPPER, "plum"), "a leader waits behind another's round");
 }
 
 #[test]
