@@ -228,8 +228,8 @@ every request and answer, ends with an audit of payments, coins, the feed and th
 **At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in two passes since. After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
 and `vouched-twin` 93 times before its audit was cut short.
 
-**The second pass ran 53 of the 88 schedules, and did not run 35.** In their latest runs, 38 kept every promise, 11 broke at least one, and 4 have no verdict. None of those latest runs gave a wrong answer,
-but [earlier ones did](#what-the-second-pass-found). Only 27 schedules ran on a commit of main that has [held answers](held-answers.md), so the other verdicts are of older code or of trial builds.
+**The second pass ran 55 of the 88 schedules, and did not run 33.** In their latest runs, 41 kept every promise, 10 broke at least one, and 4 have no verdict. None of those latest runs gave a wrong answer,
+but [earlier ones did](#what-the-second-pass-found). Only 29 schedules ran on a commit of main that has [held answers](held-answers.md), so the other verdicts are of older code or of trial builds.
 
 Each verdict is that of one run, and no run was repeated on the same code to make it pass. A link leads to the bug that the schedule aims at, or that best explains its failure; we did not trace every failure to it.
 
@@ -237,7 +237,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 - **Audit cut short** means that shards did not answer, so the closing spends were skipped. More may have been broken.
 - **†** marks a starved host: other programs took over a quarter of the run's cores. That can explain a broken P3b, P4b, P10, P13 or P15, and no other. In the second pass they never took over 10%.
 - **The first pass** checked 06356b8, 3be80f1, 15de2d9, 8ee86f1, 5bd5ce6 and 79912c2, oldest first.
-- **The second pass** checked c803bba, 248904f and 95d0204, which lack held answers, and then bfd57e1 and e7d2d7e, which have them. No later commit was checked.
+- **The second pass** checked c803bba, 248904f and 95d0204, which lack held answers, and then bfd57e1 and e7d2d7e, which have them. One schedule also ran on d9e59ee.
 - **Trial** is one of four trial builds of held answers, from before they reached main. None had [the fix for a fork's rows](bug-forked-rows-in-a-split-shard.md). **Trial for overload** is one of two trial builds of the fixes for overload.
 
 | schedule | fault | at f27bd9e | latest run of the first pass | every run of the second pass, in order |
@@ -265,7 +265,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `elections-in-outage` | Short pauses and cuts force elections while the archive is down. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](bug-elections-in-an-outage.md)) |
 | `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-empty-disk-and-restart.md)) | 79912c2: broke P7, P8, P12, P13, audit cut short ([bug](bug-empty-disk-and-restart.md)) | not run |
 | `empty-disk` | As `old-disk`, with empty disks. Then a zone loses its disks during splits. | kept | 5bd5ce6: kept | bfd57e1: kept |
-| `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | 8ee86f1: kept † | not run |
+| `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | 8ee86f1: kept † | e7d2d7e: kept |
 | `false-vouch` | An operator vouches for an old disk while the only other holder of some acks is down. | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([bug](bug-old-majority.md)) | 79912c2: kept | trial: kept; bfd57e1: kept |
 | `five` | Of five replicas, two die, two are cut off, and two come back on old disks. | kept | 79912c2: kept | bfd57e1: kept |
 | `garbled-log-ends` | One zone has missed acks. The logs of a second have garbled ends, and those of the third garbled headers. | not run | not run | 248904f: kept |
@@ -273,7 +273,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `hung-follower` | One node's syncs hang for long under a heavy load. | kept † | 5bd5ce6: kept | bfd57e1: kept |
 | `hung-leader` | A node's syncs hang just as its shards are split. | broke P3b, P10 † ([bug](bug-hung-leader.md)) | 79912c2: kept | bfd57e1: kept |
 | `leader-cut` | A node reaches its partners, but not the homes of the claims that it must resolve. | broke P3b, P10 † ([bug](bug-only-leaders-resolve-claims.md)) | 79912c2: kept | not run |
-| `leader-without-archive` | One zone is dead, and a second cannot reach the archive. The third can. | not run | not run | trial: broke P3b, P10 ([bug](bug-leader-without-archive.md)); e7d2d7e: broke P3b, P10 ([bug](bug-leader-without-archive.md)) |
+| `leader-without-archive` | One zone is dead, and a second cannot reach the archive. The third can. | not run | not run | trial: broke P3b, P10 ([bug](bug-leader-without-archive.md)); e7d2d7e: broke P3b, P10 ([bug](bug-waiting-behind-a-hung-round.md)); d9e59ee: kept |
 | `machine-id` | One holder has missed acks, one has an old disk, and one has a new machine ID. | broke P7, P8, P12, P13 † ([bug](bug-copy-discarded-too-soon.md)) | 8ee86f1: kept † | not run |
 | `moves` | Nodes join and leave while others are killed or go back in time. | kept | 79912c2: kept | trial: kept; bfd57e1: kept; e7d2d7e: kept |
 | `namesakes` | Two empty machines start under the names of running nodes. | broke P7, P8, P12, P13, audit cut short † ([bug](bug-join-replaces-live-node.md)) | 3be80f1: kept † | c803bba: kept |
@@ -311,7 +311,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `slow-400` | Every sync takes 400 ms, and nodes die in turn. | broke P10 ([bug](bug-rivals-on-slow-disks.md)) | 5bd5ce6: broke P10 ([bug](bug-rivals-on-slow-disks.md)) | not run |
 | `slow-store` | Each call to a store takes 25 ms, and later 150 ms. Each time a zone dies. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](bug-claims-on-a-slow-archive.md)) |
 | `slow-survivor` | A node dies, and a partner gets too little processor time. | kept | 5bd5ce6: kept | not run |
-| `snapshot` | A zone dies just as another returns that needs snapshots. | kept | 5bd5ce6: kept | not run |
+| `snapshot` | A zone dies just as another returns that needs snapshots. | kept | 5bd5ce6: kept | e7d2d7e: kept |
 | `splits` | Shards split again and again while zones lose power, freeze and are killed. | kept | 5bd5ce6: kept | trial: kept; trial: kept; bfd57e1: kept |
 | `stalled-disk` | The syncs of one node hang, and later those of a zone. | kept | 5bd5ce6: kept | not run |
 | `stand-in` | A copy of a hung node starts in its place. Then the copy hangs, and the first wakes. | kept | 5bd5ce6: kept | e7d2d7e: kept |
@@ -341,8 +341,8 @@ shards split broke a promise, and four spent coins twice. Both schedules split a
 **Held answers cost availability.** `archive-outage`, `elections-in-outage` and `slow-store` passed on c803bba and broke the 10 s with them. `leader-without-archive` and `voter-and-archive` broke it too, but had not run before.
 In `vouched-twin-stores` every shard stopped for good, and in `old-vouch-in-outage` two nodes did. No answer was wrong in any of these.
 
-**`leader-without-archive` still fails after [its fix](bug-leader-without-archive.md).** On e7d2d7e, leaders whose stores were unmounted handed over within 2 s. When the mounts hung instead, ten shards did so in 2.4 s, but twelve took 12.4 s,
-and a claim lasted 13.2 s. The likely cause is that a leader notices only a hung round that it is part of, while its lane makes one round at a time and gives that up after 10 s. No answer was wrong.
+**`leader-without-archive` still failed after [its fix](bug-leader-without-archive.md).** On e7d2d7e, leaders whose stores were unmounted handed over within 2 s. When the mounts hung instead, ten shards did so in 2.4 s, but twelve took 12.4 s,
+and a claim lasted 13.2 s. A leader [noticed only a hung round that it was part of](bug-waiting-behind-a-hung-round.md). With that fixed, the longest claim was 5.9 s.
 
 **A cold restore is slow.** Both `cold-restore` schedules lost nothing. But [the replay](bug-restore-has-no-way-out.md) of 15,000 payments into 48 shards took over 30 s in the first, and statuses were refused meanwhile.
 
