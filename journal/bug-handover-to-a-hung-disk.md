@@ -1,14 +1,14 @@
-# A leader without the archive keeps choosing a successor whose disk hangs
+# A leader without the archive kept choosing a successor whose disk hung
 
-- **Outcome:** Not reached.
-- **Test:** `a_leader_without_the_archive_passes_over_a_voter_whose_disk_hangs`, which is expected to fail.
+- **Outcome:** Fixed.
+- **Test:** `a_leader_without_the_archive_passes_over_a_voter_whose_disk_hangs`.
 - **Cost:** None.
-- **Still open:** If a shard's leader cannot reach the archive while a follower's disk hangs, the shard may answer nothing until one of them recovers, although its third voter could lead. No answer is false.
 
 ## The cause
 
-The [handover](bug-leader-without-archive.md) goes to the first voter that reaches every store and lags by at most 64 entries. One with a hung disk passes both checks, and never gets the whole log, so each transfer times out.
+The [handover](bug-leader-without-archive.md) went to the first voter that reached every store and lagged by at most 64 entries. One with a hung disk passed both checks, and never got the whole log, so each transfer timed out.
+The shard answered nothing, although its third voter could have led.
 
-## A fix to try
+## The fix
 
-Choose the voter that has stored the most, or take turns.
+The leader chooses the voter that has stored the most. A disk may also hang while the log is idle, so the voter that it tried last comes after the others.

@@ -1,15 +1,18 @@
-# Handovers stop a shard while the archive can be read but not written
+# Handovers stopped a shard while the archive could be read but not written
 
-- **Outcome:** Not reached.
-- **Test:** `a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If a voter is away for over 20 s while the archive is full or read-only, its shard may answer nothing even once the voter is back, until the archive takes writes again. No answer is false.
+- **Outcome:** Fixed.
+- **Test:** `a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full`, and `a_trial_writes_a_file_although_it_has_no_new_mark` for real stores.
+- **Cost:** A lane that has lost the archive, or follows a stalled leader, writes one small file a second to each store. On a full archive, a read that shares an exchange with such a trial waits 200 ms for the next.
 
 ## The cause
 
-A stalled leader [hands over](bug-leader-without-archive.md) to a follower whose trial of the archive has passed, and a trial only reads. The successor stalls too, and hands back after 20 s.
-A term has then gone by without an answer, so [nobody can inherit the shortcut](bug-elections-in-an-outage.md).
+A stalled leader [hands over](bug-leader-without-archive.md) to a follower whose trial of the archive has passed, and a trial only read. The successor stalled too, and handed back after 20 s.
+A term had then gone by without an answer, so [nobody could inherit the shortcut](bug-elections-in-an-outage.md), even once the missing voter was back.
 
-## A fix to try
+## The fix
 
-Let the trial write a file of marks. Undoing the handover would bring back a stall that takes only one zone without the archive and one voter down.
+A trial now writes a file of marks, even if it has nothing new to put in it. An exchange that only reads no longer counts as a sign that the archive works.
+
+## Changed tests
+
+The full archive of the bare Raft groups used to refuse each exchange that had a mark. It now refuses trials too, as a real one does.

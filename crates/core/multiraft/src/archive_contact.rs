@@ -10,9 +10,9 @@ use crate::timeouts::{ALIVE_FOR, QUICK_ROUND, READ_MARKS_AGAIN_AFTER, ROUND_HUNG
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum ArchiveReach {
     Unknown,
-    /// No store has answered its host's last exchange.
+    /// An exchange of its host has failed, and no store has taken a write since.
     Down,
-    /// Every store has just answered, and quickly.
+    /// Every store has just taken a write, and quickly.
     Sound,
     /// It leads, and has been unable to answer for some time. Its followers should find out how they would fare.
     Stalled,
@@ -27,11 +27,13 @@ pub(crate) struct ArchiveContact {
     last_ended: Now,
     /// When the exchange that is under way began.
     under_way_since: Option<Now>,
+    /// That exchange writes nothing. A store that is full or read-only passes it, so its success shows nothing.
+    only_reads: bool,
 }
 
 impl ArchiveContact {
-    pub fn begin_round(&mut self, now: Now) {
-        self.under_way_since = Some(now);
+    pub fn begin_round(&mut self, now: Now, only_reads: bool) {
+        (self.under_way_since, self.only_reads) = (Some(now), only_reads);
     }
 
     /// No leader of this host can begin a round meanwhile, whether or not it takes part in this one.
@@ -40,6 +42,10 @@ impl ArchiveContact {
     }
 
     pub fn note_round(&mut self, began: Now, now: Now, outcome: Option<&RoundOutcome>) {
+        if self.only_reads && outcome.is_some() {
+            self.under_way_since = None;
+            return;
+        }
         let is_sound = outcome.is_some_and(|it| it.is_from_every_store) && now <= began + QUICK_ROUND;
         let sound_until = is_sound.then_some(now + READ_MARKS_AGAIN_AFTER + ALIVE_FOR);
         *self = Self {
@@ -48,6 +54,7 @@ impl ArchiveContact {
             is_asked: false,
             last_ended: now,
             under_way_since: None,
+            only_reads: false,
         };
     }
 

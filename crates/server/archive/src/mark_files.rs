@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -53,6 +54,8 @@ pub(crate) struct MarkFiles {
     /// What the next file will hold.
     wanted: Mutex<Marks>,
     writer: tokio::sync::Mutex<Writer>,
+    /// A trial of the store wants a write, and none has succeeded since.
+    is_write_demanded: AtomicBool,
     /// For each node, the files that the last reader needed.
     fetched: Mutex<BTreeMap<NodeId, BTreeMap<FileName, Arc<Marks>>>>,
 }
@@ -72,13 +75,18 @@ impl MarkFiles {
         self.wanted.lock().raise(marks.iter());
     }
 
+    pub fn demand_write(&self) {
+        self.is_write_demanded.store(true, Relaxed);
+    }
+
     /// Returns once `marks`, which have been added, are durable.
     pub async fn write(&self, archive: &Archive, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
-        if marks.iter().next().is_none() {
+        let is_demanded = self.is_write_demanded.load(Relaxed);
+        if !is_demanded && marks.iter().next().is_none() {
             return Ok(());
         }
         let writer = &mut *self.writer.lock().await;
-        if writer.last.as_ref().is_some_and(|(_, stored)| stored.covers(marks)) {
+        if !is_demanded && writer.last.as_ref().is_some_and(|(_, stored)| stored.covers(marks)) {
             Ok(())
         } else if writer.writes_since_tidying < TIDY_AFTER_WRITES {
             self.create(archive, own, writer).await
@@ -111,7 +119,7 @@ impl MarkFiles {
         writer.sequence = writer.sequence.max(listed.last().map_or(0, |highest| highest.sequence));
         let is_stored =
             |(name, stored): &(_, Marks)| listed.last() == Some(name) && *stored == *self.wanted.lock();
-        if !writer.last.as_ref().is_some_and(is_stored) {
+        if self.is_write_demanded.load(Relaxed) || !writer.last.as_ref().is_some_and(is_stored) {
             self.create(archive, own, writer).await?;
         }
         listed.retain(|name| writer.last.as_ref().is_some_and(|(last, _)| name < last));
@@ -137,6 +145,7 @@ impl MarkFiles {
         archive.store.create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
         self.fetched.lock().entry(node).or_default().insert(name, Arc::new(marks.clone()));
         writer.last = Some((name, marks));
+        self.is_write_demanded.store(false, Relaxed);
         Ok(())
     }
 

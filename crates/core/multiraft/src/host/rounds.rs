@@ -14,6 +14,14 @@ pub struct RoundRequest {
     pub nodes: Vec<NodeId>,
     /// If not, the first store that finishes is likely to be enough.
     pub needs_every_store: bool,
+    /// The exchange is to show whether the stores take writes, so it must write even if they have all of `marks`.
+    pub is_trial: bool,
+}
+
+impl RoundRequest {
+    pub fn writes(&self) -> bool {
+        self.is_trial || self.marks.iter().next().is_some()
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -34,8 +42,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub fn take_round(&mut self) -> Option<RoundRequest> {
         let now = self.io.now;
         self.round_due().filter(|&due| due <= now)?;
+        let is_trial = self.io.archive.trial_due().is_some_and(|due| due <= now);
         let mut request =
-            RoundRequest { needs_every_store: self.io.archive.is_asked(), ..Default::default() };
+            RoundRequest { needs_every_store: self.io.archive.is_asked(), is_trial, ..Default::default() };
         for replica in self.replicas.values_mut() {
             // One that would soon want a round of its own takes part in this one.
             if replica.round_due().is_some_and(|due| due <= now + SHORTCUT_PATIENCE) {
@@ -48,7 +57,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         request.nodes.sort_unstable();
         request.nodes.dedup();
         (self.next_round, self.round_began) = (None, now);
-        self.io.archive.begin_round(now);
+        self.io.archive.begin_round(now, !request.writes());
         Some(request)
     }
 

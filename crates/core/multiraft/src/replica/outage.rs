@@ -26,8 +26,10 @@ pub(super) struct OutageWatch {
     stated: BTreeMap<NodeId, (ArchiveReach, Now)>,
     stalled_since: Option<Now>,
     /// When this replica last tried to hand over by rule 1. It then asks for no leadership for a while, since a store may
-    /// answer a trial and still take no marks.
+    /// pass a trial and still fail its rounds.
     gave_up: Option<Now>,
+    /// The voter that it then chose.
+    last_tried: Option<ReplicaId>,
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
@@ -66,11 +68,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_fit = |&id: &ReplicaId| {
             self.reach_of(id) == ArchiveReach::Sound && self.is_caught_up(io, id) && Some(id) != leaving
         };
-        let Some(successor) = self.other_voters().find(is_fit) else { return };
+        // A voter whose disk hangs may seem fit. It falls behind, unless the log is idle, so the voters also take turns.
+        let merit = |&id: &ReplicaId| (Some(id) != self.outage.last_tried, self.raft.matched(id));
+        let Some(successor) = self.other_voters().filter(is_fit).max_by_key(merit) else { return };
         tracing::warn!(group = %self.group, to = %successor.node, "handing over to a node that reaches the archive");
         reached("held: handed over to a voter with the archive");
         self.raft.transfer_leader(successor);
-        self.outage.gave_up = Some(io.now);
+        (self.outage.gave_up, self.outage.last_tried) = (Some(io.now), Some(successor));
     }
 
     /// Rule 2. A voter that has made no round lately is taken to share this node's outage.

@@ -92,6 +92,11 @@ impl Mirrors {
         give_up_at.map(|_| (all, finished == self.stores.len())).ok_or(failure)
     }
 
+    /// Makes the next exchange write a file in each store even if it has no new mark, unless another write succeeds first.
+    pub fn demand_write_of_marks(&self) {
+        self.stores.iter().for_each(|store| store.marks.demand_write());
+    }
+
     /// Gives each store that has been replaced the marks that the others have. No node that is down would do so itself.
     pub(super) async fn copy_marks_to_new_stores(&self) -> Result<()> {
         let (new, known): (Vec<_>, Vec<_>) = self.stores.iter().partition(|store| store.is_write_only());

@@ -97,6 +97,18 @@ async fn a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported
     assert!(exchange().await.is_err());
 }
 
+#[tokio::test]
+async fn a_trial_writes_a_file_although_it_has_no_new_mark() {
+    let sites = Sites::new().await;
+    let (writer, nothing) = (sites.node(1).await, Marks::default());
+    exchange(&writer, 1, &marks(5, 10, 3)).await;
+    writer.demand_write_of_marks();
+    for _ in 0..2 {
+        assert_eq!(exchange(&writer, 1, &nothing).await, [10]);
+        assert_eq!(files(&sites).len(), 2);
+    }
+}
+
 /// A round that is tried again has the same mark. Meanwhile the store may have been replaced by an older copy.
 #[tokio::test]
 async fn a_store_that_has_lost_a_mark_counts_only_once_it_has_it_again() {

@@ -211,13 +211,13 @@ impl Cluster {
                     let marks = self.archive.get(&of).cloned().unwrap_or_default();
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
-                if let Some(RoundRequest { marks: own, nodes, .. }) = &process.round
+                if let Some(request @ RoundRequest { marks: own, nodes, .. }) = &process.round
                     && !self.with_hung_archive.contains(&name)
                 {
                     let is_down = self.is_archive_down
                         || self.do_reads_fail
                         || self.without_archive.contains(&name)
-                        || (self.is_archive_full && own.iter().next().is_some());
+                        || (self.is_archive_full && request.writes());
                     let outcome = (!is_down).then(|| {
                         self.archive.entry(node(name)).or_default().raise(own.iter());
                         let mut marks = Marks::default();

@@ -178,18 +178,16 @@ fn release_beside_a_hung_disk(hung: Name) {
 #[test]
 fn a_leader_without_the_archive_passes_over_a_voter_whose_disk_hangs() {
     release_beside_a_hung_disk("c");
-    known_bug("handover-to-a-hung-disk", HELD, || release_beside_a_hung_disk("b"));
+    release_beside_a_hung_disk("b");
 }
 
 #[test]
 fn a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full() {
-    known_bug("handovers-on-a-full-archive", HELD, || {
-        let mut cluster = Cluster::form(&["a", "b", "c"]);
-        (cluster.is_archive_full, cluster.at("c").is_paused) = (true, true);
-        cluster.commit(SHARD, "apple");
-        cluster.run(60.0);
-        cluster.at("c").is_paused = false;
-        cluster.run(10.0);
-        assert!(cluster.is_released(SHARD, "apple"), "apple {HELD}");
-    });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    (cluster.is_archive_full, cluster.at("c").is_paused) = (true, true);
+    cluster.commit(SHARD, "apple");
+    cluster.run(60.0);
+    cluster.at("c").is_paused = false;
+    cluster.run(10.0);
+    assert!(cluster.is_released(SHARD, "apple"), "apple {HELD}");
 }
