@@ -1,18 +1,23 @@
-# The holder of a move that was given up stops the shard
+# The holder of a move that was given up stopped the shard
 
-- **Outcome:** Tried and failed.
-- **Test:** `a_lone_holder_of_a_move_that_was_given_up_does_not_stop_the_group`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If the entries that `vouch --accept-loss` gave up include a move, and a node that holds them comes back before the shard has made more changes of members than it lost, the shard may stop with the alarm of a fork. Every replica keeps its data.
+- **Outcome:** Fixed.
+- **Test:** `a_lone_holder_of_a_move_that_was_given_up_does_not_stop_the_group`.
+- **Cost:** After `vouch --accept-loss`, a shard's membership has a version above 100,000, and later replicas have serials to match. The same log now gives another state, so the formats have changed.
 
 ## The cause
 
-The lost membership has the higher version. It has removed one of the present members, and routes follow it, [as they follow a revived shard's](bug-revived-route-outlasts-its-shard.md).
+If the entries that were given up included a move, the lost membership had the higher version. It had removed one of the present members, and routes followed it. So a node that came back with it stopped the shard
+with the alarm of a fork, unless the shard had meanwhile made more changes than it had lost.
+
+## The fix
+
+The first entry of an era raises the version by 100,000, which is more than can have been lost, and counts as a change of members. The holders are then former members like any others. They stop and keep their data.
+Two histories of different eras now compare their versions, and not their numbers of changes. The one place that compares a new shard's version with its source's leaves the leaps out.
 
 ## Attempts that failed
 
-[Letting the later era prevail](bug-given-up-history-serves.md) helps only once it has the higher version too. Before that, its members would go on under routes that name the other side.
+[Letting the later era prevail](bug-given-up-history-serves.md) helped only once it had the higher version too. Before that, its members would have gone on under routes that named the other side.
 
-## A fix to try
+## Changed tests
 
-Let the first entry of an era raise the membership's version by more than can have been lost. The holders are then former members like any others.
+`a_group_that_has_made_more_changes_than_it_gave_up_goes_on_beside_their_holder` checks that its script has made six changes. It read that from the version, and now leaves the leap out.

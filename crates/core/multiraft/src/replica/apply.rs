@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId, era};
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
 
 use super::{AppliedState, Replica};
 use crate::StateMachine;
@@ -50,11 +50,12 @@ impl<M: StateMachine> AppliedState<M> {
     /// Counts the entry as applied. The caller must then carry it out.
     pub fn advance_to(&mut self, entry: &Entry) {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
-        if era(entry.term) > era(self.applied.term) {
-            self.machine.begin_era();
-        }
-        self.applied = Position { term: entry.term, index: entry.index };
+        let before = std::mem::replace(&mut self.applied, Position { term: entry.term, index: entry.index });
         self.lineage.note_entry(entry);
+        if self.membership.follow_era(before.term, self.applied) {
+            self.machine.begin_era();
+            self.lineage.note_change(&self.membership);
+        }
         self.hashes.push(entry);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }

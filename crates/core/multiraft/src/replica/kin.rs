@@ -10,6 +10,7 @@
 //! provably the original, and has the higher version, which is what range maps follow. So between two rivals, one stops or both do.
 //!
 //! If only one of the two has begun a new era, an operator has given the other up. That one always stops, original or not.
+//! The new era has raised the version, so the other goes on.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -117,7 +118,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     Ordering::Less => planted(Bug::GivenUpGoesOn),
                     Ordering::Equal if planted(Bug::HigherVersionWins) => !is_rival || has_more_changes,
                     Ordering::Equal => !is_rival || (ours.is_original && has_more_changes),
-                    Ordering::Greater => !is_rival || has_more_changes,
+                    Ordering::Greater => {
+                        !is_rival || self.membership().is_some_and(|own| own.is_newer_than(membership))
+                    }
                 };
                 if !prevails || self.is_removed() {
                     reached("fork: found by comparing lineages");

@@ -1,6 +1,5 @@
 //! A replica comes back with entries that its group has gone on without. It may have their only copy.
 
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::Phase;
 use tollgate_topology::ChangeKind;
 
@@ -196,19 +195,17 @@ fn a_group_that_has_made_more_changes_than_it_gave_up_goes_on_beside_their_holde
     for [from, to] in [["a", "e"], ["e", "f"]] {
         cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
     }
-    assert_eq!(cluster.status("b").route.unwrap().membership.version, 6);
+    assert_eq!(cluster.status("b").route.unwrap().membership.changes(), 6);
     assert_a_is_kept(cluster);
 }
 
 #[test]
 fn a_lone_holder_of_a_move_that_was_given_up_does_not_stop_the_group() {
-    known_bug("lost-move-stops-the-group", "the group has stopped", || {
-        let mut cluster = accept_the_loss_of_a_move();
-        cluster.order(SHARD, ChangeKind::Lead(node("b")));
-        cluster.processes.remove("d");
-        cluster.links = None;
-        cluster.run(10.0);
-        assert!(!cluster.status("b").has_forked, "the group has stopped");
-        cluster.assert_serves("elder");
-    });
+    let mut cluster = accept_the_loss_of_a_move();
+    cluster.order(SHARD, ChangeKind::Lead(node("b")));
+    cluster.processes.remove("d");
+    cluster.links = None;
+    cluster.run(10.0);
+    assert!(!cluster.status("b").has_forked, "the group has stopped");
+    cluster.assert_serves("elder");
 }
