@@ -1,9 +1,8 @@
-# A shard can stay without a leader if its majority needs a disk that takes seconds to sync
+# A shard could stay without a leader if its majority needed a disk that takes seconds to sync
 
-- **Outcome:** Not reached.
-- **Test:** `a_leader_is_elected_when_the_majority_includes_a_disk_that_takes_seconds` in the simulator, expected to fail.
-- **Cost:** None.
-- **Still open:** If one of a shard's three replicas is down and another needs 4 s or more to get a write onto its disk, the shard can accept nothing until either recovers. No answer is wrong.
+- **Outcome:** Fixed.
+- **Test:** `a_leader_is_elected_when_the_majority_includes_a_disk_that_takes_seconds` in the simulator.
+- **Cost:** One new message between nodes, which a voter sends at each tick while its vote waits for its disk.
 
 ## How it showed
 
@@ -12,6 +11,9 @@ Without the rule that [deposes a hung leader](bug-hung-leader.md), it accepted n
 
 ## The cause
 
-This is from reading. A candidate's timeout doubles only twice, to at most 4.2 s. So the quick replica begins a new term before the slow one's vote arrives, and that also ends any candidacy of the slow one.
+A candidate's timeout doubles only twice, to at most 4.2 s. So the quick replica began a new term before the slow one's vote arrived, and that also ended any candidacy of the slow one.
 
-More doublings would make a shard wait as much longer when its third replica returns. A candidate could instead keep its term and repeat its requests, but it must then learn of a later term in some other way. Neither was tried.
+## The fix
+
+A voter whose vote waits for a sync says so at once, and the candidate restarts its timer. That promises nothing, and changes only timing. The candidate meanwhile repeats its request to the other voter,
+and steps down as usual if it hears of a later term. So a disk that never finishes does not delay the election once the third replica is back, as a longer timeout would have.

@@ -114,6 +114,10 @@ pub(crate) enum Payload {
         displaced: Option<Start>,
         recovery_state: RecoveryState,
     },
+    /// The sender has voted for the recipient in this term, and waits for its disk.
+    VoteFollows {
+        term: u64,
+    },
     /// Tells the recipient that the table in this envelope has a higher start for it.
     Outranked,
     /// Tells a replica that this membership has removed it.

@@ -4,14 +4,19 @@
 //! [hand over](super::slow_leader), which needs a quick follower and no pending change, so it steps down. A learner would
 //! never catch up and never be removed, and a voter that restarts would wait for its answer. So it falls silent.
 //! Both change only timing. A follower needs no rule, since nothing waits for it while its group has a majority.
+//!
+//! A vote may take longer to sync than any election timeout. So a voter says that its vote will follow, and the candidate
+//! keeps its term meanwhile. It goes on asking the others, so a disk that never finishes keeps nobody from being elected.
 
 use std::time::Duration;
 
 use raft::StateRole;
+use raft::eraftpb::MessageType;
 use tollgate_probe::reached;
 use tollgate_topology::{Member, Membership, Now};
 
 use super::Replica;
+use crate::message::{Envelope, Payload, RaftMessage};
 use crate::timeouts::{HUNG_AFTER, LEFT_BEHIND_FOR};
 use crate::{StateMachine, disk::Disk, io::HostContext};
 
@@ -40,6 +45,25 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             _ => self.disk_watch.gave_others_a_turn &= self.raft.leader().is_none(),
         }
         self.disk_watch.left_behind = None;
+    }
+
+    pub(super) fn announce_unsynced_vote(&self, io: &mut HostContext<D>) {
+        let term = self.raft.term();
+        let is_vote = |envelope: &&Envelope| {
+            matches!(&envelope.payload, Payload::Raft(RaftMessage(it))
+                if it.msg_type == MessageType::MsgRequestVoteResponse && !it.reject && it.term == term)
+        };
+        if let Some(vote) = self.unsynced.iter().flat_map(|write| &write.envelopes).find(is_vote)
+            && self.raft.leader().is_none()
+        {
+            self.send(io, vote.to, Payload::VoteFollows { term });
+        }
+    }
+
+    pub fn await_vote(&mut self, term: u64) {
+        if self.raft.role() == StateRole::Candidate && self.raft.term() == term {
+            self.raft.cap_election_elapsed(0);
+        }
     }
 
     pub(super) fn is_hung(&self, io: &HostContext<D>) -> bool {

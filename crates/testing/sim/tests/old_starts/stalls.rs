@@ -54,6 +54,21 @@ fn a_shard_serves_after_one_empty_disk_and_one_restart() {
     });
 }
 
+/// The candidate is told again and again that the vote of `b` will follow, and it never does.
+#[test]
+fn a_vote_that_is_never_synced_keeps_nobody_from_being_elected() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.at("b").take(Input::HangDisk);
+    cluster.commit(SHARD, "apple");
+    cluster.at("a").is_paused = true;
+    cluster.run(10.0);
+    assert_eq!(cluster.leader(SHARD), None);
+    cluster.at("a").is_paused = false;
+    cluster.run(3.0);
+    assert!(cluster.leader(SHARD).is_some());
+    cluster.assert_serves("berry");
+}
+
 /// Every machine reboots on its own sound disk while no store of the archive answers.
 fn reboot_in_an_outage() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);

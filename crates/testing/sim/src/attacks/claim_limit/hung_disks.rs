@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{ChangeKind, NodeId};
@@ -126,7 +125,5 @@ fn a_slow_leader_that_its_shard_needs_does_not_step_down_again_and_again() {
 
 #[test]
 fn a_leader_is_elected_when_the_majority_includes_a_disk_that_takes_seconds() {
-    known_bug("no-leader-beside-a-very-slow-disk", "accepted nothing for a minute", || {
-        (0..16).for_each(|seed| expect_a_payment_beside_a_slow_disk(seed, Duration::from_millis(2500), true))
-    });
+    (0..16).for_each(|seed| expect_a_payment_beside_a_slow_disk(seed, Duration::from_millis(2500), true));
 }
