@@ -1,16 +1,26 @@
-# After the directory has gone back twice, a lost view can bring back a revoked token
+# After the directory had gone back twice, a lost view could bring back a revoked token
 
-- **Outcome:** Not reached.
-- **Test:** `a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_back_twice`, in the directory's tests, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If the directory loses changes twice, and one node alone keeps a view from between the two losses, its peers take that view while the directory is silent. A token that was revoked after the second loss then works again, until the directory answers or they next read the archive's list of revocations.
+- **Outcome:** Fixed.
+- **Test:** `a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_back_twice`, in the directory's tests. `a_node_that_takes_a_lost_view_keeps_its_revocations` and
+  `a_node_with_a_lost_view_learns_of_revocations_from_a_peer_whose_view_it_does_not_take`, in the cluster tests. `a_node_takes_a_peers_view_that_has_passed_its_own` guards the rule that was narrowed.
+- **Cost:** A view grows by up to 512 bytes. A node with a lost view whose author the directory did not meet when it skipped gets only revocations from its peers, and waits for the directory for everything else.
+  The formats of views, entries and messages change.
+
+## How it showed
+
+The directory lost changes twice, and one node alone kept a view from between the two losses. Its peers would take that view while the directory was silent, with a token that had been revoked after the second loss.
 
 ## The cause
 
-A directory that meets a view of a lost history [skips past its version](bug-unnoticed-reuse-of-versions.md), and a node takes a peer's view that has been skipped past its own. But a view says only which version it has passed, and not of which history.
-So a view that passed the first lost history also seems to have passed the true one, which began later at a lower version. The test builds both views with the real directory, and applies the rule by which nodes take a peer's view.
+A directory that meets a view of a lost history [skips past its version](bug-unnoticed-reuse-of-versions.md), and a node takes a peer's view that has been skipped past its own. But a view said only which version it had passed, and not of which history.
+So a view that passed the first lost history also seemed to have passed the true one, which began later at a lower version.
 
-## A fix to try
+## The fix
 
-Record the authors of the views that were passed, and take a peer's view on that ground only if it names the author of one's own. That changes the format of views.
-Dropping the rule would not do: after a single loss, a node with the lost view could then learn of no revocation from its peers.
+A view now names the authors of the views that were passed, and a node takes a peer's view on that ground only if it names the author of its own.
+
+That alone would leave two gaps. A lost view is also taken if it has more moves of the directory, or has seen 64 leaders since the taker's version, and nobody can tell those from a long absence. And a node whose author was not
+recorded could learn of no revocation from its peers.
+
+So revocations no longer depend on the order of views. A view [has the hash of every revoked token](bug-revocation-never-archived.md), a node keeps those hashes whichever view it takes, and it refuses those tokens whatever
+the view's credentials say. A peer whose view does not supersede the asker's sends only its hashes, unless it lacks one of the asker's moves. `trust_saved_credentials` overrides these hashes, as it does the archive's.

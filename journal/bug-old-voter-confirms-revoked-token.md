@@ -30,6 +30,6 @@ We did not use the marks. They are written once a second, so they can miss a rev
 
 An independent reviewer found that [a replaced store never got the list](bug-revocations-not-copied.md), which is fixed. They saw two narrow gaps by reading, and reproduced neither. If `credential revoke` reports an error and its node then dies,
 the hash may never reach the archive, and a second try says `not_found`. And a voter's word that it has saved a revocation still counts if it restarts on an old disk while the archive is being written.
-Both have since been reproduced. [The first](bug-revocation-never-archived.md) is open, and [the second](bug-stale-word-of-a-saved-revocation.md) is fixed.
+Both have since been reproduced. [The first](bug-revocation-never-archived.md) and [the second](bug-stale-word-of-a-saved-revocation.md) are fixed.
 
 All three changed tests are as strict as before. The two that delete the archive's list first wait until every store has it, and so put the nodes in just the state that they had before the list existed.

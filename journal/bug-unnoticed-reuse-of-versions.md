@@ -31,4 +31,4 @@ A node takes a peer's view only if it continues its own, has more moves, or has 
 An independent reviewer read it for tokens that are voided wrongly: after a long absence, a join, an update in several parts, a late update, and moves of the directory. They found none, and ran no new case.
 
 They found one gap by reading, and did not reproduce it. If the directory goes back twice, a node that alone kept a view from after the first skip has the highest version. While the directory is silent its peers take that view, with any
-token that was revoked after the second loss. That lasts until the directory answers, or they next read the archive's list of revocations. It has since been reproduced, and [is open](bug-lost-view-spreads.md).
+token that was revoked after the second loss. That lasts until the directory answers, or they next read the archive's list of revocations. It has since been reproduced, and [is fixed](bug-lost-view-spreads.md).

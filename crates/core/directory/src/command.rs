@@ -37,7 +37,7 @@ pub enum DirectoryCommand {
         seconds: u32,
     },
     Issue(Credential),
-    /// Revokes the credential with this name. Answered by [`CommandReply::Revoked`].
+    /// Revokes the credential with this name, which may be repeated. Answered by [`CommandReply::Revoked`].
     Revoke(String),
     Configure(Settings),
     /// Answered by [`CommandReply::Status`].

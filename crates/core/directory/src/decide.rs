@@ -15,7 +15,7 @@ use crate::{
     view::Fact,
 };
 
-/// For all credentials together. Every lane of every node keeps a copy, and a node may fetch them all in one call.
+/// For all credentials and revoked hashes together. Every lane of every node keeps a copy, and a node may fetch them all in one call.
 const MAX_CREDENTIAL_BYTES: usize = 32 << 20;
 
 /// The entry that carries out `command`, which arrived at `asked_at`, or the reason not to.
@@ -71,21 +71,24 @@ pub(crate) fn command(
                 return Err(CommandError::NameTaken(credential.name.clone()));
             }
             // An admin's credential is small, and it must always be possible to replace one that has leaked.
-            let bytes = borsh::object_length(&(&view.credentials, credential)).expect("counting cannot fail");
+            let bytes = borsh::object_length(&(&view.credentials, &view.revoked, credential))
+                .expect("counting cannot fail");
             if bytes > MAX_CREDENTIAL_BYTES && !credential.scopes.contains(&Scope::Admin) {
                 return Err(CommandError::TooManyCredentials);
             }
             vec![Fact::Credential(credential.name.clone(), Some(credential.clone()))]
         }
         DirectoryCommand::Revoke(name) => {
-            let credential =
-                view.credential(name).ok_or_else(|| CommandError::UnknownCredential(name.clone()))?;
+            let hash =
+                state.token_to_revoke(name).ok_or_else(|| CommandError::UnknownCredential(name.clone()))?;
+            let Some(credential) = view.credential(name) else { return Ok(DirectoryEntry::default()) };
             // With only admins that expire, the cluster would have none, now or later, and nobody could issue one.
             let admins = view.credentials.iter().filter(|other| other.scopes.contains(&Scope::Admin));
             if admins.filter(|admin| admin.expires_unix_s.is_none()).eq([credential]) {
                 return Err(CommandError::LastAdmin);
             }
-            vec![Fact::Credential(name.clone(), None)]
+            // An update may end between the two, and no view should lack the credential without having its hash.
+            vec![Fact::Revoked(hash), Fact::Credential(name.clone(), None)]
         }
         DirectoryCommand::Configure(settings) => match settings.zero() {
             Some(name) => return Err(CommandError::Zero(name.into())),

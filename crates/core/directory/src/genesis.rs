@@ -107,6 +107,7 @@ impl Genesis {
             shards: RangeMap::new(self.shards.iter().cloned()),
             directory: self.directory.clone(),
             credentials: self.credentials.clone(),
+            revoked: Default::default(),
             settings: self.settings,
         }
     }

@@ -6,8 +6,9 @@
 //!
 //! 1. A view is never replaced by one from a history that lacks one of its moves. That is what former members have forgotten.
 //! 2. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
+//!    It records whose views those were, since a higher version alone does not show which of two histories is the later one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -15,12 +16,29 @@ use tollgate_topology::{Incarnation, Position};
 
 /// A view that is older than all of these is taken for one of another history, which only costs sending every fact again.
 const TENURES_KEPT: usize = 64;
+/// A view by any other author waits for the directory itself, and takes only revocations from its peers.
+const PASSED_AUTHORS_KEPT: usize = 64;
 
 /// A version, and the process that decided it. That is `None` for version zero, and if it has been forgotten.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revision {
     pub version: u64,
     pub author: Option<Incarnation>,
+}
+
+/// Views that a directory has met, and that its history has never had.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LostViews {
+    /// The highest of their versions.
+    pub(crate) version: u64,
+    authors: BTreeSet<Incarnation>,
+}
+
+impl LostViews {
+    pub(crate) fn add(&mut self, Revision { version, author }: Revision) {
+        self.version = self.version.max(version);
+        self.authors.extend(author.filter(|_| self.authors.len() < PASSED_AUTHORS_KEPT));
+    }
 }
 
 /// It may reach beyond the view that holds it, while that is catching up.
@@ -32,6 +50,8 @@ pub struct Provenance {
     moves: Vec<Position>,
     /// The directory has moved every fact beyond this version.
     pub(crate) passed: u64,
+    /// The processes that had decided the views for which it did so, oldest first.
+    passed_authors: VecDeque<Incarnation>,
 }
 
 impl Provenance {
@@ -66,6 +86,18 @@ impl Provenance {
         }
     }
 
+    pub(crate) fn note_pass(&mut self, lost: &LostViews, passed: u64) {
+        self.passed = passed;
+        self.passed_authors.retain(|author| !lost.authors.contains(author));
+        self.passed_authors.extend(&lost.authors);
+        self.passed_authors.drain(..self.passed_authors.len().saturating_sub(PASSED_AUTHORS_KEPT));
+    }
+
+    /// Whether the directory has met that author's history, and chosen this one.
+    fn has_passed(&self, Revision { version, author }: Revision) -> bool {
+        version <= self.passed && author.is_some_and(|author| self.passed_authors.contains(&author))
+    }
+
     pub(crate) fn note_move(&mut self, at: Position) {
         self.moves.push(at);
     }
@@ -90,7 +122,7 @@ impl ViewLabel {
         let (ours, theirs) = (&self.provenance, &other.provenance);
         let is_later = self.contains(other)
             || ours.has_forgotten(other.version)
-            || ours.passed >= other.version
+            || ours.has_passed(theirs.revision(other.version))
             || ours.moves.len() > theirs.moves.len();
         self.version > other.version && ours.has_moves_of(theirs) && is_later
     }

@@ -11,7 +11,7 @@ use tollgate_topology::{Incarnation, NodeId};
 use crate::{
     CommandError, Genesis, View,
     message::RequestId,
-    provenance::Revision,
+    provenance::{LostViews, Revision},
     view::{Fact, FactKey},
 };
 
@@ -44,6 +44,8 @@ pub(crate) struct Receipt {
 pub(crate) struct DirectoryState {
     pub view: View,
     pub joined: BTreeMap<u64, NodeId>,
+    /// The hash of the token that was last revoked under each name.
+    last_revoked: BTreeMap<String, [u8; 32]>,
     /// Each key that has ever changed, by the version of its last change, which `changed_at` also has. A revocation
     /// keeps its place too, or a view that is between it and the name's next use would still hold the revoked token.
     changes: BTreeMap<u64, FactKey>,
@@ -53,15 +55,19 @@ pub(crate) struct DirectoryState {
 
 impl DirectoryState {
     pub fn new(view: View) -> Self {
-        let (joined, changes, changed_at, receipts) = Default::default();
-        Self { view, joined, changes, changed_at, receipts }
+        let (joined, last_revoked, changes, changed_at, receipts) = Default::default();
+        Self { view, joined, last_revoked, changes, changed_at, receipts }
     }
 
     pub fn apply(&mut self, author: Incarnation, entry: DirectoryEntry) {
         for fact in entry.facts {
             self.view.provenance.note_author(self.view.version + 1, author);
-            if let Fact::VersionPassed(version) = fact {
-                self.pass(version);
+            match &fact {
+                Fact::VersionPassed(lost) => self.pass(lost),
+                Fact::Credential(name, None) => {
+                    self.last_revoked.extend(self.token_to_revoke(name).map(|hash| (name.clone(), hash)))
+                }
+                _ => {}
             }
             self.view.version += 1;
             let was_revoked =
@@ -86,15 +92,15 @@ impl DirectoryState {
         }
     }
 
-    /// Makes every fact news to a view at `version`.
+    /// Makes every fact news to these views.
     ///
     /// A directory that has lost the end of its log gives out the same versions a second time, and a node that had them the
     /// first time would ignore those changes.
-    fn pass(&mut self, version: u64) {
+    fn pass(&mut self, lost: &LostViews) {
         let oldest = self.changes.keys().next().copied().unwrap_or(self.view.version);
-        let skipped = version.saturating_sub(oldest) + VERSIONS_SKIPPED;
+        let skipped = lost.version.saturating_sub(oldest) + VERSIONS_SKIPPED;
         self.view.version += skipped;
-        self.view.provenance.passed = oldest + skipped - 1;
+        self.view.provenance.note_pass(lost, oldest + skipped - 1);
         self.changed_at.values_mut().for_each(|at| *at += skipped);
         self.changes =
             mem::take(&mut self.changes).into_iter().map(|(at, key)| (at + skipped, key)).collect();
@@ -108,6 +114,12 @@ impl DirectoryState {
     /// Whether a view at `version` would be sent every fact.
     pub fn has_passed(&self, version: u64) -> bool {
         version <= self.view.provenance.passed
+    }
+
+    /// The hash of the token that has this name, or else of the last one that had it. Revoking that again changes nothing, but
+    /// lets the operator wait once more for the revocation to be saved.
+    pub fn token_to_revoke(&self, name: &str) -> Option<[u8; 32]> {
+        self.view.credential(name).map(|it| it.token_sha256).or_else(|| self.last_revoked.get(name).copied())
     }
 
     pub fn receipt(&self, id: &RequestId) -> Option<&Receipt> {
@@ -133,10 +145,11 @@ impl DirectoryState {
     /// The view with which a node that has joined starts. It must fit in one message, so if the credentials are large, it
     /// has only the founding ones, and the version zero. The node then gets every change since, in updates.
     pub fn first_view(&self, genesis: &Genesis) -> View {
-        if encoded_bytes(&self.view.credentials) <= FULL_UPDATE_BYTES {
+        if encoded_bytes(&(&self.view.credentials, &self.view.revoked)) <= FULL_UPDATE_BYTES {
             return self.view.clone();
         }
-        View { version: 0, credentials: genesis.view().credentials, ..self.view.clone() }
+        let View { credentials, revoked, .. } = genesis.view();
+        View { version: 0, credentials, revoked, ..self.view.clone() }
     }
 }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
-use crate::provenance::{Provenance, ViewLabel};
+use crate::provenance::{LostViews, Provenance, ViewLabel};
 use crate::{Credential, NodeLifecycle, NodeRecord, Settings};
 
 /// How many nodes a rejoining replica may ask for a newer membership. This is more than the other members of any group,
@@ -27,6 +27,9 @@ pub struct View {
     pub shards: RangeMap,
     pub directory: Route,
     pub credentials: Vec<Credential>,
+    /// The hash of every token that has been revoked. Unlike the other facts, these are true in any history of the directory,
+    /// so a node never drops one, and they override `credentials`.
+    pub revoked: BTreeSet<[u8; 32]>,
     pub settings: Settings,
 }
 
@@ -37,8 +40,10 @@ pub enum Fact {
     /// A credential's name, and the credential itself or `None` once it is revoked.
     Credential(String, Option<Credential>),
     Settings(Settings),
-    /// The directory has given all its facts new versions, far beyond this one. Only its own log holds this.
-    VersionPassed(u64),
+    /// The directory has given all its facts new versions, far beyond those of these views. Only its own log holds this.
+    VersionPassed(LostViews),
+    /// The hash of a token.
+    Revoked([u8; 32]),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -47,6 +52,7 @@ pub(crate) enum FactKey {
     Route(GroupId),
     Credential(String),
     Settings,
+    Revoked([u8; 32]),
 }
 
 impl Fact {
@@ -56,6 +62,7 @@ impl Fact {
             Self::Route(route) => FactKey::Route(route.group),
             Self::Credential(name, _) => FactKey::Credential(name.clone()),
             Self::Settings(_) | Self::VersionPassed(_) => FactKey::Settings,
+            Self::Revoked(hash) => FactKey::Revoked(*hash),
         }
     }
 }
@@ -145,6 +152,7 @@ impl View {
             (route.group, route.range, &route.membership)
         }
         (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
+            && self.revoked == other.revoked
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -162,6 +170,7 @@ impl View {
             }
             Fact::Settings(settings) => self.settings = settings,
             Fact::VersionPassed(_) => {}
+            Fact::Revoked(hash) => _ = self.revoked.insert(hash),
         }
     }
 
@@ -171,6 +180,7 @@ impl View {
             FactKey::Route(group) => self.route(*group).cloned().map(Fact::Route),
             FactKey::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
             FactKey::Settings => Some(Fact::Settings(self.settings)),
+            FactKey::Revoked(hash) => Some(Fact::Revoked(*hash)),
         }
     }
 }

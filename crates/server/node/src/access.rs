@@ -50,10 +50,9 @@ pub struct Keyring {
     clients: HashSet<ClientId>,
     by_token: HashMap<[u8; 32], Credential>,
     rate_limits: HashMap<ClientId, RateLimit>,
-    /// Used only to say "revoked" instead of "unknown". The directory forgets revoked credentials, so this is
-    /// lost at a restart.
+    /// Used only to say "revoked" instead of "unknown". It is lost at a restart.
     ever_known: HashSet<[u8; 32]>,
-    /// The tokens that the archive lists as revoked, whatever a view says.
+    /// The tokens that the archive or any view has listed as revoked, whatever the latest credentials say.
     banned: HashSet<[u8; 32]>,
 }
 
@@ -81,7 +80,11 @@ impl Keyring {
 
     /// Refuses these tokens for as long as the process runs.
     pub fn ban(&mut self, hashes: impl IntoIterator<Item = [u8; 32]>) {
+        let before = self.banned.len();
         self.banned.extend(hashes);
+        if self.banned.len() == before {
+            return;
+        }
         self.by_token.retain(|hash, _| !self.banned.contains(hash));
         self.clients = self.by_token.values().map(client_id).collect();
     }

@@ -14,7 +14,7 @@ use crate::{config::NodeConfig, place::Place, process};
 /// The data directory that `tollgate init` creates in a founding node's folder.
 pub const FOUNDING_DATA: &str = "data";
 
-const VERSION: u32 = 10;
+const VERSION: u32 = 11;
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
 const PLACE: &str = "place";
@@ -171,7 +171,7 @@ impl DataDir {
         Ok(Some(JoinInfo { node, genesis, view }))
     }
 
-    pub(crate) fn save_view(&self, view: &View) -> Result<(), Failure> {
+    pub fn save_view(&self, view: &View) -> Result<(), Failure> {
         [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), view))
     }
 }

@@ -86,12 +86,31 @@ impl Node {
     /// members of the directory made that.
     pub fn publish_view(&self, view: &View) {
         self.view.send_if_modified(|known| {
-            let is_newer = view.version > known.version && view.provenance.has_moves_of(&known.provenance);
-            if is_newer {
-                *known = Arc::new(view.clone());
+            if !view.provenance.has_moves_of(&known.provenance) {
+                return false;
             }
-            is_newer
+            if view.version <= known.version {
+                return add_revocations(known, &view.revoked);
+            }
+            let older = std::mem::replace(known, Arc::new(view.clone()));
+            add_revocations(known, &older.revoked);
+            true
         });
+    }
+
+    /// Makes the keyring agree with this view of the node's.
+    pub fn update_keyring(&self, view: &View) {
+        let mut keyring = self.keyring.write();
+        // After a restore, the saved credentials may have no admin but one that has since been revoked.
+        if !self.config.trust_saved_credentials {
+            keyring.ban(view.revoked.iter().copied());
+        }
+        keyring.follow(view);
+    }
+
+    /// Takes the revocations of a view that is not taken itself.
+    pub fn publish_revocations(&self, hashes: &BTreeSet<[u8; 32]>) {
+        self.view.send_if_modified(|known| add_revocations(known, hashes));
     }
 
     /// Empty while the lanes are loading, since they could not respond.
@@ -261,4 +280,13 @@ impl Handler for PeerHandler {
             }
         })
     }
+}
+
+/// Returns whether any was new.
+fn add_revocations(view: &mut Arc<View>, hashes: &BTreeSet<[u8; 32]>) -> bool {
+    let has_news = !hashes.is_subset(&view.revoked);
+    if has_news {
+        Arc::make_mut(view).revoked.extend(hashes);
+    }
+    has_news
 }

@@ -2,6 +2,7 @@
 //!
 //! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub struct ViewQuery {
     /// With `directory`, all that decides whose tokens the asker takes.
     credentials_digest: [u8; 32],
     directory: Membership,
+    revoked_digest: [u8; 32],
     wants: Wanted,
 }
 
@@ -45,6 +47,8 @@ pub struct ViewAnswer {
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
     view: Option<View>,
+    /// In place of a view that does not supersede the asker's. Whichever history is the true one, these tokens are revoked.
+    revoked: BTreeSet<[u8; 32]>,
 }
 
 /// `None` for a node of another ledger.
@@ -61,20 +65,29 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         Wanted::IfAccessHasChanged => has_access_changed,
         Wanted::IfNewer => true,
     };
-    let view = (is_wanted && label.supersedes(&query.label)).then(|| View::clone(&view));
+    let sends_view = is_wanted && label.supersedes(&query.label);
+    let sends_revoked = is_wanted
+        && !sends_view
+        && label.provenance.has_moves_of(&query.label.provenance)
+        && digest(&view.revoked) != query.revoked_digest;
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
         incarnation: node.incarnation,
         has_access_changed,
         saved_version,
-        view,
+        view: sends_view.then(|| View::clone(&view)),
+        revoked: if sends_revoked { view.revoked.clone() } else { BTreeSet::new() },
     })
 }
 
-/// A token's credential never changes, and its hash is random.
+/// A token's credential never changes.
 fn credentials_digest(view: &View) -> [u8; 32] {
-    let add = |sum: [u8; 32], hash: [u8; 32]| std::array::from_fn(|at| sum[at] ^ hash[at]);
-    view.credentials.iter().map(|it| it.token_sha256).fold([0; 32], add)
+    digest(view.credentials.iter().map(|it| &it.token_sha256))
+}
+
+/// Tokens' hashes are random, so their XOR tells two sets apart.
+fn digest<'a>(hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> [u8; 32] {
+    hashes.into_iter().fold([0; 32], |sum, hash| std::array::from_fn(|at| sum[at] ^ hash[at]))
 }
 
 /// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.
@@ -90,6 +103,7 @@ pub async fn ask(
         label: ours.label(),
         credentials_digest: credentials_digest(&ours),
         directory: ours.directory.membership.clone(),
+        revoked_digest: digest(&ours.revoked),
         wants,
     };
     let call = async {
@@ -103,6 +117,7 @@ pub async fn ask(
         Result::<_>::Ok(answer)
     };
     let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
+    node.publish_revocations(&answer.revoked);
     if let Some(view) = answer.view.take() {
         node.publish_view(&view);
         node.lanes.redirect(&view.directory);
@@ -111,7 +126,7 @@ pub async fn ask(
     }
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = node.view.borrow().clone();
-    node.keyring.write().follow(&newest);
+    node.update_keyring(&newest);
     Some(answer)
 }
 

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tollgate_directory::{MemoryUsage, NodeLifecycle, View};
 use tollgate_pki::{Credentials, Identity};
 
-use crate::{DataDir, confirmation, footprint::Footprint, node::Node, peer_views, process};
+use crate::{DataDir, archive, confirmation, footprint::Footprint, node::Node, peer_views, process};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
@@ -26,6 +26,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
     if node.config.secure {
         tokio::spawn(confirmation::follow_voters(node.clone()));
         tokio::spawn(confirmation::check_new_starts(node.clone()));
+        tokio::spawn(archive::record_revocations_of_views(node.clone()));
     }
     tokio::spawn(save_view(node.clone(), view));
     tokio::spawn(follow_certificate(node.clone(), credentials));
@@ -73,7 +74,7 @@ fn adopt(node: &Node, view: &View) {
     });
     node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
     trust(&node.identity, view);
-    node.keyring.write().follow(view);
+    node.update_keyring(view);
 }
 
 /// Tells the peer port which certificates are revoked, and which may speak for each node ID.

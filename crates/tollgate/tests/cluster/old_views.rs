@@ -5,7 +5,7 @@ use std::{io, path::PathBuf, time::Duration};
 
 use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch, VouchHere};
 use tollgate_client::{Client, Endpoint};
-use tollgate_known_bug::{known_bug, known_bug_async};
+use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentLookup, RetryReason, Verdict};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
@@ -227,9 +227,68 @@ async fn a_revocation_that_is_tried_again_after_its_node_has_died_reaches_the_ar
     let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_final);
     eventually("the second try", revoke).await;
     let is_listed = |folder: &PathBuf| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
-    known_bug("revocation-never-archived", "the archive lacks the revocation", || {
-        assert!(obstacles.iter().all(is_listed), "the archive lacks the revocation");
-    });
+    assert!(obstacles.iter().all(is_listed), "the archive lacks the revocation");
+}
+
+/// Every process that has heard of the revocation dies, and one node starts again, so the directory has no leader.
+#[tokio::test]
+async fn a_revocation_reaches_the_archive_though_nobody_tries_it_again() {
+    let (mut cluster, obstacles) = hinder_revocations(0).await;
+    let (admin, disk) = (cluster.admin(0), tollgate_node::DataDir(cluster.local.node(1).data_dir()));
+    assert_eq!(code(admin.revoke("leaked").await), "directory_unavailable");
+    let is_saved = async || disk.load().ok()??.view.credential("leaked").is_none().then_some(());
+    eventually("the revocation to be saved", is_saved).await;
+    cluster.local.kill_all();
+    obstacles.iter().for_each(|path| fs::remove_file(path).unwrap());
+    cluster.local.node_mut(1).start().unwrap();
+    archived_revocations(&cluster).await;
+}
+
+/// Gives the third node a view of another history, which has the token and the highest version, and starts it beside the
+/// second, which knows of the revocation. No store has that, and the directory has no leader.
+async fn meet_a_lost_view(does_it_seem_newer: bool) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 2, ..Spec::new(1) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
+    let heir = issue_admin(&cluster, "heir", Some(2)).await;
+    cluster.local.node_mut(2).kill();
+    cluster.local.archive_dirs().iter().for_each(|store| fs::write(store.join("revocations"), "").unwrap());
+    cluster.admin(0).revoke("leaked").await.unwrap();
+    let [informed, lost] = [1, 2].map(|node| tollgate_node::DataDir(cluster.local.node(node).data_dir()));
+    let is_saved = async || Some(informed.load().ok()??.view).filter(|it| it.credential("leaked").is_none());
+    let true_view = eventually("the revocation to be saved", is_saved).await;
+    cluster.local.kill_all();
+
+    let mut view = lost.load().unwrap().unwrap().view;
+    view.version += 1 << 24;
+    view.provenance = if does_it_seem_newer { true_view.provenance.clone() } else { Default::default() };
+    view.credentials.push(tollgate_directory::Credential::new("lost", [Scope::Admin], "lost"));
+    assert_eq!(view.label().supersedes(&true_view.label()), does_it_seem_newer);
+    lost.save_view(&view).unwrap();
+    [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+
+    let metrics = async |node, token: &str| {
+        let admin = Admin::new(door(&cluster, node, token)).unwrap();
+        first_answer(async || admin.metrics().await).await
+    };
+    let answers = async |node, token: &str, code: &str| {
+        eventually(code, async || (metrics(node, token).await == code).then_some(())).await
+    };
+    if does_it_seem_newer {
+        answers(1, "lost", "ok").await;
+        assert_eq!(metrics(1, &leaked).await, "credential_revoked");
+    }
+    answers(2, &leaked, "credential_revoked").await;
+    answers(2, &heir, "ok").await;
+}
+
+#[tokio::test]
+async fn a_node_that_takes_a_lost_view_keeps_its_revocations() {
+    meet_a_lost_view(true).await;
+}
+
+#[tokio::test]
+async fn a_node_with_a_lost_view_learns_of_revocations_from_a_peer_whose_view_it_does_not_take() {
+    meet_a_lost_view(false).await;
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tollgate_directory::{
     Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport, View,
 };
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
 use tollgate_topology::{NodeId, Now, Scope};
@@ -179,9 +178,42 @@ fn a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_
 
     let (lost, informed) = (&model.saved_views[&NodeId(6)], model.agents[&NodeId(5)][0].view());
     assert!(lost.credential("leaked").is_some() && informed.credential("leaked").is_none());
-    known_bug("lost-view-spreads", "the token is back", || {
-        assert!(!lost.label().supersedes(&informed.label()), "the token is back");
-    });
+    assert!(!lost.label().supersedes(&informed.label()), "the token is back");
+}
+
+#[test]
+fn a_node_takes_a_peers_view_that_has_passed_its_own() {
+    let mut model = SimulatedCluster::new(6);
+    let backup = model.copy_directory();
+    issue(&mut model, Credential::new("lost", [Scope::Admin], "lost")).unwrap();
+    model.run(2);
+    model.stop(6);
+    model.restore_directory(backup);
+    model.run(10);
+    let (lost, informed) = (model.saved_views[&NodeId(6)].label(), model.view().label());
+    assert!(!informed.contains(&lost) && informed.supersedes(&lost));
+}
+
+#[test]
+fn a_revocation_can_be_repeated_and_every_lane_keeps_it_though_the_directory_loses_it() {
+    let (mut model, revoke) = (SimulatedCluster::new(6), DirectoryCommand::Revoke("shop".into()));
+    assert_eq!(model.command(revoke.clone()), Err(CommandError::UnknownCredential("shop".into())));
+    let backup = model.copy_directory();
+    for token in ["first", "second"] {
+        issue(&mut model, Credential::new("shop", [Scope::Pay], token)).unwrap();
+        for _ in 0..2 {
+            let reply = model.command(revoke.clone());
+            let is_right = |hash| hash == Credential::hash(token);
+            assert!(
+                matches!(reply, Ok(CommandReply::Revoked { token_sha256, .. }) if is_right(token_sha256))
+            );
+        }
+    }
+    model.run(2);
+    model.restore_directory(backup);
+    model.run(10);
+    let revoked = ["first", "second"].map(Credential::hash).into();
+    assert!(model.agents.values().flatten().all(|it| it.view().revoked == revoked));
 }
 
 #[test]

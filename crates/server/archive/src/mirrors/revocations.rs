@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, timeout_at};
 use tollgate_archive_rules::names;
@@ -25,6 +25,15 @@ impl Mirror {
         archive.store.create(&names::revocation(token_sha256), Bytes::new()).await.map(drop)
     }
 
+    async fn record_revocations(&self, hashes: &BTreeSet<[u8; 32]>) -> Result<()> {
+        // A node that starts has many, and the store usually has them all.
+        let listed = if hashes.len() > 1 { self.revocations().await? } else { BTreeSet::new() };
+        for hash in hashes - &listed {
+            self.record_revocation(&hash).await?;
+        }
+        Ok(())
+    }
+
     async fn revocations(&self) -> Result<BTreeSet<[u8; 32]>> {
         let archive = self.opened().ok_or(Error::Untrusted)?;
         let listed = archive.store.list(names::REVOCATIONS).await?;
@@ -37,7 +46,12 @@ impl Mirror {
 impl Mirrors {
     /// Succeeds once every store has it, so that a reader needs only one.
     pub async fn record_revocation(&self, token_sha256: &[u8; 32]) -> Result<()> {
-        try_join_all(self.stores.iter().map(|store| store.record_revocation(token_sha256))).await.map(drop)
+        self.record_revocations(&[*token_sha256].into()).await
+    }
+
+    /// The same for many. A store that fails does not keep them from the others.
+    pub async fn record_revocations(&self, hashes: &BTreeSet<[u8; 32]>) -> Result<()> {
+        join_all(self.stores.iter().map(|store| store.record_revocations(hashes))).await.into_iter().collect()
     }
 
     /// Gives each store those that only others have, as after it has been replaced.

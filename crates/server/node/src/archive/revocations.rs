@@ -21,6 +21,21 @@ pub fn record_revocation(node: &Node, token_sha256: [u8; 32]) -> JoinHandle<()> 
     })
 }
 
+/// Gives every store each revocation that the node's view has, from its start on. So a revocation reaches the archive if any
+/// node that has saved it runs, whatever became of the command, and even while the directory has no leader.
+pub async fn record_revocations_of_views(node: Arc<Node>) {
+    let (mut views, mut recorded) = (node.view.subscribe(), BTreeSet::new());
+    while !node.archive.discards() && views.wait_for(|view| !view.revoked.is_subset(&recorded)).await.is_ok()
+    {
+        let (archive, hashes) = (node.archive.clone(), &views.borrow().revoked - &recorded);
+        let record = async move { archive.stores.record_revocations(&hashes).await.map(|()| hashes) };
+        match node.archive.spawn(record).await {
+            Ok(Ok(hashes)) => recorded.extend(hashes),
+            _ => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
 /// `None` if no store answers.
 pub async fn read_revocations(node: &Arc<Node>) -> Option<BTreeSet<[u8; 32]>> {
     let archive = node.archive.clone();
