@@ -25,7 +25,7 @@ A side whose rival has changed no members, or has no majority of its own, goes o
 
 We did not put a hash of earlier changes in each membership, as first planned. One hash cannot tell a delay of several changes from a fork, and a list of them would be in every route and report.
 
-Nothing here helps before the two sides meet. That is the job of [the marks](bug-old-majority.md). Routes still follow the higher version, which [can keep the true side from serving again](bug-revived-route-outlasts-its-shard.md).
+Nothing here helps before the two sides meet. That is the job of [the marks](bug-old-majority.md). Routes still follow the higher version, so the true side [may need an operator to choose it](bug-revived-route-outlasts-its-shard.md).
 
 ## Review
 

@@ -48,6 +48,11 @@ impl Vouches {
         *end = (now + duration).max(*end);
     }
 
+    /// Whether an operator has named this very group, and accepts a loss in it.
+    pub fn chooses(&self, now: Now, doubts: u64, group: GroupId) -> bool {
+        self.doubts == doubts && self.ends.get(&(Some(group), true)).is_some_and(|&end| now < end)
+    }
+
     pub fn covers(&self, now: Now, doubts: u64, group: GroupId, is_in_doubt: bool) -> bool {
         self.doubts == doubts
             && self.ends.iter().any(|(&(named, accepts_loss), &end)| {

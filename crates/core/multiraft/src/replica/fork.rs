@@ -48,6 +48,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
+        self.kin.has_only_heard = false;
         if !std::mem::replace(&mut self.is_stopped_by_fork, true) {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());

@@ -11,12 +11,15 @@
 //!
 //! If only one of the two has begun a new era, an operator has given the other up. That one always stops, original or not.
 //! The new era has raised the version, so the other goes on.
+//!
+//! Routes may keep a rival's membership after the rival is gone, and it then stops the other side at every start. So a replica that has
+//! only heard of such members, and met none, goes on if an operator names its group and accepts the loss. It begins a new era.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Membership, NodeId, Now};
+use tollgate_topology::{Membership, NodeId, Now, Position};
 
 use super::{Lifecycle, Replica};
 use crate::StateMachine;
@@ -32,6 +35,8 @@ pub(super) struct Kin {
     pub is_dispensable: bool,
     /// The members of the other history, if this replica has stopped for one.
     rivals: Vec<NodeId>,
+    /// It has stopped for nothing but a membership that it has heard of.
+    pub has_only_heard: bool,
     /// The nodes that have lately been asked for their lineages, and when.
     asked: BTreeMap<NodeId, Now>,
 }
@@ -64,6 +69,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn tick_kin(&mut self, io: &mut HostContext<D>) {
+        self.resume_if_chosen(io);
         if self.is_removed() && !self.may_be_deleted() {
             self.ask_for_lineages(io, &Vec::from_iter(self.heard.nodes()));
         } else if !self.kin.rivals.is_empty() {
@@ -129,6 +135,30 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             Kinship::Behind | Kinship::Ahead | Kinship::Unknown => {}
         }
+    }
+
+    /// Stops for a membership of another history, whose members may or may not still exist.
+    pub(super) fn stop_for_membership(&mut self, io: &mut HostContext<D>, theirs: &Membership) {
+        let has_only_heard = self.kin.has_only_heard || !self.has_forked();
+        self.stop_for_rivals(io, theirs);
+        self.kin.has_only_heard = has_only_heard;
+    }
+
+    /// To Raft, a replica that has been stopped has only been cut off. The new era raises the version beyond the other side's, even
+    /// if that has left no marks, so routes follow this history again. Meeting a rival before then stops the replica as usual.
+    fn resume_if_chosen(&mut self, io: &mut HostContext<D>) {
+        let is_member = self.membership().is_some_and(|own| own.includes(self.id));
+        if !(self.kin.has_only_heard && is_member && io.vouches.chooses(io.now, io.disk.doubts(), self.group))
+        {
+            return;
+        }
+        tracing::warn!(group = %self.group, "giving up the other history on the operator's word");
+        self.ask_for_lineages(io, &self.kin.rivals.clone());
+        (self.is_stopped_by_fork, self.kin.has_only_heard, self.kin.rivals) = (false, false, Vec::new());
+        if self.heard.has_removed(self.id) {
+            self.heard = self.membership().cloned().unwrap_or_default();
+        }
+        self.excuse_marks(io, Position::default());
     }
 
     /// Stops for a fork, and tells these members of the other history so for as long as the process runs.

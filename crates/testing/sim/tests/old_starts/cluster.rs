@@ -40,6 +40,8 @@ pub enum Input {
     Order(GroupChange),
     Vouch,
     AcceptLoss,
+    /// The same, for this group by name.
+    AcceptLossOf(GroupId),
     NonMembers(Vec<NodeId>),
     Marks(NodeId, Option<Marks>),
     RoundOver(Option<RoundOutcome>),
@@ -109,6 +111,9 @@ impl Process {
             Input::Order(order) => self.host.order(self.now, order),
             Input::Vouch => self.host.vouch(self.now, VOUCH),
             Input::AcceptLoss => self.host.vouch(self.now, Vouch { accepts_loss: true, ..VOUCH }),
+            Input::AcceptLossOf(group) => {
+                self.host.vouch(self.now, Vouch { group: Some(group), accepts_loss: true, ..VOUCH })
+            }
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
             Input::HangDisk => self.is_disk_hung = true,

@@ -11,6 +11,7 @@ mod old_disks;
 mod outages;
 mod releasing;
 mod reverted;
+mod revived_routes;
 mod stalls;
 mod twins;
 mod two_histories;

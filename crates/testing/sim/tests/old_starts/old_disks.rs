@@ -139,7 +139,7 @@ fn disks_that_go_back_to_a_moment_in_an_outage_of_the_archive_are_noticed() {
 }
 
 /// With the marks lost, nothing keeps the former members from reviving the shard while they are cut off.
-fn revive() -> Cluster {
+pub fn revive() -> Cluster {
     revive_after(|_| {})
 }
 
@@ -176,7 +176,7 @@ fn former_members_that_have_revived_a_shard_stop_once_they_reach_its_present_one
 }
 
 /// The true shard has made three moves. The revived one makes this many before the two meet.
-fn meet_after_moves(moves: usize) -> Cluster {
+pub fn meet_after_moves(moves: usize) -> Cluster {
     meet(revive(), moves)
 }
 
@@ -213,13 +213,13 @@ fn a_revived_shard_with_as_high_a_version_does_not_destroy_the_true_one() {
 }
 
 /// The operator stops the former members, and restarts the true ones.
-fn restart_true_replicas(cluster: &mut Cluster) {
+pub fn restart_true_replicas(cluster: &mut Cluster) {
     cluster.processes.retain(|name, _| ["d", "e", "f"].contains(name));
     cluster.in_flight.clear();
     ["d", "e", "f"].into_iter().for_each(|name| cluster.restart(name));
 }
 
-fn give_up_revived_history(cluster: &mut Cluster) {
+pub fn give_up_revived_history(cluster: &mut Cluster) {
     ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
 }
 
@@ -314,21 +314,4 @@ fn former_members_keep_what_they_accepted_before_they_stopped() {
         assert!(cluster.status(name).has_forked, "{name} raises no alarm");
     }
     cluster.assert_serves("cherry");
-}
-
-/// The directory and the nodes' views have taken the revived shard's membership, since its version is the higher one.
-#[test]
-fn true_replicas_serve_again_though_their_views_have_the_revived_members() {
-    known_bug("revived-route-outlasts-its-shard", "has no leader", || {
-        let mut cluster = meet_after_moves(4);
-        let revived = cluster.status("a").route.unwrap().membership;
-        restart_true_replicas(&mut cluster);
-        for name in ["d", "e", "f"] {
-            cluster.at(name).host.learn_membership(SHARD, &revived);
-        }
-        // Otherwise the other side's marks would stop the shard, with this bug or without it.
-        cluster.run(10.0);
-        give_up_revived_history(&mut cluster);
-        cluster.assert_serves("berry");
-    });
 }
