@@ -21,12 +21,12 @@ That also covers a source that applies the fork's entries after the snapshot has
 
 A lineage does not show a fork within one term, which a leader that is cloned or reverted with its memory can make. So both also stop if the source has stopped for a fork in any other way.
 
-The tests check that the replica stops, on bare Raft groups, which have no rows. Rows can still count [if their node never notices the fork](bug-rows-of-a-lost-history.md).
+The tests check that the replica stops, on bare Raft groups. [A later fix](bug-rows-of-a-lost-history.md) keeps a fork's rows from counting even if their node never notices the fork.
 
 ## Review
 
 An independent reviewer found that the first fix compared only lineages. A node whose source had stopped for a fork within one term still served the new shard. The second test failed so, and that is now fixed.
-They also showed two ways in which a fork's rows count with no split at all, which [stay open](bug-rows-of-a-lost-history.md).
+They also showed two ways in which a fork's rows count with no split at all, which [have since been fixed](bug-rows-of-a-lost-history.md).
 
 By reading, they found no way for the comparison to stop two sound replicas: a source overlaps a new shard only until it applies the split, and up to there their lineages agree. Shards never merge.
 The new rule does stop a sound new shard's replica beside a source that lags and has stopped for a rival. No existing test was changed; the first was moved.

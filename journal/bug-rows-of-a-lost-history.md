@@ -1,29 +1,44 @@
-# A losing fork's payments count on a node that never notices the fork
+# A losing fork's payments counted on a node that never noticed the fork
 
-- **Outcome:** Not reached.
-- **Test:** `a_row_of_a_losing_history_does_not_outlive_its_entry_in_a_crash` and `a_row_of_a_fork_within_a_term_does_not_outlive_a_snapshot`, which are expected to fail.
-- **Cost:** None.
-- **Still open:** After a false vouch, an accepted loss, or a leader that was cloned with its memory, a node may keep the losing history's payments without noticing the fork: if it crashes before it has recorded that they were committed,
-  or if it then takes a snapshot. It later takes them for accepted, so a status can be wrong, a coin can be spent twice, and an acked payment can be lost.
+- **Outcome:** Fixed.
+- **Test:** The six tests in `old_starts/forked_rows.rs` whose names begin `a_row_`, with the planted bug `count-any-author`, and
+  `the_rows_of_several_authors_are_kept_apart_in_look_ups_snapshots_and_seals`.
+- **Cost:** A row of history takes 48 bytes and not 40, on disk and in a lane's buffer. Rows that a restart or a snapshot writes again are no longer merged with their earlier copies, and stay until the horizon passes them.
+  A checkpoint's header has 20 bytes more for each start whose rows are above the horizon. Storage format 15, wire version 21.
 
 ## How it showed
 
-An independent reviewer tried to break [the fix for split shards](bug-forked-rows-in-a-split-shard.md), whose entry says what such rows did to a real cluster. The tests run on bare Raft groups and write the row themselves.
-They show that it stays on a node that follows the true history, and not the wrong answers that follow.
+An independent reviewer tried to break [the fix for split shards](bug-forked-rows-in-a-split-shard.md), whose entry says what such rows did to a real cluster.
 
 ## The cause
 
-A row of history is taken for a fact, and counts once its shard's count has reached its serial. Only a replica that stops keeps a fork's rows from counting, and a node can have the rows with nothing that would stop it:
+A row of history was taken for a fact, and counted once its shard's count had reached its serial. Only a replica that stopped kept a fork's rows from counting, and a node could have the rows with nothing that would stop it:
 
 1. Rows may be durable before the commit index is. After a crash, a fork that lay wholly beyond the saved index is an uncommitted tail, which the true leader replaces.
 2. A fork within one term shows only in the hashes of its entries. If the true leader has truncated those, a snapshot replaces the state, and the rows stay.
-
-The reviewer found these by reading, and did not test them:
-
-3. A snapshot's rows are stored as they arrive, stay if the fetch is abandoned, and include those that are newer than its checkpoint. Their entries may never follow, and may then be given up.
+3. A snapshot's rows are stored as they arrive, stay if the fetch is abandoned, and included those that were newer than its checkpoint. Their entries may never follow, and may then be given up.
 4. A learner is deleted without a comparison of lineages, and a damaged replica is dropped. Their rows stay if another replica or a fetch covers the range by the time that it is swept.
 
-## A fix to try
+## The fix
 
-Keep the rows of unreleased entries in the shard's own state, and in its checkpoints, and move them to the node's history on release. That ends every case but those of an accepted loss, which gives up released entries.
-For those, the first entry of an era must delete the range's rows above the shard's count, and so must a snapshot that passes that entry. Both change the path of every payment or a stored format.
+**A state counts only the rows that it has written itself, and those that came with the checkpoint or the split that it began from.** Each row is stored under an [author](../crates/core/multiraft/src/authors.rs),
+a number that is new for every restored state and every fetch. A state lists its authors, each with its last serial, and its checkpoint saves that list. Look-ups, seals and outgoing snapshots all go by the list.
+The receiver of a snapshot stores the rows under the fetch's author, which only the snapshot's own state lists.
+
+So a state's rows are always of the same entries as its coins. That does not depend on releases, marks, eras or noticing a fork, and so holds after an accepted loss too. Nothing has to be deleted in time,
+and the checkpoint's one rename puts the coins and the list in place together.
+
+We considered three other ways, and built none of them:
+
+- **Keeping unreleased rows in the shard's state,** as this entry first proposed. An accepted loss gives up released entries too, so it needs a second mechanism for eras.
+- **Deleting a range's rows** at a start or a snapshot. During a fetch the old state needs its rows and the new one its own, and the deletion would have to be atomic with the checkpoint.
+- **Tagging a row with its term or its leader.** A leader that is cloned with its memory gives both histories the same tag.
+
+## Changed tests
+
+- `a_row_of_a_losing_history_does_not_outlive_its_entry_in_a_crash` and `a_row_of_a_fork_within_a_term_does_not_outlive_a_snapshot` wrote a row themselves, and demanded that the disk lose it or the replica stop.
+  The row now stays and does not count. Their successors, `..._does_not_count_after_a_crash` and `..._does_not_count_after_a_snapshot`, make the same faults. A real `ShardState` writes the rows, and they check its answers:
+  no second spender, no `accepted` for a lost payment, also after a restart, and the same audit as the leader's once those payments are sent again.
+- Every script of `old_starts` now has that state beside its words. Only three new words touch it, and `pear` became one of them, `peach`, in the two scripts on split shards.
+- The storage tests name an author for their rows, and one expects 48 bytes a row. The ledger's helper for restarts passes the list of authors on, as a replica does.
+- The simulator's step `ledger: history ahead of the coins ignored` is now `history: a row of another state ignored`.

@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
-use tollgate_multiraft::{Release, Replay, StateMachine, disk::History};
+use tollgate_multiraft::disk::{Author, Authors, History};
+use tollgate_multiraft::{Release, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -97,6 +98,14 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn horizon(&self) -> Expiry {
         either!(self, machine => machine.horizon())
+    }
+
+    fn authors(&self) -> Authors {
+        either!(self, machine => machine.authors())
+    }
+
+    fn open_history(&mut self, inherited: Authors, own: Author) {
+        either!(self, machine => machine.open_history(inherited, own))
     }
 
     fn size_bytes(&self) -> u64 {

@@ -4,8 +4,8 @@
 //! could free them. If the list lacked an ID, the archive would report that accepted payment as expired.
 
 use tollgate_ledger::SealPart;
-use tollgate_multiraft::MultiRaft;
 use tollgate_multiraft::disk::{Disk, DiskJob, ExpiredRows, History};
+use tollgate_multiraft::{MultiRaft, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, Now};
 
@@ -32,13 +32,19 @@ impl<D: Disk + History> Sealing<D> {
             return;
         }
         let wanted = host.machines_mut().filter_map(|(group, machine)| match machine {
-            GroupMachine::Shard(shard) => Some((group, shard.poll_seal(now, target)?)),
+            GroupMachine::Shard(shard) => Some((group, shard.poll_seal(now, target)?, shard.authors())),
             GroupMachine::Directory(_) => None,
         });
-        let next = wanted.min_by_key(|&(group, _)| (Some(group) <= self.last, group));
-        if let Some((group, SealPart { range, expiries })) = next {
+        let next = wanted.min_by_key(|&(group, ..)| (Some(group) <= self.last, group));
+        if let Some((group, SealPart { range, expiries }, authors)) = next {
             (self.is_under_way, self.last) = (true, Some(group));
-            self.disk.submit(DiskJob::ReadExpired { group, range, expiries, max_rows: self.max_ids });
+            self.disk.submit(DiskJob::ReadExpired {
+                group,
+                range,
+                expiries,
+                authors,
+                max_rows: self.max_ids,
+            });
         }
     }
 

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use tollgate_multiraft::{Release, StateMachine, disk::History};
+use tollgate_multiraft::disk::{Author, Authors, History};
+use tollgate_multiraft::{Release, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
@@ -513,6 +514,14 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn horizon(&self) -> Expiry {
         self.state.horizon()
+    }
+
+    fn authors(&self) -> Authors {
+        self.state.authors().clone()
+    }
+
+    fn open_history(&mut self, inherited: Authors, own: Author) {
+        self.state.open_history(inherited, own);
     }
 
     fn size_bytes(&self) -> u64 {

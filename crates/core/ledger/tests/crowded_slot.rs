@@ -3,7 +3,7 @@
 //! A step's work is measured by the bytes that it allocates, so these tests know nothing of the table's layout.
 
 use tollgate_ledger::{ShardReply, ShardState, TagKey, Ticket, Write};
-use tollgate_multiraft::disk::{History, HistoryRecord};
+use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{
     Amount, Draft, Input, MAX_INPUTS, MAX_OUTPUTS, Output, Payment, PaymentId, Placement, PublicKey,
 };
@@ -19,11 +19,11 @@ const PIECE_BYTES: usize = 256 << 10;
 struct NoHistory;
 
 impl History for NoHistory {
-    fn get(&self, _: &PaymentId) -> Option<HistoryRecord> {
+    fn get(&self, _: &PaymentId, _: &Authors) -> Option<HistoryRecord> {
         None
     }
 
-    fn insert(&self, _: PaymentId, _: HistoryRecord) {}
+    fn insert(&self, _: Author, _: PaymentId, _: HistoryRecord) {}
 }
 
 #[track_caller]

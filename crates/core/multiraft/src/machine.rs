@@ -6,6 +6,8 @@ use bytes::Bytes;
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
+use crate::disk::{Author, Authors};
+
 /// How much of a replica's applied log anybody may be told of. See `replica::release`.
 #[derive(Debug, Clone, Copy)]
 pub struct Release {
@@ -80,6 +82,15 @@ pub trait StateMachine: Sized {
     fn horizon(&self) -> Expiry {
         Expiry::ZERO
     }
+
+    /// The rows of history that are part of the state. A capture leaves this out.
+    fn authors(&self) -> Authors {
+        Authors::default()
+    }
+
+    /// Called once before any entry is applied, except on a machine that a split has made. It names the rows that the state
+    /// begins with, and the author under which it is to write its own.
+    fn open_history(&mut self, _inherited: Authors, _own: Author) {}
 
     /// The [pages](crate::disk) that are part of the state. A capture leaves their contents out.
     fn pages(&self) -> Range<u64> {

@@ -14,7 +14,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 use procfs::process::Process;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use tollgate_multiraft::disk::{History, HistoryRecord};
+use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{Expiry, PaymentId};
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 
@@ -94,13 +94,16 @@ fn main() {
 }
 
 fn run_round(disk: &LaneDisk, lane: u64, first: u64, random: &mut SmallRng) {
+    let mut authors = Authors::default();
     for serial in first..first + ROUND_ROWS {
-        disk.insert(id(lane, serial), HistoryRecord { serial, outputs: 2 });
+        let (payment, record) = (id(lane, serial), HistoryRecord { serial, outputs: 2 });
+        authors.add(Author(lane), &payment, record);
+        disk.insert(Author(lane), payment, record);
         if serial % 6 == 0 {
-            assert_eq!(disk.get(&id(lane, serial | 1 << 40)), None);
+            assert_eq!(disk.get(&id(lane, serial | 1 << 40), &authors), None);
             let oldest = if random.random_ratio(9, 10) { serial.saturating_sub(RECENT_ROWS) } else { 0 };
             let serial = random.random_range(oldest..=serial);
-            assert_eq!(disk.get(&id(lane, serial)), Some(HistoryRecord { serial, outputs: 2 }));
+            assert_eq!(disk.get(&id(lane, serial), &authors), Some(HistoryRecord { serial, outputs: 2 }));
         }
     }
 }

@@ -104,6 +104,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
                 lineage: Lineage::starting_at(Position::default()),
                 open_split: None,
                 horizon: Default::default(),
+                authors: Default::default(),
                 pages: 0..0,
             };
             disk.submit(DiskJob::BeginCheckpoint(group, header));

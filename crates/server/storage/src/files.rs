@@ -20,7 +20,7 @@ const ROWS_PER_PIECE: usize = (1 << 20) / HistoryRow::BYTES;
 
 #[expect(clippy::large_enum_variant, reason = "nearly every task is a job")]
 pub enum FileTask {
-    /// Any job but [`DiskJob::Log`]. The rows of a [`Piece::History`] are already in the lane's buffer.
+    /// Any job but [`DiskJob::Log`]. The rows of a [`DiskJob::WriteRows`] are already in the lane's buffer.
     Job(DiskJob, OnDone),
     /// Writes the oldest of a lane's frozen buffers to disk.
     Flush(Arc<Frozen>),
@@ -60,10 +60,11 @@ impl Files {
                         self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
                     }
                     Piece::Page(number, bytes) => self.write_page(group, number, &bytes)?,
-                    Piece::History(_) => {}
+                    Piece::History(_) => unreachable!("rows have a job of their own"),
                 }
                 on_done(DiskDone::PieceWritten { group, token });
             }
+            DiskJob::WriteRows { group, token, .. } => on_done(DiskDone::PieceWritten { group, token }),
             DiskJob::WritePage { group, number, bytes } => {
                 self.write_page(group, number, &bytes)?;
                 self.shared.page_backlog.remove(bytes.len());
@@ -86,9 +87,9 @@ impl Files {
             DiskJob::ForgetExpired(range, horizon) => {
                 self.shared.history.forget(range, horizon.0.into(), checkpoints.ages())?
             }
-            DiskJob::ReadExpired { group, range, expiries, max_rows } => {
+            DiskJob::ReadExpired { group, range, expiries, authors, max_rows } => {
                 let widened = expiries.start.0.into()..expiries.end.0.into();
-                let (range, rows) = self.shared.history.scan_part(range, widened, max_rows)?;
+                let (range, rows) = self.shared.history.scan_part(range, widened, &authors, max_rows)?;
                 let rows = rows.iter().map(|row| (row.id(), row.record())).collect();
                 on_done(DiskDone::ExpiredRead(ExpiredRows { group, range, expiries, rows }));
             }
@@ -120,7 +121,13 @@ impl Files {
 
     fn read_history(&self, checkpoint: &CheckpointFile, from: PaymentId) -> Result<(Piece, Option<Cursor>)> {
         let (range, expiries) = (checkpoint.header().range, checkpoint.header().horizon.0.into()..ANY_EXPIRY);
-        let rows = self.shared.history.scan(range, from, expiries, ROWS_PER_PIECE + 1)?;
+        let rows = self.shared.history.scan(
+            range,
+            from,
+            expiries,
+            &checkpoint.header().authors,
+            ROWS_PER_PIECE + 1,
+        )?;
         let next = rows.get(ROWS_PER_PIECE).map(|row| Cursor::History(row.id()));
         let rows = rows.iter().take(ROWS_PER_PIECE).map(|row| (row.id(), row.record()));
         Ok((Piece::History(rows.collect()), next))

@@ -56,7 +56,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "horizon: sealed in parts",
     "incarnations: an envelope of another start dropped",
     "ledger: floor raised",
-    "ledger: history ahead of the coins ignored",
+    "history: a row of another state ignored",
     "marks: a disk that proved current did without them",
     "marks: a rejoin waited for the archive",
     "move: a replica destroyed",

@@ -9,11 +9,11 @@ use super::*;
 struct NoHistory;
 
 impl History for NoHistory {
-    fn get(&self, _: &PaymentId) -> Option<HistoryRecord> {
+    fn get(&self, _: &PaymentId, _: &Authors) -> Option<HistoryRecord> {
         None
     }
 
-    fn insert(&self, _: PaymentId, _: HistoryRecord) {}
+    fn insert(&self, _: Author, _: PaymentId, _: HistoryRecord) {}
 }
 
 const TICKET: Ticket = Ticket { time_us: 1, validator: 1 };

@@ -50,5 +50,6 @@ impl<H> ShardState<H> {
         assert!(to <= self.first_open_expiry(), "the horizon must not pass the ledger time");
         reached("horizon: raised");
         self.totals.horizon = self.totals.horizon.max(to);
+        self.authors.forget_below(self.totals.horizon);
     }
 }

@@ -8,6 +8,7 @@ use tollgate_ledger::{
     Write,
 };
 use tollgate_multiraft::StateMachine;
+use tollgate_multiraft::disk::Author;
 use tollgate_payment::{Input, LedgerId, Payment, RetryReason};
 use tollgate_topology::{IdRange, Timestamp};
 
@@ -61,6 +62,7 @@ fn replay(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
 fn restart(leader: &mut TestLeader) {
     let range = leader.shard.state().range();
     let mut shard = Shard::new(range, TAG_KEY, leader.history.clone(), LedgerTuning::default());
+    shard.open_history(leader.shard.authors(), Author(leader.log.len() as u64));
     leader.shard.begin_capture();
     while let Some(piece) = leader.shard.capture_piece(1 << 20) {
         shard.restore_piece(&piece);

@@ -9,14 +9,16 @@ use tollgate_ledger::{
 };
 use tollgate_multiraft::Release;
 use tollgate_multiraft::StateMachine;
-use tollgate_multiraft::disk::{History, HistoryRecord};
+use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, IdRange, NodeId, Timestamp};
 
 pub const TAG_KEY: TagKey = TagKey([7; 16]);
 
+type Rows = BTreeMap<PaymentId, Vec<(Author, HistoryRecord)>>;
+
 #[derive(Clone, Default)]
-pub struct MemoryHistory(Rc<RefCell<BTreeMap<PaymentId, HistoryRecord>>>, Rc<Cell<usize>>);
+pub struct MemoryHistory(Rc<RefCell<Rows>>, Rc<Cell<usize>>);
 
 impl MemoryHistory {
     /// The number of look-ups since the last call. Judging an input whose coin is absent takes one look-up.
@@ -26,13 +28,18 @@ impl MemoryHistory {
 }
 
 impl History for MemoryHistory {
-    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+    fn get(&self, payment: &PaymentId, authors: &Authors) -> Option<HistoryRecord> {
         self.1.update(|lookups| lookups + 1);
-        self.0.borrow().get(payment).copied()
+        self.0
+            .borrow()
+            .get(payment)?
+            .iter()
+            .find(|(author, record)| authors.count(*author, *record))
+            .map(|it| it.1)
     }
 
-    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
-        self.0.borrow_mut().insert(payment, record);
+    fn insert(&self, author: Author, payment: PaymentId, record: HistoryRecord) {
+        self.0.borrow_mut().entry(payment).or_default().push((author, record));
     }
 }
 

@@ -1,5 +1,5 @@
 //! Freeing the history that no replica needs: that of ranges which have left, and that below the horizons.
-//! And keeping two forks from sharing it.
+//! And keeping two forks from holding one range.
 
 use tollgate_payment::Expiry;
 use tollgate_probe::{Bug, planted, reached};
@@ -20,8 +20,8 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Stops replicas whose ranges overlap and whose logs have forked. They share the rows of that range, so each would take
-    /// the other's payments for its own. Ranges overlap only while a source shard lags behind one that was split from it.
+    /// Stops replicas whose ranges overlap and whose logs have forked. One of them has entries that its group has lost, and the
+    /// lane must not serve one range from two histories. Ranges overlap only while a source shard lags behind one that was split from it.
     pub(super) fn stop_overlapping_forks(&mut self) {
         let shards = self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
         let mut states = shards.filter_map(|replica| Some((replica, replica.state()?)));

@@ -14,7 +14,7 @@ use tollgate_topology::{GroupId, IdRange, NodeId, Now, ReplicaId};
 use super::checkpoint::pace;
 use super::{AppliedState, CheckpointJob, Replica, SavedReplica, Unsynced, start_raft};
 use crate::StateMachine;
-use crate::disk::{CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
+use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::message::Payload;
@@ -30,6 +30,8 @@ pub(crate) struct Fetch<M> {
     sender: ReplicaId,
     pub header: CheckpointHeader,
     machine: M,
+    /// Its rows are stored under this author, so they count for no state but the one that it brings.
+    author: Author,
     token: u64,
     pub bytes: u64,
     /// When the last piece arrived, or would have at the limited rate. The next is not asked for any sooner.
@@ -62,11 +64,20 @@ impl AskedPiece {
 }
 
 impl<M> Fetch<M> {
-    fn new(sender: ReplicaId, header: CheckpointHeader, machine: M, token: u64, now: Now) -> Self {
+    fn new(
+        sender: ReplicaId,
+        mut header: CheckpointHeader,
+        machine: M,
+        author: Author,
+        token: u64,
+        now: Now,
+    ) -> Self {
+        header.authors = header.authors.copied_by(author);
         Self {
             sender,
             header,
             machine,
+            author,
             token,
             bytes: 0,
             last_piece: now,
@@ -147,8 +158,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
-        io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
-        self.job.begin(CheckpointJob::Fetching(Fetch::new(sender, header, machine, io.token(), io.now)));
+        let fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
+        io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
+        self.job.begin(CheckpointJob::Fetching(fetch));
     }
 
     /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.
@@ -256,7 +268,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !matches!(cursor, Cursor::Page(_)) {
             fetch.next = next;
         }
-        io.disk.submit(DiskJob::WritePiece { group: self.group, piece, token: fetch.token });
+        let (group, token) = (self.group, fetch.token);
+        io.disk.submit(match piece {
+            Piece::History(rows) => DiskJob::WriteRows { group, author: fetch.author, rows, token },
+            piece => DiskJob::WritePiece { group, piece, token },
+        });
     }
 
     pub(super) fn fetched_piece_written(&mut self, io: &HostContext<D>, token: u64) {
@@ -293,7 +309,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             "snapshot: initialized a replica"
         });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
-        self.reset_to(io, AppliedState::restored(machine, &header), Some(header));
+        let state = AppliedState::restored(machine, &header, io.new_author());
+        self.reset_to(io, state, Some(header));
     }
 
     /// Starts Raft on committed state, with an empty log. The term and the vote stay.
@@ -353,9 +370,10 @@ mod tests {
             lineage: crate::disk::Lineage::starting_at(Position::default()),
             open_split: None,
             horizon: Expiry(0),
+            authors: Default::default(),
             pages: 0..0,
         };
-        let (mut fetch, first) = (Fetch::new(sender, header, (), 0, Now::ZERO), Cursor::State(0));
+        let (mut fetch, first) = (Fetch::new(sender, header, (), Author(0), 0, Now::ZERO), Cursor::State(0));
         fetch.asked.push(AskedPiece::new(first, Now::ZERO));
         assert!(fetch.awaits(sender, 9, first));
         assert!(!fetch.awaits(other, 9, first));

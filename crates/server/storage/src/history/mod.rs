@@ -1,7 +1,7 @@
 //! The history of accepted payments: recent rows in each lane's memory, and the rest in sorted runs on disk.
 //!
-//! Rows have a fixed size and never change, so there are no versions, and it does not matter which run a row is
-//! found in. There is no write-ahead log, since replaying the Raft log inserts again whatever a crash loses. A
+//! Rows have a fixed size and never change. An ID may have one for each author, and a read says which authors count,
+//! so it does not matter which run a row is found in. There is no write-ahead log, since replaying the Raft log inserts again whatever a crash loses. A
 //! look-up never waits for a sync.
 //!
 //! A run holds rows of one *group*: the IDs that expire in about one minute. A look-up consults only its ID's group,
@@ -32,6 +32,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
+use tollgate_multiraft::disk::Authors;
 use tollgate_payment::PaymentId;
 use tollgate_topology::{FineRange, GroupId, IdRange};
 
@@ -137,8 +138,8 @@ impl HistoryStore {
         self.edition.load(SeqCst)
     }
 
-    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
-        self.runs.read().get(key)
+    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
+        self.runs.read().get(key, authors)
     }
 
     /// The first `limit` rows of `range` from the ID `from` on that expire in `expiries`, ascending.
@@ -147,10 +148,11 @@ impl HistoryStore {
         range: IdRange,
         from: PaymentId,
         expiries: Range<u64>,
+        authors: &Authors,
         limit: usize,
     ) -> Result<Vec<HistoryRow>> {
         let (mut rows, ids) = (Vec::new(), (key(&from).max(lowest_key(range)), FineRange::from(range).last));
-        self.runs.read().scan(ids, expiries, |row| {
+        self.runs.read().scan(ids, expiries, authors, |row| {
             rows.push(row);
             if rows.len() < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -163,10 +165,11 @@ impl HistoryStore {
         &self,
         mut range: FineRange,
         expiries: Range<u64>,
+        authors: &Authors,
         limit: usize,
     ) -> Result<(FineRange, Vec<HistoryRow>)> {
         let mut rows: Vec<HistoryRow> = Vec::new();
-        self.runs.read().scan((lowest_key(range), range.last), expiries, |next| {
+        self.runs.read().scan((lowest_key(range), range.last), expiries, authors, |next| {
             if rows.len() >= limit && rows.last().is_some_and(|row| row.key[0] < next.key[0]) {
                 range.last = next.key[0] - 1;
                 return ControlFlow::Break(());

@@ -7,6 +7,7 @@ use std::{collections::VecDeque, hash::BuildHasher, mem, sync::Arc};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use parking_lot::Mutex;
+use tollgate_multiraft::disk::Authors;
 
 use super::row::{HistoryKey, HistoryRow, expiry, group_of};
 use crate::failure::Result;
@@ -40,8 +41,9 @@ impl Buffer {
         }
     }
 
-    fn get(&self, hash: u64, key: HistoryKey) -> Option<HistoryRow> {
-        self.index.find(hash, |&at| self.rows[at as usize].key == key).map(|&at| self.rows[at as usize])
+    fn get(&self, hash: u64, key: HistoryKey, authors: &Authors) -> Option<HistoryRow> {
+        let mut rows = self.index.iter_hash(hash).map(|&at| self.rows[at as usize]);
+        rows.find(|row| row.key == key && row.counts_for(authors))
     }
 }
 
@@ -55,7 +57,7 @@ impl Frozen {
         let buffer = self.0.lock().front().cloned().expect("there is one flush for each freeze");
         let mut rows = buffer.rows.clone();
         rows.sort_unstable_by_key(|row| (group_of(expiry(row.key)), *row));
-        rows.dedup_by_key(|row| row.key);
+        rows.dedup();
         store(&rows)?;
         self.0.lock().pop_front();
         Ok(())
@@ -76,12 +78,12 @@ impl Recent {
         Self { hasher: DefaultHashBuilder::default(), active, frozen: Arc::default(), max_rows }
     }
 
-    pub fn get(&mut self, key: HistoryKey) -> Option<HistoryRow> {
+    pub fn get(&mut self, key: HistoryKey, authors: &Authors) -> Option<HistoryRow> {
         self.active.index_all(&self.hasher);
         let hash = self.hasher.hash_one(key);
         self.active
-            .get(hash, key)
-            .or_else(|| self.frozen.0.lock().iter().find_map(|buffer| buffer.get(hash, key)))
+            .get(hash, key, authors)
+            .or_else(|| self.frozen.0.lock().iter().find_map(|buffer| buffer.get(hash, key, authors)))
     }
 
     /// Returns whether the buffer is now full, and must be frozen.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tollgate_multiraft::disk::HistoryRecord;
+use tollgate_multiraft::disk::{Author, Authors, HistoryRecord};
 use tollgate_payment::PaymentId;
 use tollgate_topology::FineRange;
 
@@ -50,14 +50,15 @@ pub struct HistoryRow {
     pub key: HistoryKey,
     /// The serial in the upper 48 bits, and the number of outputs in the rest.
     record: u64,
+    author: Author,
 }
 
 impl HistoryRow {
-    pub const BYTES: usize = 40;
+    pub const BYTES: usize = 48;
 
-    pub fn new(id: &PaymentId, HistoryRecord { serial, outputs }: HistoryRecord) -> Self {
+    pub fn new(author: Author, id: &PaymentId, HistoryRecord { serial, outputs }: HistoryRecord) -> Self {
         assert!(serial >> 48 == 0, "serial {serial} does not fit in a row");
-        Self { key: key(id), record: serial << 16 | u64::from(outputs) }
+        Self { key: key(id), record: serial << 16 | u64::from(outputs), author }
     }
 
     pub fn id(&self) -> PaymentId {
@@ -68,14 +69,22 @@ impl HistoryRow {
         HistoryRecord { serial: self.record >> 16, outputs: self.record as u16 }
     }
 
+    pub fn counts_for(&self, authors: &Authors) -> bool {
+        authors.count(self.author, self.record())
+    }
+
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let [a, b, c, d] = self.key;
-        [a, b, c, d, self.record].map(u64::to_be_bytes).as_flattened().try_into().expect("five words")
+        [a, b, c, d, self.record, self.author.0]
+            .map(u64::to_be_bytes)
+            .as_flattened()
+            .try_into()
+            .expect("six words")
     }
 
     pub fn from_bytes(bytes: &[u8; Self::BYTES]) -> Self {
         let (words, _) = bytes.as_chunks();
-        let [key @ .., record]: [u64; 5] = std::array::from_fn(|at| u64::from_be_bytes(words[at]));
-        Self { key, record }
+        let [key @ .., record, author]: [u64; 6] = std::array::from_fn(|at| u64::from_be_bytes(words[at]));
+        Self { key, record, author: Author(author) }
     }
 }

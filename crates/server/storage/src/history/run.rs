@@ -1,7 +1,7 @@
 //! A run (an SSTable): sorted rows of one group in a sealed file, with one frame for each block of rows.
 //!
 //! The filter and the first ID of each block stay in memory, at 2.25 bytes a row. So a miss almost never
-//! reads, and a hit reads one block. The operating system's page cache is the only cache.
+//! reads, and a hit nearly always reads one block. The operating system's page cache is the only cache.
 
 use std::{
     ops::Range,
@@ -9,6 +9,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_multiraft::disk::Authors;
 use tollgate_topology::IdRange;
 
 use super::{
@@ -109,14 +110,20 @@ impl Run {
         self.summary.expiries.contains(&expiry(key)) && self.summary.filter.may_have(key)
     }
 
-    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
-        let reader = self.read_from(key)?;
-        Ok(reader.peek().filter(|row| row.key == key))
+    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
+        let mut reader = self.read_from(key)?;
+        while let Some(row) = reader.next_row()?.filter(|row| row.key == key) {
+            if row.counts_for(authors) {
+                return Ok(Some(row));
+            }
+        }
+        Ok(None)
     }
 
     /// A reader whose next row is the first with this key or a higher one.
     pub fn read_from(&self, key: HistoryKey) -> Result<RunReader<'_>> {
-        let number = self.summary.first_keys.partition_point(|&first| first <= key).saturating_sub(1) as u64;
+        // A key has a row for each author, so one that begins a block may also end the block before.
+        let number = self.summary.first_keys.partition_point(|&first| first < key).saturating_sub(1) as u64;
         let block = self.block(number)?;
         let at = block.as_chunks().0.partition_point(|row| HistoryRow::from_bytes(row).key < key);
         Ok(RunReader { run: self, number, block, at })

@@ -8,6 +8,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_multiraft::disk::Authors;
 use tollgate_topology::IdRange;
 
 use super::{
@@ -63,21 +64,22 @@ impl Runs {
         self.groups[group_of(old.expiries().start)].retain(|run| !Arc::ptr_eq(old, run));
     }
 
-    pub fn get(&self, key: HistoryKey) -> Result<Option<HistoryRow>> {
+    pub fn get(&self, key: HistoryKey, authors: &Authors) -> Result<Option<HistoryRow>> {
         for run in self.groups[group_of(expiry(key))].iter().filter(|run| run.may_have(key)) {
-            if let Some(row) = run.get(key)?.filter(|row| self.counts(run, row)) {
+            if let Some(row) = run.get(key, authors)?.filter(|row| self.is_kept(run, row)) {
                 return Ok(Some(row));
             }
         }
         Ok(None)
     }
 
-    /// Passes the rows from `from` on that expire in `expiries` to `each`, ascending and once each, until the first
-    /// eight bytes of their IDs pass `last` or `each` breaks off.
+    /// Passes the rows from `from` on that expire in `expiries` and count for `authors` to `each`, ascending and once each,
+    /// until the first eight bytes of their IDs pass `last` or `each` breaks off.
     pub fn scan(
         &self,
         (from, last): (HistoryKey, u64),
         expiries: Range<u64>,
+        authors: &Authors,
         mut each: impl FnMut(HistoryRow) -> ControlFlow<()>,
     ) -> Result<()> {
         let overlaps =
@@ -98,7 +100,8 @@ impl Runs {
                 Some(next) => *head = Reverse((next, source)),
                 None => drop(PeekMut::pop(head)),
             }
-            if previous != Some(row.key) && expiries.contains(&expiry(row.key)) && self.counts(run, &row) {
+            let is_wanted = expiries.contains(&expiry(row.key)) && row.counts_for(authors);
+            if is_wanted && previous != Some(row.key) && self.is_kept(run, &row) {
                 previous = Some(row.key);
                 if each(row).is_break() {
                     break;
@@ -131,12 +134,12 @@ impl Runs {
             for part in self.remembered(run, IdRange::ALL, run.expiries().end - 1) {
                 let mut reader = run.read_from(lowest_key(part))?;
                 while let Some(row) = reader.next_row()?.filter(|row| prefix(row.key) <= part.last) {
-                    rows.extend(self.counts(run, &row).then_some(row));
+                    rows.extend(self.is_kept(run, &row).then_some(row));
                 }
             }
         }
         rows.sort();
-        rows.dedup_by_key(|row| row.key);
+        rows.dedup();
         Ok(rows)
     }
 
@@ -162,7 +165,7 @@ impl Runs {
         left
     }
 
-    fn counts(&self, run: &Run, row: &HistoryRow) -> bool {
+    fn is_kept(&self, run: &Run, row: &HistoryRow) -> bool {
         !self
             .forgotten_in(run)
             .any(|it| it.range.contains_prefix(prefix(row.key)) && expiry(row.key) < it.below)

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc};
 
 use tollgate_archive_rules::StreamCursor;
 use tollgate_ledger::{ShardState, TagKey, Write};
-use tollgate_multiraft::disk::{History, HistoryRecord};
+use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{Expiry, LedgerId, PaymentId};
 use tollgate_topology::IdRange;
 
@@ -12,11 +12,11 @@ use tollgate_topology::IdRange;
 pub struct ModelHistory(Rc<RefCell<BTreeMap<PaymentId, (u64, u16)>>>);
 
 impl History for ModelHistory {
-    fn get(&self, payment: &PaymentId) -> Option<HistoryRecord> {
+    fn get(&self, payment: &PaymentId, _: &Authors) -> Option<HistoryRecord> {
         self.0.borrow().get(payment).map(|&(serial, outputs)| HistoryRecord { serial, outputs })
     }
 
-    fn insert(&self, payment: PaymentId, record: HistoryRecord) {
+    fn insert(&self, _: Author, payment: PaymentId, record: HistoryRecord) {
         self.0.borrow_mut().insert(payment, (record.serial, record.outputs));
     }
 }

@@ -12,7 +12,7 @@ use tollgate_topology::{
     ChangeKind, GroupChange, GroupId, IdRange, Incarnation, Marks, Membership, NodeId, Now, Route, Slowness,
 };
 
-use crate::words::Words;
+use crate::paying::PayingWords;
 
 pub const SHARD: GroupId = GroupId::shard(0, 0);
 /// The new shard of a split at `n`.
@@ -61,7 +61,7 @@ pub struct Process {
     pub past: Snapshot,
     now: Now,
     pub disk: SimDisk,
-    pub host: MultiRaft<Words, SimDisk>,
+    pub host: MultiRaft<PayingWords, SimDisk>,
     pub is_paused: bool,
     is_disk_hung: bool,
     mark_reads: Vec<NodeId>,
@@ -77,14 +77,15 @@ impl Process {
             (Membership::founding((1..=snapshot.founders).map(NodeId)), Some(NodeId(1)));
         let route = Route { group: SHARD, range: IdRange::ALL, membership, term: 1, leader };
         let founding = (snapshot.node.0 <= snapshot.founders)
-            .then(|| FoundingGroup { route, machine: Words::default() });
+            .then(|| FoundingGroup { route, machine: PayingWords::new(IdRange::ALL, disk.clone()) });
+        let history = disk.clone();
         let host = MultiRaft::start(
             Now::ZERO,
             (snapshot.node, Incarnation(snapshot.incarnation)),
             ReplicaTuning::default(),
             snapshot.incarnation,
             disk.clone(),
-            (founding.into_iter().collect(), |_, _| Words::default()),
+            (founding.into_iter().collect(), move |_, range| PayingWords::new(range, history.clone())),
             Replay::run_in_turn,
         );
         let past = Snapshot { inputs: Vec::new(), ..snapshot };

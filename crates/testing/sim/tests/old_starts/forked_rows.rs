@@ -1,24 +1,20 @@
 //! A node has one history of payments for all its shards, and the rows that a losing fork has put there must never count.
+//!
+//! The [payments](crate::paying) of `peach` are lost in each script.
 
-use tollgate_known_bug::known_bug;
-use tollgate_multiraft::disk::{History, HistoryRecord};
-use tollgate_payment::PaymentId;
-use tollgate_sim::SimRng;
+use tollgate_ledger::{Read, ShardReply};
+use tollgate_sim::{DiskImage, SimRng};
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
+use crate::paying::payments_of;
 use crate::releasing::release_beside_a_clone;
 use crate::words::prefix;
 
-/// Words have no rows, so the scripts write the one that a shard would write when it applied `pear`.
-const PEAR: PaymentId = PaymentId([b'p'; 32]);
-const ROW: HistoryRecord = HistoryRecord { serial: 1, outputs: 1 };
-const ROW_COUNTS: &str = "c follows the true history with a row of the other";
-
-/// The process that `c` follows commits `pear` with it, and is then gone.
-fn commit_pear(cluster: &mut Cluster, loser: Name) {
-    cluster.at(loser).take(Input::Write(SHARD, "pear".into()));
-    cluster.run_until("a second history", |it| it.holds("c", SHARD, "pear"));
+/// The process that `c` follows commits `peach` with it, and is then gone.
+fn commit_peach(cluster: &mut Cluster, loser: Name) {
+    cluster.at(loser).take(Input::Write(SHARD, "peach".into()));
+    cluster.run_until("a second history", |it| it.holds("c", SHARD, "peach"));
     cluster.processes.remove(loser);
 }
 
@@ -32,7 +28,7 @@ fn fork_within_a_term() -> Cluster {
     cluster.run_until("apple to be released", |it| it.is_released(SHARD, "apple"));
     cluster.at("c").is_paused = false;
     cluster.processes.insert("a2", clone);
-    commit_pear(&mut cluster, "a2");
+    commit_peach(&mut cluster, "a2");
     cluster
 }
 
@@ -47,18 +43,10 @@ fn assert_c_stays_out_of_a_new_shard(mut cluster: Cluster) -> Cluster {
     cluster
 }
 
-fn assert_the_row_does_not_count(mut cluster: Cluster) {
-    cluster.links = None;
-    cluster.commit(SHARD, "berry");
-    cluster.run(10.0);
-    let has_row = cluster.at("c").disk.get(&PEAR).is_some();
-    assert!(!(has_row && cluster.holds("c", SHARD, "berry")), "{ROW_COUNTS}");
-}
-
 #[test]
 fn a_node_that_has_applied_a_losing_history_serves_no_shard_that_the_winner_split_off() {
     let mut cluster = release_beside_a_clone();
-    commit_pear(&mut cluster, "a");
+    commit_peach(&mut cluster, "a");
     assert_c_stays_out_of_a_new_shard(cluster);
 }
 
@@ -70,34 +58,145 @@ fn a_node_that_has_applied_a_fork_within_a_term_serves_no_new_shard_even_after_a
     assert!(!cluster.holds("c", UPPER, "quince"), "a restart has let c serve the new shard");
 }
 
-/// The disk does not know that `pear` was committed, so the true leader replaces it like any other tail.
+fn rows_of_peach(cluster: &Cluster, name: Name) -> usize {
+    let drive = cluster.processes[name].disk.drive.borrow();
+    payments_of("peach").iter().filter(|payment| drive.recorded().any(|id| *id == payment.id())).count()
+}
+
+/// The payments of the word that the process says are accepted, by their numbers.
+fn accepted(cluster: &Cluster, name: Name, word: &str) -> Vec<usize> {
+    let ledger = &cluster.processes[name].host.machine(SHARD).unwrap().ledger;
+    let statuses = payments_of(word).into_iter().map(|it| ledger.read(&Read::Status(it.id())));
+    statuses.enumerate().filter(|(_, status)| *status == ShardReply::Accepted).map(|it| it.0).collect()
+}
+
+/// The true history spends the coin for `melon`, and passes the serials of `peach`. Then clients send `peach` again.
+fn assert_peach_is_lost_to(mut cluster: Cluster, name: Name) {
+    cluster.links = None;
+    ["melon", "olive"].into_iter().for_each(|word| cluster.commit(SHARD, word));
+    cluster.run_until("the true history to arrive", |it| it.holds(name, SHARD, "olive"));
+    let assert_statuses = |cluster: &Cluster| {
+        assert_eq!(accepted(cluster, name, "melon").len(), payments_of("melon").len());
+        let lost = accepted(cluster, name, "peach");
+        assert!(!lost.contains(&0), "{name} says that two payments have spent one coin");
+        assert!(lost.is_empty(), "{name} says `accepted` of payments that its history lacks");
+    };
+    assert_statuses(&cluster);
+    cluster.run(3.0);
+    cluster.restart(name);
+    // Some scripts have lost `a` for good.
+    cluster.at(name).take(Input::Vouch);
+    cluster.run_until("the restart to end", |it| it.holds(name, SHARD, "olive"));
+    assert_statuses(&cluster);
+
+    cluster.commit(SHARD, "peach");
+    cluster.run_until("peach to arrive", |it| it.holds(name, SHARD, "peach"));
+    let audit = |name| cluster.processes[name].host.machine(SHARD).unwrap().ledger.audit();
+    assert_eq!(audit(name), audit("b"), "{name} has taken new payments for repeated ones");
+    assert_eq!(accepted(&cluster, name, "peach"), Vec::from_iter(1..payments_of("peach").len()));
+}
+
+/// Takes the leader to a checkpoint, after which a replica that is cut off needs a snapshot.
+fn truncate_the_log(cluster: &mut Cluster) {
+    cluster.run(61.0);
+    (0..24).for_each(|_| cluster.commit(SHARD, &"b".repeat(4 << 20)));
+    cluster.run(5.0);
+}
+
+/// `a` is gone, and `b` goes back to its backup.
+fn accept_the_loss(cluster: &mut Cluster, backup_of_b: DiskImage) {
+    cluster.processes.remove("a");
+    cluster.in_flight.clear();
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", backup_of_b);
+    cluster.run(1.0);
+    cluster.at("b").take(Input::AcceptLoss);
+    cluster.run(15.0);
+}
+
+/// The disk does not know that `peach` was committed, so the true leader replaces it like any other tail.
 #[test]
-fn a_row_of_a_losing_history_does_not_outlive_its_entry_in_a_crash() {
-    known_bug("rows-of-a-lost-history", ROW_COUNTS, || {
+fn a_row_of_a_losing_history_does_not_count_after_a_crash() {
+    let crashed = (0..100).map(|seed| {
         let mut cluster = release_beside_a_clone();
-        commit_pear(&mut cluster, "a");
+        commit_peach(&mut cluster, "a");
         cluster.run(0.1);
-        let disk = cluster.at("c").disk.clone();
-        let keeps_the_row = |seed| {
-            disk.insert(PEAR, ROW);
-            disk.drive.borrow_mut().crash(&mut SimRng::new(seed));
-            disk.get(&PEAR).is_some()
-        };
-        assert!((0..100).any(keeps_the_row), "the script needs a crash that keeps the row");
-        cluster.restart("c");
-        assert_the_row_does_not_count(cluster);
+        cluster.at("c").disk.drive.borrow_mut().crash(&mut SimRng::new(seed));
+        cluster
     });
+    let mut keeping_rows = crashed.filter(|it| rows_of_peach(it, "c") == payments_of("peach").len());
+    let mut cluster = keeping_rows.next().expect("the script needs a crash that keeps the rows");
+    cluster.restart("c");
+    assert_peach_is_lost_to(cluster, "c");
 }
 
 /// The true leader has truncated the entries by whose hashes `c` would have noticed the fork.
 #[test]
-fn a_row_of_a_fork_within_a_term_does_not_outlive_a_snapshot() {
-    known_bug("rows-of-a-lost-history", ROW_COUNTS, || {
-        let mut cluster = fork_within_a_term();
-        cluster.at("c").disk.insert(PEAR, ROW);
-        cluster.run(61.0);
-        (0..24).for_each(|_| cluster.commit(SHARD, &"b".repeat(4 << 20)));
-        cluster.run(5.0);
-        assert_the_row_does_not_count(cluster);
-    });
+fn a_row_of_a_fork_within_a_term_does_not_count_after_a_snapshot() {
+    let mut cluster = fork_within_a_term();
+    truncate_the_log(&mut cluster);
+    assert_peach_is_lost_to(cluster, "c");
+}
+
+#[test]
+fn a_row_of_an_abandoned_snapshot_does_not_count_after_an_accepted_loss() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "peach");
+    truncate_the_log(&mut cluster);
+    cluster.links = None;
+    cluster.run_until("rows to arrive", |it| rows_of_peach(it, "c") > 0);
+    accept_the_loss(&mut cluster, backup);
+    assert_peach_is_lost_to(cluster, "c");
+}
+
+#[test]
+fn a_row_that_is_newer_than_its_snapshot_does_not_count_after_an_accepted_loss() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.link_only(&[("a", "b")]);
+    truncate_the_log(&mut cluster);
+    let backup = cluster.image("b");
+    cluster.commit(SHARD, "peach");
+    cluster.links = None;
+    cluster.run_until("a snapshot", |it| it.processes["c"].host.machine(SHARD).unwrap().was_loaded);
+    accept_the_loss(&mut cluster, backup);
+    assert_peach_is_lost_to(cluster, "c");
+}
+
+/// Its rows are sound, and its checkpoint is not.
+#[test]
+fn a_row_of_a_dropped_replica_does_not_count_for_its_next_state() {
+    let mut cluster = release_beside_a_clone();
+    commit_peach(&mut cluster, "a");
+    cluster.at("c").disk.drive.borrow_mut().sync_history();
+    cluster.at("c").disk.drive.borrow_mut().drop_replica(SHARD, false);
+    cluster.restart("c");
+    assert!(rows_of_peach(&cluster, "c") > 0, "the script needs the rows to stay");
+    assert_peach_is_lost_to(cluster, "c");
+}
+
+/// The outage keeps `d` from being promoted. After the loss the move is undone, and `d` hears of that only as it is added again.
+#[test]
+fn a_row_of_a_deleted_learner_does_not_count_for_its_successor() {
+    let members = |it: &Cluster| it.status("b").route.unwrap().membership;
+    let move_to_d = ChangeKind::Move { from: Some(node("a")), to: node("d") };
+    let mut cluster = Cluster::form(&["a", "b", "c", "d"]);
+    cluster.send_order(SHARD, move_to_d);
+    cluster.run_until("a learner", |it| members(it).learner().is_some());
+    cluster.is_archive_down = true;
+    cluster.run(3.0);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b"), ("a", "d")]);
+    cluster.commit(SHARD, "peach");
+    assert!(cluster.holds("d", SHARD, "peach"), "the script needs the learner to apply peach");
+
+    cluster.is_archive_down = false;
+    accept_the_loss(&mut cluster, backup);
+    cluster.run(60.0);
+    assert!(members(&cluster).learner().is_none(), "the script needs the move to be undone");
+    cluster.links = None;
+    cluster.order(SHARD, move_to_d);
+    assert!(rows_of_peach(&cluster, "d") > 0, "the script needs the rows to stay");
+    assert_peach_is_lost_to(cluster, "d");
 }

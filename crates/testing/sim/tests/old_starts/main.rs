@@ -9,6 +9,7 @@ mod four_voters;
 mod new_starts;
 mod old_disks;
 mod outages;
+mod paying;
 mod releasing;
 mod reverted;
 mod revived_routes;
