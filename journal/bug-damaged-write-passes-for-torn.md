@@ -1,16 +1,42 @@
-# After a power cut, a last write that is damaged in both places passes for a torn one
+# After a power cut, a last write that was damaged in both places passed for a torn one
 
-- **Outcome:** Not reached.
-- **Test:** In `tollgate-storage`, `a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_for_a_torn_one`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If a power cut is followed by damage to both the log's last write and its copy, the node starts without that write and counts no doubt. It is then like a disk that is one write too old, and may have forgotten a vote or an acknowledged entry.
+- **Outcome:** Fixed.
+- **Test:** In `tollgate-storage`, `a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_for_a_torn_one` and `a_last_write_that_is_damaged_in_both_places_keeps_its_vote_or_after_a_power_cut_leaves_a_doubt`.
+  `a_write_that_a_power_cut_tears_in_both_places_leaves_no_doubt` guards the other side.
+- **Cost:** Storage format 15. A copy is 3% longer, and at least 1 KiB. A write has no further sync, unless its copy is the first to outgrow its file, which starts at 128 KiB and at least doubles.
+  A node that loses the *older* copy whole now counts a doubt although it has lost nothing, since it cannot know which copy that was.
+
+## How it showed
+
+The node started without an acknowledged write, and counted no doubt. It had forgotten a vote, and would have taken an ordinary vouch.
 
 ## The cause
 
-A write is acknowledged once the log and the copy are synced. The file `synced` is not synced with them, so a power cut may set it back. If both places are then damaged, the disk holds just what a cut in the middle of that write could have left.
-No start can tell the two apart from these files.
+A write is acknowledged once the log and the copy are synced. The file `synced` is not synced with them, so a power cut may set it back. The copy had one checksum, which a tear and damage failed alike, and the start assumed a tear.
 
-## A fix to try
+## The fix
 
-Either sync a third record after those two and before the acknowledgement, which puts a second sync in a row into every write. Or count a doubt whenever the last write is torn in both places.
-An ordinary power cut under load could then put every disk of a shard in doubt, and a stalled shard would need a vouch that accepts a loss. We have built neither.
+A tear and damage do differ. A power cut leaves each sector old or new, while damage leaves it neither. So each sector of a copy now ends with a checksummed stamp, with the number of its write and that write's count of sectors.
+An older stamp among the sectors of the unreadable copy proves that it was never synced, and so never acknowledged. Without that proof, a start whose log lacks the next write counts a doubt.
+The file grows by blank, stamped sectors that are synced before they are used, so that a tear leaves the proof there too.
+
+The burden of proof is on the harmless case. A disk that garbles sectors in a power cut may cause a needless doubt, which only bars an ordinary vouch. A cluster whose nodes all come back needs none.
+
+A disk that reports a sync and later shows the sector's *old* contents leaves no trace, here or in any other design. It is an old disk, which [rejoining](../docs/replication.md#rejoining-after-a-restart) deals with.
+
+## Can a disk that is one write too old give a wrong answer?
+
+Not by itself. Its replicas rejoin through every other voter, cast no vote in the highest term and are fenced at the highest position, so it is like any old disk. But an ordinary vouch excuses the silent voter, who may be the only one
+to know of the forgotten vote or entry. The marks then protect only what they cover, which leaves out the directory's last second and [an entry that took the shortcut](bug-shortcut-forgotten.md). The doubt closes that way, since it bars the vouch.
+
+## Options that lost
+
+We weighed these on paper, and measured none.
+
+- A third sync, or syncing the copy after the log, also tells the two apart. Both put two syncs in a row into every write, which doubles each step of a claim on a slow disk, against a limit of 10 s.
+- A doubt for every write that is unreadable in both places would follow many ordinary power cuts under load.
+
+## Changed tests
+
+- `a_torn_copy_is_not_damage_and_the_copy_before_it_still_counts` tears at the same bytes and still allows no doubt. A copy that lacks only a stamp is whole, so the test then demands the second entry. It used to skip whole copies.
+- `log_end.rs` now reports a doubt as an outcome of its own, where it used to panic. Only the test that [the next entry](bug-two-damaged-files-cost-every-replica.md) names accepts that outcome.

@@ -10,9 +10,9 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::disk::{Disk, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions};
+use tollgate_topology::GroupId;
 
 use crate::harness::{marked::MarkedLog, *};
 
@@ -157,7 +157,7 @@ fn the_very_last_write_keeps_its_vote() {
     }
 }
 
-/// The copy that is left has the older vote. The later one counts if the log still has it, and otherwise nothing does.
+/// The copy that is left has the older vote. The later one is still in the log, or else in `synced`.
 #[test]
 fn an_older_copy_never_brings_back_an_older_vote() {
     for is_last_write_hit in [false, true] {
@@ -169,8 +169,7 @@ fn an_older_copy_never_brings_back_an_older_vote() {
             fs::write(dir.path().join("synced"), &before[0]).unwrap();
         }
         let vote = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().remove(0).state));
-        let expected = if is_last_write_hit { Err(FailureKind::Corrupt) } else { Ok(vec![2]) };
-        assert_eq!(vote.map_err(|failure| failure.kind), expected);
+        assert_eq!(vote, Ok(vec![2]));
     }
 }
 
@@ -246,18 +245,16 @@ fn an_entry_of_a_torn_write_does_not_stand_in_for_a_damaged_one() {
 /// The last write has nothing of the first group, whose vote is still in the log and in the older copy.
 #[test]
 fn a_last_write_that_is_lost_with_its_copy_spares_the_replicas_that_it_did_not_touch() {
-    known_bug("two-damaged-files-cost-every-replica", "the untouched replica is lost too", || {
-        let dir = tempdir().unwrap();
-        let node = open(dir.path()).unwrap();
-        [0, 1].into_iter().for_each(|key| node.host(shard(key)));
-        let before = RECORDS.map(|name| fs::read(dir.path().join(name)).unwrap());
-        node.log(vec![LogWrite::Append(shard(1), vec![entry(1, 1, 1_000)])]).unwrap();
-        drop(node);
-        fs::write(newest_copy(dir.path(), &before), "").unwrap();
-        zero(dir.path(), |bytes| bytes - 1_000..bytes);
-        let vote = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().remove(0).state));
-        assert_eq!(vote, Ok(vec![1]), "the untouched replica is lost too");
-    });
+    let dir = tempdir().unwrap();
+    let node = open(dir.path()).unwrap();
+    [0, 1].into_iter().for_each(|key| node.host(shard(key)));
+    let before = RECORDS.map(|name| fs::read(dir.path().join(name)).unwrap());
+    node.log(vec![LogWrite::Append(shard(1), vec![entry(1, 1, 1_000)])]).unwrap();
+    drop(node);
+    fs::write(newest_copy(dir.path(), &before), "").unwrap();
+    zero(dir.path(), |bytes| bytes - 1_000..bytes);
+    let vote = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().remove(0).state));
+    assert_eq!(vote, Ok(vec![1]), "the untouched replica is lost too");
 }
 
 /// The power cut sets `synced` back. The disk then holds just what a cut in the middle of that write could have left.
@@ -273,7 +270,91 @@ fn a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_f
             .ok()
             .is_none_or(|it| it.disk.stored().unwrap()[0].state == [2] || it.storage.doubts() > 0)
     });
-    known_bug("damaged-write-passes-for-torn", "an older vote passes", || {
-        assert!(is_noticed, "an older vote passes for the latest");
-    });
+    assert!(is_noticed, "an older vote passes for the latest");
+}
+
+/// What a start on a copy of `dir` finds after `harm`: the first group's vote, the dropped replicas, and whether it is in doubt.
+fn start_after(dir: &Path, harm: impl FnOnce(&Path)) -> (u8, Vec<GroupId>, bool) {
+    let copy = tempdir().unwrap();
+    copy_dir(dir, copy.path());
+    harm(copy.path());
+    let start = || {
+        let node = open(copy.path()).unwrap();
+        (node.disk.stored().unwrap()[0].state[0], node.dropped(), node.storage.doubts() > 0)
+    };
+    let found = on_new_thread(start);
+    assert_eq!(on_new_thread(start), found, "a restart has changed it");
+    found
+}
+
+/// Each way to damage the first three sectors of a file, or all of it.
+fn damaged_forms(file: &[u8]) -> Vec<Vec<u8>> {
+    let mut forms = vec![Vec::new(), vec![0; file.len()], file[..file.len().min(1_000) / 2].to_vec()];
+    for part in sectors(file).into_iter().take(3) {
+        let [mut zeroed, mut garbled, mut flipped] = [(); 3].map(|()| file.to_vec());
+        zeroed[part.clone()].fill(0);
+        SmallRng::seed_from_u64(0).fill_bytes(&mut garbled[part.clone()]);
+        flipped[part.start] ^= 1;
+        forms.extend([zeroed, garbled, flipped]);
+    }
+    forms
+}
+
+#[test]
+fn a_last_write_that_is_damaged_in_both_places_keeps_its_vote_or_after_a_power_cut_leaves_a_doubt() {
+    let dir = tempdir().unwrap();
+    let before = vote_last(dir.path(), 1_000);
+    for damaged in damaged_forms(&fs::read(newest_copy(dir.path(), &before)).unwrap()) {
+        let harm = |dir: &Path| {
+            fs::write(newest_copy(dir, &before), &damaged).unwrap();
+            zero(dir, |bytes| bytes - 1_000..bytes);
+        };
+        assert_eq!(start_after(dir.path(), harm), (2, vec![shard(1)], false));
+        // The second is what a cut leaves of `synced` if only its first bytes had reached the disk.
+        let torn = fs::read(dir.path().join("synced")).unwrap()[..100].to_vec();
+        for synced in [&before[0], &torn] {
+            let after_cut = |dir: &Path| (harm(dir), fs::write(dir.join("synced"), synced)).1.unwrap();
+            assert_eq!(start_after(dir.path(), after_cut), (1, vec![], true));
+        }
+    }
+}
+
+#[test]
+fn damage_to_any_two_of_the_files_beside_a_sound_log_costs_no_replica() {
+    let dir = tempdir().unwrap();
+    vote_last(dir.path(), 1_000);
+    let forms = RECORDS.map(|name| damaged_forms(&fs::read(dir.path().join(name)).unwrap()));
+    for (first, second) in [(0, 1), (0, 2), (1, 2)] {
+        for (one, other) in forms[first].iter().zip(&forms[second]) {
+            let (vote, dropped, _) = start_after(dir.path(), |dir| {
+                fs::write(dir.join(RECORDS[first]), one).unwrap();
+                fs::write(dir.join(RECORDS[second]), other).unwrap();
+            });
+            assert_eq!((vote, dropped), (2, vec![]));
+        }
+    }
+}
+
+/// The write is torn in the log, and any of its sectors but not all have reached the copy.
+#[test]
+fn a_write_that_a_power_cut_tears_in_both_places_leaves_no_doubt() {
+    let dir = tempdir().unwrap();
+    let before = vote_last(dir.path(), 2_000);
+    let path = newest_copy(dir.path(), &before);
+    let turn = RECORDS.iter().position(|name| path.ends_with(name)).unwrap();
+    let (old, new) = (&before[turn], fs::read(&path).unwrap());
+    let written = Vec::from_iter(sectors(&new).into_iter().filter(|it| old[it.clone()] != new[it.clone()]));
+    assert!(written.len() > 4);
+    for arrived in 0..(1 << written.len()) - 1 {
+        let mut torn = old.clone();
+        for (_, part) in written.iter().enumerate().filter(|(number, _)| arrived >> number & 1 == 1) {
+            torn[part.clone()].copy_from_slice(&new[part.clone()]);
+        }
+        let found = start_after(dir.path(), |dir| {
+            fs::write(dir.join(RECORDS[turn]), torn).unwrap();
+            fs::write(dir.join("synced"), &before[0]).unwrap();
+            zero(dir, |bytes| bytes - 1_000..bytes);
+        });
+        assert_eq!(found, (1, vec![], false), "{arrived:b}");
+    }
 }

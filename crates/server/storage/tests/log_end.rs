@@ -27,6 +27,8 @@ enum StartOutcome {
     Entries(usize),
     /// It has dropped the replica, and knows that its log went up to this index.
     Dropped(u64),
+    /// It holds this many of the entries, and knows that it may have had more.
+    InDoubt(usize),
 }
 
 /// A log with one entry in each write, as a killed process leaves it.
@@ -107,8 +109,9 @@ impl Log {
             let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
             let count =
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
-            assert_eq!(node.storage.doubts(), 0, "a sound log is in doubt");
-            Ok(StartOutcome::Entries(count.expect("it was never so")))
+            let outcome =
+                if node.storage.doubts() == 0 { StartOutcome::Entries } else { StartOutcome::InDoubt };
+            Ok(outcome(count.expect("it was never so")))
         };
         on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
             assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
@@ -163,7 +166,9 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
             .zip(&log.stages[1].2)
             .skip(1)
             .for_each(|(name, old)| fs::write(copy.path().join(name), old).unwrap());
-        assert_eq!(log.start(copy.path()), StartOutcome::Damage, "at {at}");
+        // The file has two slots with the write's number, and then its outline.
+        let expected = if at < 24 { StartOutcome::Dropped(2) } else { StartOutcome::InDoubt(1) };
+        assert_eq!(log.start(copy.path()), expected, "at {at}");
     }
 }
 
@@ -221,12 +226,13 @@ fn a_torn_copy_is_not_damage_and_the_copy_before_it_still_counts() {
             fs::write(copy.path().join(RECORDS[turn]), &torn).unwrap();
             log.start(copy.path())
         };
-        // The old bytes may happen to complete it.
-        if !torn.starts_with(&after[turn]) {
-            assert_eq!(start_on(log.place(2).end), StartOutcome::Entries(2), "at {at}");
-            assert_eq!(start_on(log.place(2).end - 10), StartOutcome::Entries(1), "at {at}");
-            assert_eq!(start_on(log.place(1).start), StartOutcome::Entries(1), "at {at}");
-        }
+        // It is whole if it lacks nothing but a stamp, which is the last 16 bytes of a sector.
+        let is_whole =
+            (0..after[turn].len()).all(|at| at % 512 >= 496 || torn.get(at) == Some(&after[turn][at]));
+        let kept = StartOutcome::Entries(1 + usize::from(is_whole));
+        assert_eq!(start_on(log.place(2).end), StartOutcome::Entries(2), "at {at}");
+        assert_eq!(start_on(log.place(2).end - 10), kept, "at {at}");
+        assert_eq!(start_on(log.place(1).start), kept, "at {at}");
     }
 }
 

@@ -7,7 +7,8 @@
 //!
 //! - if the copy is whole, it is put back into the log, so it no longer matters what happened there;
 //! - if only the log's is whole, nothing is missing;
-//! - if neither is, the write was never acknowledged, and the previous copy says how far the log must reach.
+//! - if neither is, the previous copy says how far the log must reach. The [stamps](super::sectors) in the unreadable copy show
+//!   whether it is only torn, so that its write was never acknowledged. Without that proof the disk is [in doubt](crate::doubts).
 //!
 //! Two files are used in turn, so that a torn copy does not destroy the previous one.
 //!
@@ -32,7 +33,10 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use parking_lot::Mutex;
 use raft_engine::internals::{EventListener, FileBlockHandle, LogQueue};
 
-use super::format::Value;
+use super::{
+    format::Value,
+    sectors::{self, StampedFile},
+};
 use crate::{
     LAST_WRITES, LOG, dir,
     failure::{At, Result},
@@ -42,7 +46,6 @@ use crate::{
 /// A larger write is not copied, since writing it twice takes longer than a second sync.
 const LARGEST_COPY_BYTES: usize = 1 << 20;
 
-/// In its file it is followed by its CRC-32, and then by the end of any longer copy that the file once held.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct WriteCopy {
     pub number: u64,
@@ -56,12 +59,12 @@ pub struct WriteCopy {
 }
 
 impl WriteCopy {
-    /// `None` if it is torn, or was never written.
-    fn parse(file: &[u8]) -> Option<Self> {
-        let mut rest = file;
+    /// Also returns its length in the `data` of its file. `None` if it is torn or damaged, or was never written.
+    fn parse(data: &[u8]) -> Option<(Self, usize)> {
+        let mut rest = data;
         let copy = Self::deserialize(&mut rest).ok()?;
-        let checksum = crc32fast::hash(&file[..file.len() - rest.len()]);
-        (u32::deserialize(&mut rest).ok()? == checksum).then_some(copy)
+        let length = data.len() - rest.len();
+        sectors::is_whole(data, length).then_some((copy, length))
     }
 
     pub fn outline(&self) -> Option<Vec<Value>> {
@@ -76,6 +79,38 @@ impl WriteCopy {
         let path = log_path(log_dir, self.file);
         let put_back = |log: File| log.write_all_at(&self.bytes, self.offset).and_then(|()| log.sync_data());
         File::options().write(true).open(&path).and_then(put_back).at(&path)
+    }
+}
+
+/// What a start finds in the two files.
+pub struct FoundCopies {
+    files: Vec<Vec<u8>>,
+    /// Those that are whole, each with the number of its file. The newest is last.
+    whole: Vec<(usize, WriteCopy)>,
+}
+
+impl FoundCopies {
+    pub fn read(data_dir: &Path) -> Result<Self> {
+        let (mut files, mut whole) = (Vec::new(), Vec::new());
+        for (turn, path) in LAST_WRITES.map(|name| data_dir.join(name)).iter().enumerate() {
+            files.push(fs::read(path).at(path)?);
+            whole.extend(WriteCopy::parse(&sectors::data_in(&files[turn])).map(|(copy, _)| (turn, copy)));
+        }
+        whole.sort_by_key(|(_, copy)| copy.number);
+        Ok(Self { files, whole })
+    }
+
+    /// The newest is last.
+    pub fn whole(&self) -> impl Iterator<Item = &WriteCopy> {
+        self.whole.iter().map(|(_, copy)| copy)
+    }
+
+    /// Whether a write later than this one may have been acknowledged, for all that these files show.
+    pub fn may_go_beyond(&self, write: u64) -> bool {
+        let Some((turn, newest)) = self.whole.last() else { return true };
+        // The other file can hide only the next write, since the one after that would have replaced this copy.
+        let hides_one = !sectors::has_finished_none_after(&self.files[1 - turn], newest.number);
+        write < newest.number + u64::from(hides_one && self.whole.len() < self.files.len())
     }
 }
 
@@ -100,31 +135,32 @@ enum State {
 }
 
 impl Copies {
-    /// Also returns the newest copy that is whole.
-    pub fn open(data_dir: &Path) -> Result<(Arc<Self>, Option<WriteCopy>)> {
+    /// The files of a `new` log get room for so many bytes, so that they seldom have to grow.
+    pub fn open(data_dir: &Path, new: Option<usize>) -> Result<(Arc<Self>, FoundCopies)> {
         let (log_dir, paths) = (data_dir.join(LOG), LAST_WRITES.map(|name| data_dir.join(name)));
-        let (mut files, mut copies) = (Vec::new(), Vec::new());
-        for (turn, path) in paths.iter().enumerate() {
+        let mut opened = Vec::new();
+        for path in &paths {
             let file = File::options().write(true).create(true).truncate(false).open(path).at(path)?;
             file.sync_data().at(path)?;
-            files.push(file);
-            copies.extend(WriteCopy::parse(&fs::read(path).at(path)?).map(|copy| (turn, copy)));
+            opened.push(file);
         }
         dir::sync(data_dir)?;
-        let newest = copies.into_iter().max_by_key(|(_, copy)| copy.number);
-        let first_turn = newest.as_ref().map_or(1, |(turn, _)| turn + 1);
+        let found = FoundCopies::read(data_dir)?;
+        let (first_turn, newest) = found.whole.last().map_or((1, 0), |(turn, copy)| (turn + 1, copy.number));
+        let mut files = Vec::new();
+        for (turn, file) in opened.into_iter().enumerate() {
+            files.push(StampedFile::new(file, &found.files[turn], newest));
+            new.map_or(Ok(()), |bytes| files[turn].reserve(bytes)).at(&paths[turn])?;
+        }
 
         let ((to_write, waiting), (on_written, written)) = (bounded::<WriteCopy>(1), bounded(1));
         thread::Builder::new().name("log-copy".into()).spawn(move || {
             for (copy, turn) in waiting.into_iter().zip((0..files.len()).cycle().skip(first_turn)) {
-                let mut bytes = encode(&copy);
-                bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-                let synced = files[turn].write_all_at(&bytes, 0).and_then(|()| files[turn].sync_data());
-                let _ = on_written.send(synced.map(|()| bytes.len() as u64).at(&paths[turn]));
+                let _ = on_written.send(files[turn].write(copy.number, encode(&copy)).at(&paths[turn]));
             }
         })?;
         let copies = Self { log_dir, state: Mutex::default(), to_write, written, written_bytes: 0.into() };
-        Ok((Arc::new(copies), newest.map(|(_, copy)| copy)))
+        Ok((Arc::new(copies), found))
     }
 
     /// Asks for a copy of the engine's next write.
@@ -166,18 +202,12 @@ impl EventListener for Copies {
     }
 }
 
-/// The copies that are whole. If one is not, it may have been of a write that was acknowledged.
-pub fn whole(data_dir: &Path) -> Result<Vec<WriteCopy>> {
-    let mut copies = Vec::new();
-    for path in LAST_WRITES.map(|name| data_dir.join(name)) {
-        copies.extend(WriteCopy::parse(&fs::read(&path).at(&path)?));
-    }
-    Ok(copies)
-}
-
-/// How many of a file's bytes are a whole copy. The rest may be of a write that was torn, and that the log never held.
-pub fn whole_bytes(file: &[u8]) -> usize {
-    WriteCopy::parse(file).map_or(0, |copy| encode(&copy).len())
+/// A file's bytes without their stamps, and how many of them are a whole copy. The rest may be of a write that was torn, and
+/// that the log never held.
+pub fn unpack(file: &[u8]) -> (Vec<u8>, usize) {
+    let data = sectors::data_in(file);
+    let whole_bytes = WriteCopy::parse(&data).map_or(0, |(_, length)| length);
+    (data, whole_bytes)
 }
 
 fn log_path(log_dir: &Path, file: u64) -> PathBuf {

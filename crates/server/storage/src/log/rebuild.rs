@@ -2,14 +2,14 @@
 //!
 //! Two things make that possible, whichever part of the log is damaged or missing:
 //!
-//! - Each of the [`copies`] has the log's whole *outline*: every group's summary, with its vote and the terms of
-//!   its entries. So we know exactly what the log held. Writes that are later than the copy are read from the log.
+//! - Each of the [`copies`], and the file [`synced`](super::synced), has the log's whole *outline*: every group's summary, with
+//!   its vote and the terms of its entries. So we know exactly what the log held. Writes that are later than the copy are read from the log.
 //! - Each entry names its region and has a [keyed hash](super::mask). So it can be found and trusted without the
 //!   records around it.
 //!
 //! An entry that is not found is replaced by a stand-in that fails its hash. The [salvage](crate::salvage) that follows drops
-//! its replica, as for any damaged entry. If the outline is provably not the latest, nothing is rebuilt. If a later
-//! write may be gone without a trace, the disk is [in doubt](crate::doubts).
+//! its replica, as for any damaged entry. If the outline is one write behind, or may be, the disk is
+//! [in doubt](crate::doubts). If it is provably further behind, nothing is rebuilt.
 //!
 //! The old files are only read until the new log is whole and has been renamed. From then on, any start finishes the exchange.
 
@@ -26,7 +26,7 @@ use tollgate_multiraft::disk::Entry;
 use super::{
     DIGEST, HEAD, Mask, REGION_TABLE, RaftEntry, RegionSummary, RegionTable, STAMP, SUMMARY, SyncedFile,
     WriteStamp,
-    copies::{self, WriteCopy},
+    copies::{self, FoundCopies, WriteCopy},
     digest_of, engine_config,
     format::{self, EntryFields, Value},
 };
@@ -36,6 +36,7 @@ use crate::{
     failure::{At, Failure, Result},
     reporter::catch_panic,
     salvage::mark_suspect,
+    sealed::encode,
 };
 
 /// The new log while it is being written, and once it is whole.
@@ -51,15 +52,17 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
     }
     files.sort_by(|a, b| a.file_name().cmp(&b.file_name()));
     let refuse = |why| Failure::corrupt(format!("{}, and it cannot be rebuilt: {why}", damage.message));
-    let copies = copies::whole(data_dir)?;
-    let outline = Outline::new(latest_values(&files, &copies)?).map_err(refuse)?;
+    let (synced, recorded) = SyncedFile::open(&data_dir.join(SYNCED), false)?;
+    let copies = FoundCopies::read(data_dir)?;
+    let outlines = copies.whole().filter_map(WriteCopy::outline).chain(synced.outline()?);
+    let outline = Outline::new(latest_values(&files, outlines)?).map_err(refuse)?;
 
     files.extend(LAST_WRITES.map(|name| data_dir.join(name)));
     let (places, last_begun) = outline.find_entries(&files)?;
-    let (synced, recorded) = SyncedFile::open(&data_dir.join(SYNCED), false, false)?;
     // A write begins only after the previous one is synced.
-    if outline.stamp.number < recorded.max(last_begun.saturating_sub(1)) {
-        return Err(refuse("its last write is lost, and so is the copy of that"));
+    let lost_writes = recorded.max(last_begun.saturating_sub(1)).saturating_sub(outline.stamp.number);
+    if lost_writes > 1 {
+        return Err(refuse("its last writes are lost, and so are their copies"));
     }
     tracing::error!("{damage}. Rebuilding the log from what is left of it");
 
@@ -69,20 +72,16 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
         fs::remove_dir_all(&unfinished).at(&unfinished)?;
     }
     mark_suspect(data_dir, &damage.message)?;
-    // The next write's copy would have replaced that of the previous one. A power cut may have set `synced` back.
-    let is_latest =
-        copies.len() == LAST_WRITES.len() || copies.iter().any(|it| it.number < outline.stamp.number);
-    if !is_latest {
-        tracing::error!(
-            "a copy of the log's last writes is unreadable too, so this disk may have forgotten one"
-        );
+    // A loss that only a damaged copy hints at is counted when the new log is opened.
+    if lost_writes > 0 {
+        tracing::error!("the log's last write is lost with its copies, so this disk has forgotten one");
         Doubts::open(data_dir, false)?.add(None)?;
     }
     dir::create(&unfinished)?;
     catch_panic(|| outline.write_log(&unfinished, options, &files, &places)).at(&unfinished)?;
     dir::sync(&unfinished)?;
     // A copy that is beyond the record would be put back, at its place in the old log.
-    synced.record(outline.stamp.number)?;
+    synced.record(outline.stamp.number, &encode(&outline.values))?;
     synced.sync()?;
     fs::rename(&unfinished, data_dir.join(REBUILT)).at(&unfinished)?;
     finish(data_dir)
@@ -140,7 +139,7 @@ impl LatestValues {
     }
 }
 
-fn latest_values(files: &[PathBuf], copies: &[WriteCopy]) -> Result<LatestValues> {
+fn latest_values(files: &[PathBuf], outlines: impl Iterator<Item = Vec<Value>>) -> Result<LatestValues> {
     let mut latest = LatestValues::default();
     for path in files {
         if let Some(file) = format::number_of(path, "raftlog") {
@@ -150,8 +149,19 @@ fn latest_values(files: &[PathBuf], copies: &[WriteCopy]) -> Result<LatestValues
             format::sound_writes(&fs::read(path).at(path)?, file).for_each(|it| latest.add(0, it));
         }
     }
-    copies.iter().filter_map(WriteCopy::outline).for_each(|it| latest.add_write(it));
+    outlines.for_each(|it| latest.add_write(it));
     Ok(latest)
+}
+
+fn is_copy(path: &Path) -> bool {
+    LAST_WRITES.iter().any(|name| path.ends_with(name))
+}
+
+/// The bytes of a file of the log or of a copy, and how many of them may hold entries of the log.
+fn contents(path: &Path) -> Result<(Vec<u8>, usize)> {
+    let bytes = fs::read(path).at(path)?;
+    let length = bytes.len();
+    Ok(if is_copy(path) { copies::unpack(&bytes) } else { (bytes, length) })
 }
 
 /// All that the log held after one write, but for the entries themselves.
@@ -200,10 +210,9 @@ impl Outline {
     fn find_entries(&self, files: &[PathBuf]) -> Result<(Places, u64)> {
         let (mut places, mut last_begun) = (Places::new(), 0);
         for (file, path) in files.iter().enumerate() {
-            let bytes = fs::read(path).at(path)?;
+            let (bytes, searched) = contents(path)?;
             last_begun = last_begun.max(self.stamp.highest_in(&bytes).unwrap_or(0));
-            let is_copy = LAST_WRITES.iter().any(|name| path.ends_with(name));
-            for offset in 0..if is_copy { copies::whole_bytes(&bytes) } else { bytes.len() } {
+            for offset in 0..searched {
                 let Some((region, entry, length)) = self.entry_at(&bytes[offset..]) else { continue };
                 let (_, tag) = Mask::trailer_of(&entry.data).expect("it has been checked");
                 let place = Place { file, offset, length, tag };
@@ -232,9 +241,16 @@ impl Outline {
     ) -> Result<()> {
         let (engine, mut batch) =
             (raft_engine::Engine::open(engine_config(dir, options)?)?, LogBatch::default());
+        let unpacked = files.iter().map(|path| is_copy(path).then(|| contents(path)).transpose());
+        let unpacked = unpacked.collect::<Result<Vec<_>>>()?;
         let read = |&Place { file, offset, length, .. }: &Place| {
             let (path, mut bytes) = (&files[file], vec![0; length]);
-            File::open(path).and_then(|it| it.read_exact_at(&mut bytes, offset as u64)).at(path)?;
+            match &unpacked[file] {
+                Some((copy, _)) => bytes = copy.get(offset..offset + length).unwrap_or_default().into(),
+                None => {
+                    File::open(path).and_then(|it| it.read_exact_at(&mut bytes, offset as u64)).at(path)?
+                }
+            }
             Ok::<_, Failure>(self.entry_at(&bytes).map(|(_, entry, _)| entry))
         };
         for (&region, summary) in &self.summaries {

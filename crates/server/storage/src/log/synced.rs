@@ -5,6 +5,9 @@
 //!
 //! Syncing this file after the log would double the time that a write takes. So it is synced only when the log begins a new
 //! file. After a power cut it can be behind, and the [copies](super::copies) then tell the rest. It is never ahead.
+//!
+//! The number is followed by the log's outline as of that write. So if the write is lost together with its copy, a
+//! [rebuild](super::rebuild) still has every vote, and knows whose entries are gone.
 
 use std::{
     fs::{self, File},
@@ -12,6 +15,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use super::format::{Value, syndrome};
 use crate::failure::{At, Failure, Result, unless_damaged};
 
 /// The number and its CRC-32. There are two slots, written one after the other, since one may be damaged, and since the
@@ -24,10 +28,10 @@ pub struct SyncedFile {
 }
 
 impl SyncedFile {
-    /// Also returns the number that the file holds. If it is damaged and the log `has_both_copies`, it begins again from
-    /// zero, as if a power cut had set it back.
-    pub fn open(path: &Path, is_new: bool, has_both_copies: bool) -> Result<(Self, u64)> {
-        let is_damaged = !is_new && has_both_copies && unless_damaged(read(path).at(path))?.is_err();
+    /// Also returns the number that the file holds. If it is damaged, it begins again from zero, as if a power cut had set
+    /// it back.
+    pub fn open(path: &Path, is_new: bool) -> Result<(Self, u64)> {
+        let is_damaged = !is_new && unless_damaged(read(path).at(path))?.is_err();
         if is_damaged {
             tracing::error!(file = %path.display(), "this file is damaged or missing, and is written anew");
         }
@@ -40,10 +44,22 @@ impl SyncedFile {
         Ok((Self { file, path: path.to_owned() }, number))
     }
 
-    /// The log must have synced write `number` already.
-    pub fn record(&self, number: u64) -> Result<()> {
-        let write = |offset| self.file.write_all_at(&slot(number), offset as u64);
-        [0, SLOT_BYTES].into_iter().try_for_each(write).at(&self.path)
+    /// The log must have synced write `number` already. Its `outline` is a list of [`Value`]s, encoded.
+    pub fn record(&self, number: u64, outline: &[u8]) -> Result<()> {
+        let second = [&slot(number), outline, &crc32fast::hash(outline).to_le_bytes()].concat();
+        self.file.write_all_at(&second, SLOT_BYTES as u64).at(&self.path)?;
+        self.file.write_all_at(&slot(number), 0).at(&self.path)
+    }
+
+    /// `None` if it is torn or damaged.
+    pub fn outline(&self) -> Result<Option<Vec<Value>>> {
+        let parse = |bytes: &[u8]| {
+            let mut rest = bytes;
+            let values = borsh::BorshDeserialize::deserialize(&mut rest).ok()?;
+            let checked = bytes.get(..bytes.len() - rest.len() + size_of::<u32>())?;
+            (syndrome(checked)? == 0).then_some(values)
+        };
+        Ok(fs::read(&self.path).at(&self.path)?.get(2 * SLOT_BYTES..).and_then(parse))
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -61,6 +77,6 @@ fn read(path: &Path) -> Result<u64> {
         let number = u64::from_le_bytes(*found.first_chunk()?);
         (*found == *slot(number)).then_some(number)
     };
-    let newest = fs::read(path)?.as_chunks().0.iter().filter_map(valid).max();
+    let newest = fs::read(path)?.as_chunks().0.iter().take(2).filter_map(valid).max();
     newest.ok_or_else(|| Failure::corrupt("it fails its checksums"))
 }
