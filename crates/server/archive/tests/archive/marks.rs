@@ -41,6 +41,31 @@ fn files(sites: &Sites) -> Vec<std::path::PathBuf> {
     files
 }
 
+/// A folder in place of a file makes its deletion fail, even for root.
+#[tokio::test]
+async fn a_store_that_refuses_deletions_says_so_and_loses_no_mark() {
+    let sites = Sites::new().await;
+    let (node, own) = (sites.node(1).await, (WRITER, Incarnation(1)));
+    for index in 1..=2 {
+        exchange(&node, 1, &marks(index, index, index)).await;
+    }
+    let stuck = files(&sites).remove(0);
+    fs::remove_file(&stuck).and_then(|()| fs::create_dir(&stuck)).unwrap();
+    tidy(&node, 1).await;
+    let refusal = node.stores()[0].raise_marks(own, &Marks::default()).await;
+    assert!(matches!(refusal, Err(Error::Unwritable { .. })), "{refusal:?}");
+    for index in 3..=80 {
+        assert_eq!(exchange(&node, 1, &marks(index, index, index)).await, [index]);
+    }
+    assert_eq!(exchange(&sites.node(2).await, 2, &Marks::default()).await, [80]);
+
+    fs::remove_dir(stuck).unwrap();
+    for _ in 0..2 {
+        tidy(&node, 1).await;
+    }
+    assert_eq!(files(&sites).len(), 1);
+}
+
 /// A second process with the same incarnation is a machine that has been reverted with its memory.
 #[tokio::test]
 async fn no_process_of_a_node_erases_or_overlooks_the_mark_of_another() {

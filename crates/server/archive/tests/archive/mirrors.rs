@@ -22,9 +22,14 @@ pub fn writer(node: u32) -> Writer {
 
 /// A node whose stores have all been confirmed.
 async fn node_on(node: u32, stores: &[Store]) -> Mirrors {
+    node_in_epoch(node, stores, 0).await
+}
+
+pub async fn node_in_epoch(node: u32, stores: &[Store], epoch: u32) -> Mirrors {
     let mirrors = Mirrors::new(stores.len());
     for (mirror, store) in mirrors.stores().iter().zip(stores) {
-        mirror.set_opened(Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap());
+        mirror
+            .set_opened(Archive::open(store.clone(), LEDGER, epoch, ArchiveLimits::default()).await.unwrap());
         mirror.confirm(mirrors.leave_probe(mirror, NodeId(node)).await.unwrap()).await;
     }
     mirrors

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use tollgate_archive::*;
 use tollgate_topology::IdRange;
 
-use crate::mirrors::{SEALED_UNTIL, Sites, append, damage_row, seal, writer};
+use crate::mirrors::{SEALED_UNTIL, Sites, append, damage_row, node_in_epoch, seal, writer};
 use crate::support::*;
 
 const START: u64 = 1_000_000;
@@ -54,6 +54,46 @@ async fn one_pass_restores_the_rows_that_nobody_reads_in_either_store() {
         let node = sites.node(1).await;
         assert_eq!(node.fetch(&wanted, 3).await.unwrap(), Some(payment(1, 3, 3)));
         assert!(matches!(node.lookup(&wanted).await, Ok(Lookup::Accepted(_))));
+    }
+}
+
+#[tokio::test]
+async fn one_pass_restores_the_rows_of_every_epoch_in_a_directory_and_on_s3() {
+    for store in 0..2 {
+        let sites = Sites([TestArchive::directory().await, TestArchive::s3().await]);
+        let old = sites.node(1).await;
+        append(&old, writer(1), origin(), 0).await.unwrap();
+        seal(&old, 0..SEALED_UNTIL, &[3]).await.unwrap();
+        let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(10), ids_from: EXPIRY });
+        let epoch = Epoch { number: 1, predecessor, ..Epoch::first([IdRange::ALL]) };
+        for site in &sites.0 {
+            site.open().await.begin_epoch(&epoch).await.unwrap();
+        }
+        let node = node_in_epoch(1, &sites.0.each_ref().map(|site| site.store.clone()), 1).await;
+        let start = StreamCursor::origin(LEDGER, 1, IdRange::ALL, 0);
+        append(&node, writer(1), start, 0).await.unwrap();
+
+        let wanted = id(1, 3, EXPIRY);
+        let mut paths = files_below(&sites.paths(&names::ids(0))[store]);
+        paths.retain(|path| fs::read(path).unwrap().windows(32).any(|it| it == wanted.0));
+        paths.extend([origin(), start].map(|it| sites.paths(&names::segment(&it))[store].clone()));
+        let contents = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+        let (sound, mut restored) = (contents(), 0);
+        paths.iter().for_each(|path| damage_row(path, &wanted));
+
+        for folder in node.scrub_folders(&[IdRange::ALL]).await.unwrap() {
+            // Each step goes by the record that the one before has left in the stores.
+            for now in START.. {
+                let mut scrub = node.resume_scrub(folder, now).await.unwrap();
+                let step = scrub.step(&node, now, LIMIT_S).await.unwrap();
+                restored += step.restored.len();
+                if step.has_ended_pass {
+                    break;
+                }
+            }
+        }
+        assert_eq!(restored, 3);
+        assert!(contents() == sound);
     }
 }
 
