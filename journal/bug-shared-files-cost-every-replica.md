@@ -1,6 +1,6 @@
 # Damage to the structure of the log cost a node all its replicas
 
-- **Outcome:** Fixed, for damage to the log. [A last write that is lost with its copy](bug-two-damaged-files-cost-every-replica.md) and [a lost small file](bug-lost-small-file-costs-every-replica.md) are still open.
+- **Outcome:** Fixed, for damage to the log. [A last write that is lost with its copy](bug-two-damaged-files-cost-every-replica.md) and [a lost small file](bug-lost-small-file-costs-every-replica.md) were fixed later.
 - **Test:** In `tollgate-storage`, `damage_to_the_structure_of_the_log_spares_the_other_replicas`, the sweeps in `tests/log_damage.rs`, and
   `an_interrupted_rebuild_of_the_log_loses_nothing_and_keeps_the_damaged_files`. The cluster test `two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on`.
 - **Cost:** Storage format 14. Each entry is eight bytes longer. The copy of each write also holds the summary of every replica on the node, which is its saved state and about 70 bytes. There is no further sync.
@@ -27,8 +27,8 @@ A damaged or lost `synced` costs nothing either while both copies are whole, sin
 
 The sweeps zero and garble each sector of each file of a log with some fifteen groups, cut each file short, and delete each. They demand every vote, and allow a replica to be dropped only if one of its live entries lay in the damaged bytes.
 
-The summaries must be provably the latest, by the digest and by the highest write of which there is any trace. So a node still sets everything aside if a vote is gone from the log *and* from the newest copy, which takes damage to two files.
-So does one that loses a small file whole, such as its identity or `doubts`. Those hold their contents twice, but have no second file.
+The summaries must be provably the latest, by the digest and by the highest write of which there is any trace. So a node at first still set everything aside if a vote is gone from the log *and* from the newest copy, which takes damage to two files.
+So did one that lost a small file whole, such as its identity or `doubts`. The two entries that are linked above mend both.
 
 ## Attempts that failed
 

@@ -6,7 +6,10 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{JoinInfo, NodeProfile, View};
-use tollgate_storage::{Failure, FailureKind, Storage, has_been_opened, small_file};
+use tollgate_storage::{
+    Failure, FailureKind, Storage, has_been_opened,
+    small_file::{self, Pair},
+};
 use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place, process};
@@ -15,6 +18,7 @@ use crate::{config::NodeConfig, place::Place, process};
 pub const FOUNDING_DATA: &str = "data";
 
 const VERSION: u32 = 11;
+/// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
 const PLACE: &str = "place";
@@ -66,7 +70,7 @@ impl DataDir {
 
     fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
-        match load(&self.0.join(PLACE))? {
+        match decode(self.pair(PLACE).load(VERSION)?)? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
             None if has_been_opened(&self.0)? => Err(damaged("the place file is missing")),
             _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
@@ -101,6 +105,9 @@ impl DataDir {
         if !has_been_opened(&self.0)? {
             self.bind()?;
         }
+        let lock = self.lock()?;
+        [IDENTITY, PLACE].into_iter().try_for_each(|name| self.pair(name).mend(VERSION).map(drop))?;
+        drop(lock);
         Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
     }
 
@@ -109,16 +116,25 @@ impl DataDir {
         let _lock = self.lock()?;
         self.bind()?;
         // The operator is often root, and the node could not read a file that only root may.
-        let (owner, place) = (self.0.join(IDENTITY).metadata()?, File::open(self.0.join(PLACE))?);
-        if place.metadata()?.uid() != owner.uid() {
-            std::os::unix::fs::fchown(&place, Some(owner.uid()), Some(owner.gid()))?;
+        let (identity, place) = (self.pair(IDENTITY), self.pair(PLACE));
+        let owner = identity.main.metadata().or_else(|_| identity.spare.metadata())?;
+        for path in [place.main, place.spare] {
+            let file = File::open(path)?;
+            if file.metadata()?.uid() != owner.uid() {
+                std::os::unix::fs::fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+            }
+            file.sync_all()?;
         }
-        Ok(place.sync_all()?)
+        Ok(())
     }
 
     /// Records that the directory belongs where it is now.
     fn bind(&self) -> Result<(), Failure> {
-        save(&self.0.join(PLACE), &Place::of(&self.0)?)
+        self.pair(PLACE).save(VERSION, &borsh::to_vec(&Place::of(&self.0)?)?)
+    }
+
+    fn pair(&self, name: &str) -> Pair {
+        Pair::at(self.0.join(name))
     }
 
     /// `tollgate init` cannot write to the disk where a founding node will keep its data. So at the first
@@ -156,8 +172,9 @@ impl DataDir {
 
     /// `None` if the directory has never been assigned to a node.
     pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
-        let Some((node, genesis)) = load(&self.0.join(IDENTITY))? else {
-            let used = has_been_opened(&self.0)?;
+        let (identity, used) = (self.pair(IDENTITY), has_been_opened(&self.0)?);
+        let saved = if used { decode(identity.load(VERSION)?)? } else { load(&identity.main)? };
+        let Some((node, genesis)) = saved else {
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
         let view = match load(&self.0.join(VIEW)) {
@@ -181,7 +198,11 @@ fn save(path: &Path, value: &impl BorshSerialize) -> Result<(), Failure> {
 }
 
 fn load<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Failure> {
-    Ok(small_file::load(path, VERSION)?.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
+    decode(small_file::load(path, VERSION)?)
+}
+
+fn decode<T: BorshDeserialize>(saved: Option<Vec<u8>>) -> Result<Option<T>, Failure> {
+    Ok(saved.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
 }
 
 fn remove_durably(path: &Path) -> std::io::Result<()> {

@@ -116,7 +116,7 @@ impl Checkpoints {
 
     fn save_list(&self) -> Result<()> {
         let groups: BTreeSet<GroupId> = self.by_group.lock().keys().copied().collect();
-        small_file::save_record(&self.list, &groups)
+        small_file::Pair::at(self.list.clone()).save_record(&groups)
     }
 
     pub fn get(&self, group: GroupId) -> Option<Arc<CheckpointFile>> {

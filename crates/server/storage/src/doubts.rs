@@ -1,16 +1,19 @@
 //! The count of [doubts](tollgate_multiraft::disk::Disk::doubts) about this disk, in a small file of its own.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 use tollgate_topology::Incarnation;
 
 use crate::failure::Result;
-use crate::{DOUBTS, small_file};
+use crate::{
+    DOUBTS,
+    small_file::{self, Pair},
+};
 
 pub struct Doubts {
-    path: PathBuf,
+    files: Pair,
     count: AtomicU64,
     /// The other start that caused the last doubt of this process. The lock also orders writes of the file.
     last_cause: Mutex<Option<Incarnation>>,
@@ -18,12 +21,12 @@ pub struct Doubts {
 
 impl Doubts {
     pub fn open(data_dir: &Path, is_new: bool) -> Result<Self> {
-        let path = data_dir.join(DOUBTS);
+        let files = Pair::at(data_dir.join(DOUBTS));
         if is_new {
-            small_file::save_record(&path, &0u64)?;
+            files.save_record(&0u64)?;
         }
-        let count = AtomicU64::new(small_file::load_record(&path)?);
-        Ok(Self { path, count, last_cause: Mutex::new(None) })
+        let count = AtomicU64::new(small_file::load_record(&files.main)?);
+        Ok(Self { files, count, last_cause: Mutex::new(None) })
     }
 
     pub fn count(&self) -> u64 {
@@ -37,7 +40,7 @@ impl Doubts {
             *last_cause = other_start;
             // No replica may save a count that a power cut could take back.
             let count = self.count() + 1;
-            small_file::save_record(&self.path, &count)?;
+            self.files.save_record(&count)?;
             self.count.store(count, SeqCst);
         }
         Ok(())

@@ -177,12 +177,15 @@ fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
 fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
     let log = Log::write(&[10, 10]);
     let copy = log.copy(&log.bytes[..log.place(1).end], 2);
-    ["format", "synced"].iter().for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
+    ["format", "format-spare", "synced"]
+        .iter()
+        .for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
     assert_eq!(log.start(copy.path()), StartOutcome::Damage);
 
     let half_made = tempdir().unwrap();
     drop(open(half_made.path()).unwrap());
     fs::rename(half_made.path().join("format"), half_made.path().join("format-pending")).unwrap();
+    fs::remove_file(half_made.path().join("format-spare")).unwrap();
     open(half_made.path()).unwrap();
 }
 

@@ -13,7 +13,7 @@ use tollgate_multiraft::disk::{
 };
 use tollgate_payment::PaymentId;
 use tollgate_storage::{Failure, FailureKind, StorageOptions};
-use tollgate_topology::{GroupId, IdRange};
+use tollgate_topology::{GroupId, IdRange, Incarnation};
 
 use crate::harness::*;
 
@@ -243,12 +243,50 @@ fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
 #[test]
 fn a_lost_file_that_belongs_to_no_replica_costs_no_vote() {
     for name in ["format", "doubts", "checkpointed", "history/manifest"] {
-        tollgate_known_bug::known_bug("lost-small-file-costs-every-replica", "every vote is lost", || {
-            let dir = two_shards();
-            fs::remove_file(dir.path().join(name)).unwrap();
-            let votes = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().len()));
-            assert_eq!(votes, Ok(2), "every vote is lost with {name}");
-        });
+        let dir = two_shards();
+        fs::remove_file(dir.path().join(name)).unwrap();
+        let votes = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().len()));
+        assert_eq!(votes, Ok(2), "every vote is lost with {name}");
+    }
+}
+
+#[test]
+fn a_small_file_and_its_spare_may_be_lost_in_turn_at_no_cost() {
+    let (dir, spares) =
+        (two_shards(), ["format-spare", "doubts-spare", "checkpointed-spare", "manifest-spare"]);
+    open(dir.path()).unwrap().disk.doubt(Incarnation(1));
+    for is_deleted in [false, true] {
+        for names in [["format", "doubts", "checkpointed", "history/manifest"], spares] {
+            for path in names.map(|name| dir.path().join(name)) {
+                if is_deleted { fs::remove_file(path) } else { fs::write(path, [0; 8192]) }.unwrap();
+            }
+            on_new_thread(|| {
+                let node = open(dir.path()).unwrap();
+                [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
+                assert_eq!(node.storage.doubts(), 1);
+            });
+        }
+    }
+}
+
+/// A crash has come between the writes of the two files.
+#[test]
+fn an_older_spare_is_not_believed_once_a_start_has_used_the_newer_file() {
+    let dir = two_shards();
+    let older = fs::read(dir.path().join("doubts-spare")).unwrap();
+    open(dir.path()).unwrap().disk.doubt(Incarnation(1));
+    fs::write(dir.path().join("doubts-spare"), older).unwrap();
+    assert_eq!(open(dir.path()).unwrap().storage.doubts(), 1);
+    fs::remove_file(dir.path().join("doubts")).unwrap();
+    assert_eq!(open(dir.path()).unwrap().storage.doubts(), 1);
+}
+
+#[test]
+fn a_lost_folder_costs_no_vote_and_does_not_pass_for_an_empty_one() {
+    for name in ["checkpoints", "spool", "history"] {
+        let dir = two_shards();
+        fs::remove_dir_all(dir.path().join(name)).unwrap();
+        assert_eq!(on_new_thread(|| open(dir.path()).unwrap().dropped()), [HIT, SPARED], "without {name}");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Damage to one replica's files costs that replica, and not its node.
 
-use std::{fs, path::PathBuf};
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use tollgate_admin::{Error, VouchHere};
 use tollgate_local::Spec;
@@ -60,6 +60,34 @@ async fn every_node_may_lose_a_replica_and_its_view_at_once_if_no_group_loses_tw
     cluster.assert_spent(&spent).await;
     cluster.assert_spendable(&unspent).await;
     assert_eq!(cluster.audit().await.unspent, 360);
+}
+
+/// A start must restore the files that it misses, or the next round would lose both of each.
+#[tokio::test]
+async fn every_node_may_lose_its_small_files_at_once_and_then_their_spares() {
+    let mut cluster = TestCluster::start().await;
+    let (spent, unspent) = (cluster.coins(3).await, cluster.coins(3).await);
+    cluster.assert_spendable(&spent).await;
+    let own = ["identity", "place", "format", "doubts", "checkpointed", "history/manifest"].map(String::from);
+    let spares = own.clone().map(|name| format!("{}-spare", name.trim_start_matches("history/")));
+    for names in [own, spares] {
+        cluster.local.kill_all();
+        for (number, node) in cluster.local.nodes().iter().enumerate() {
+            for path in names.iter().map(|name| node.data_dir().join(name)) {
+                if number == 0 { fs::write(path, [0; 8192]) } else { fs::remove_file(path) }.unwrap();
+            }
+        }
+        cluster.local.start().await.unwrap();
+        for node in 0..3 {
+            assert_eq!(cluster.admin(node).stats().await.unwrap().id as usize, node + 1);
+            for name in ["identity", "identity-spare"] {
+                let mode = cluster.local.node(node).data_dir().join(name).metadata().unwrap().mode();
+                assert_eq!(mode & 0o077, 0, "others may read {name}");
+            }
+        }
+    }
+    cluster.assert_spent(&spent).await;
+    cluster.assert_spendable(&unspent).await;
 }
 
 #[tokio::test]

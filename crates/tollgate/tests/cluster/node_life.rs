@@ -30,8 +30,9 @@ async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(30).await;
     let data = cluster.local.node(2).data_dir();
-    let damages: [&dyn Fn() -> std::io::Result<()>; 2] =
-        [&|| fs::remove_dir_all(&data), &|| fs::write(data.join("identity"), [0; 100])];
+    let damages: [&dyn Fn() -> std::io::Result<()>; 2] = [&|| fs::remove_dir_all(&data), &|| {
+        ["identity", "identity-spare"].iter().try_for_each(|name| fs::write(data.join(name), [0; 100]))
+    }];
     for (damage, id) in damages.into_iter().zip([4, 5]) {
         cluster.local.node_mut(2).kill();
         damage().unwrap();

@@ -81,8 +81,13 @@ struct Manifest {
 
 impl Manifest {
     fn save(&self, dir: &Path) -> Result<()> {
-        small_file::save_record(&dir.join(MANIFEST), self)
+        manifest_files(dir).save_record(self)
     }
+}
+
+/// The spare lies outside the history's folder, so that it outlives the loss of that too.
+pub fn manifest_files(dir: &Path) -> small_file::Pair {
+    small_file::Pair { main: dir.join(MANIFEST), spare: dir.with_file_name("manifest-spare") }
 }
 
 /// The rows that are on disk, of all lanes.
