@@ -4,7 +4,7 @@
 - **Test:** In `tollgate-storage`, `a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_for_a_torn_one` and `a_last_write_that_is_damaged_in_both_places_keeps_its_vote_or_after_a_power_cut_leaves_a_doubt`.
   `a_write_that_a_power_cut_tears_in_both_places_leaves_no_doubt` guards the other side.
 - **Cost:** Storage format 15. A copy is 3% longer, and at least 1 KiB. A write has no further sync, unless its copy is the first to outgrow its file, which starts at 128 KiB and at least doubles.
-  A node that loses the *older* copy whole now counts a doubt although it has lost nothing, since it cannot know which copy that was.
+  A node that loses the *older* copy, or its first two sectors, now counts a doubt although it has lost nothing, since it cannot know which copy that was.
 
 ## How it showed
 
@@ -23,6 +23,8 @@ The file grows by blank, stamped sectors that are synced before they are used, s
 The burden of proof is on the harmless case. A disk that garbles sectors in a power cut may cause a needless doubt, which only bars an ordinary vouch. A cluster whose nodes all come back needs none.
 
 A disk that reports a sync and later shows the sector's *old* contents leaves no trace, here or in any other design. It is an old disk, which [rejoining](../docs/replication.md#rejoining-after-a-restart) deals with.
+
+The independent checker's power cuts of a loaded cluster, 130 in two runs, found no violation, and the cluster came back from each by itself.
 
 ## Can a disk that is one write too old give a wrong answer?
 

@@ -43,6 +43,6 @@ An independent reviewer read the hashes, the marks and their files. They found n
 - **A round that was tried again did not write its mark again,** though the store might have lost it. An exchange now fails in a store that does not list what it wrote (`a_store_that_has_lost_a_mark_counts_only_once_it_has_it_again`).
 
 By reading alone, they noted three things and left them. A store that replaces another gets no marks of nodes that are down, yet counts by itself once the panel has cleared it ([since fixed](bug-marks-not-copied.md)). A process that is killed during a write to a directory
-leaves a temporary file, which is never deleted. A store that refuses deletions stops the uploads, with an alarm, and the check at a node's start does not try one. Nobody has tried the listings on a network file system.
+leaves a temporary file, which is never deleted. A store that refuses deletions stops the uploads, with an alarm, and the check at a node's start does not try one. The refusal is reported and loses no mark (`a_store_that_refuses_deletions_says_so_and_loses_no_mark`). Nobody has tried the listings on a network file system.
 
 The changed test `marks_never_fall_and_are_the_highest_of_the_stores_that_answer` only has new arguments.

@@ -35,4 +35,4 @@ A node now keeps what it knew until every store answers, and counts from the sta
 ## Review
 
 An independent reviewer read the pass, its record and its alarm, including the second listing of a folder with more than 50,000 names and the folders of earlier epochs, and found no file that a pass skips while it is readable.
-They ran nothing, so those two cases and S3 are still without a test. While 16 files of a folder are noted as unreadable, a further one that no store has sound is not noted until a later pass.
+They ran nothing. `one_pass_restores_the_rows_of_every_epoch_in_a_directory_and_on_s3` has since covered earlier epochs and S3, and found no fault. The second listing is still without a test. While 16 files of a folder are noted as unreadable, a further one that no store has sound is not noted until a later pass.
