@@ -40,6 +40,8 @@ pub enum Error {
     OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
     Untrusted,
+    #[error("a store of the archive has lost marks, and they have yet to be written again")]
+    MarksMissing,
     #[error("the split that began this shard's stream is not archived yet")]
     SplitPending,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.
@@ -61,6 +63,7 @@ impl Error {
                 | Self::Slow { .. }
                 | Self::Busy
                 | Self::Untrusted
+                | Self::MarksMissing
                 | Self::SplitPending
                 | Self::Unconfirmed { .. }
         )

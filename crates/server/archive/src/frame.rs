@@ -5,7 +5,7 @@ use tollgate_payment::LedgerId;
 
 use crate::{Error, Result};
 
-pub(crate) const FORMAT_VERSION: u32 = 3;
+pub(crate) const FORMAT_VERSION: u32 = 4;
 /// The length and the checksum of the rest.
 const PREFIX_BYTES: usize = 8;
 

@@ -9,12 +9,17 @@
 //!
 //! A start copies the marks of its node's other starts into its own file. It deletes a file only once it has stored one with
 //! a higher name that covers it. So the folder stays small, and [a listing](crate::Store::list_at_once) misses no mark.
+//!
+//! An empty folder does not show that its node has answered nothing. So a node enters a *register* with its first file, and
+//! its marks are [missing](Marks::missing) if it is registered and has no file, or if a file that counts is damaged. It must not
+//! hide that by writing the marks of a disk that may be old. So a start writes nothing until it knows what earlier ones wrote.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::future::{join_all, try_join3};
 use parking_lot::Mutex;
 use tollgate_archive_rules::names;
 use tollgate_topology::{Incarnation, LogHash, Marks, NodeId};
@@ -48,9 +53,22 @@ impl FileName {
     }
 }
 
+/// Marks that cover those of this node's earlier starts, once some store or the node itself has given them.
+pub(crate) type EarlierMarks = Arc<Mutex<Option<Marks>>>;
+
+/// What a reader has found in a node's folder.
+struct Folder {
+    listed: BTreeSet<FileName>,
+    /// Those that no sound file supersedes.
+    damaged: Vec<FileName>,
+    marks: Marks,
+}
+
 /// What one process knows of the files in one store.
 #[derive(Default)]
 pub(crate) struct MarkFiles {
+    /// All stores share it.
+    earlier: EarlierMarks,
     /// What the next file will hold.
     wanted: Mutex<Marks>,
     writer: tokio::sync::Mutex<Writer>,
@@ -62,6 +80,9 @@ pub(crate) struct MarkFiles {
 
 #[derive(Default)]
 struct Writer {
+    /// This start has once found its node's marks here, or found that there never were any.
+    has_read_own: bool,
+    is_registered: bool,
     sequence: u64,
     /// The last file that this start is known to have stored.
     last: Option<(FileName, Marks)>,
@@ -71,6 +92,30 @@ struct Writer {
 }
 
 impl MarkFiles {
+    pub fn sharing(earlier: EarlierMarks) -> Self {
+        Self { earlier, ..Self::default() }
+    }
+
+    pub fn add_earlier(&self, marks: &Marks) {
+        self.earlier.lock().get_or_insert_default().raise(marks.iter());
+    }
+
+    /// Call it before any write. It fails if this start cannot tell what earlier ones wrote here. Only a store that
+    /// `is_believed` can tell that for the others.
+    pub async fn prepare(&self, archive: &Archive, node: NodeId, is_believed: bool) -> Result<()> {
+        let writer = &mut *self.writer.lock().await;
+        if writer.has_read_own || writer.last.is_some() {
+            return Ok(());
+        }
+        let found = self.read(archive, node).await?;
+        self.add(&found);
+        writer.has_read_own = found.missing.is_empty();
+        if is_believed && is_intact(&found) {
+            self.add_earlier(&found);
+        }
+        if writer.has_read_own || self.earlier.lock().is_some() { Ok(()) } else { Err(Error::MarksMissing) }
+    }
+
     pub fn add(&self, marks: &Marks) {
         self.wanted.lock().raise(marks.iter());
     }
@@ -79,12 +124,13 @@ impl MarkFiles {
         self.is_write_demanded.store(true, Relaxed);
     }
 
+    pub fn has_to_write(&self, marks: &Marks) -> bool {
+        self.is_write_demanded.load(Relaxed) || marks.iter().next().is_some()
+    }
+
     /// Returns once `marks`, which have been added, are durable.
     pub async fn write(&self, archive: &Archive, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
         let is_demanded = self.is_write_demanded.load(Relaxed);
-        if !is_demanded && marks.iter().next().is_none() {
-            return Ok(());
-        }
         let writer = &mut *self.writer.lock().await;
         if !is_demanded && writer.last.as_ref().is_some_and(|(_, stored)| stored.covers(marks)) {
             Ok(())
@@ -114,8 +160,12 @@ impl MarkFiles {
         own: (NodeId, Incarnation),
         writer: &mut Writer,
     ) -> Result<Vec<String>> {
-        let (mut listed, marks) = self.list_and_fetch(archive, own.0).await?;
+        let Folder { mut listed, marks, .. } = self.list_and_fetch(archive, own.0).await?;
         self.add(&marks);
+        self.earlier.lock().iter().for_each(|earlier| self.add(earlier));
+        if listed.is_empty() || !marks.missing.is_empty() {
+            (writer.last, writer.is_registered) = (None, false);
+        }
         writer.sequence = writer.sequence.max(listed.last().map_or(0, |highest| highest.sequence));
         let is_stored =
             |(name, stored): &(_, Marks)| listed.last() == Some(name) && *stored == *self.wanted.lock();
@@ -137,22 +187,28 @@ impl MarkFiles {
         // A write that fails may have been stored all the same.
         writer.sequence += 1;
         writer.writes_since_tidying += 1;
+        if writer.last.is_none() {
+            self.earlier.lock().iter().for_each(|earlier| self.add(earlier));
+        }
         let (sequence, marks) = (writer.sequence, self.wanted.lock().clone());
         let bytes = frame::encode(archive.ledger(), &marks);
         let hash = LogHash(start.0).followed_by(&[&sequence.to_le_bytes(), &bytes]).0;
         let supersedes = writer.last.as_ref().map_or(0, |(last, _)| last.hash);
         let name = FileName { sequence, start: start.0, hash, supersedes };
         archive.store.create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
+        if !writer.is_registered {
+            register(archive, node).await?;
+            writer.is_registered = true;
+        }
         self.fetched.lock().entry(node).or_default().insert(name, Arc::new(marks.clone()));
         writer.last = Some((name, marks));
         self.is_write_demanded.store(false, Relaxed);
         Ok(())
     }
 
-    /// The marks of every start of a node. A damaged file counts as absent, since nothing could restore it. An empty mount
-    /// point is an error.
+    /// The marks of every start of a node, which may be [missing](Marks::missing). An empty mount point is an error.
     pub async fn read(&self, archive: &Archive, node: NodeId) -> Result<Marks> {
-        Ok(self.list_and_fetch(archive, node).await?.1)
+        Ok(self.list_and_fetch(archive, node).await?.marks)
     }
 
     /// Reads this node's marks, and fails unless they cover those just `written`. The store may since have been replaced
@@ -162,35 +218,43 @@ impl MarkFiles {
         if marks.covers(written) {
             return Ok(marks);
         }
-        self.writer.lock().await.last = None;
+        let writer = &mut *self.writer.lock().await;
+        (writer.last, writer.is_registered) = (None, false);
         Err(Error::Untrusted)
     }
 
-    /// Adds marks of any node that were found in another store. The file belongs to no start and has the lowest sequence,
-    /// so it displaces nothing, and the node takes it over like any other.
+    /// Adds all the marks of any node, as they were found in another store. The file belongs to no start and has the lowest
+    /// sequence, so it displaces nothing, and the node takes it over like any other.
     pub async fn copy_in(&self, archive: &Archive, node: NodeId, marks: &Marks) -> Result<()> {
-        if self.read(archive, node).await?.covers(marks) {
+        let Folder { damaged, marks: found, .. } = self.list_and_fetch(archive, node).await?;
+        if found.missing.is_empty() && found.covers(marks) {
             return Ok(());
         }
         let bytes = frame::encode(archive.ledger(), marks);
-        let name =
-            FileName { sequence: 0, start: 0, hash: LogHash(0).followed_by(&[&bytes]).0, supersedes: 0 };
-        archive
-            .store
-            .create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into())
-            .await
-            .map(drop)
+        // An earlier copy of the same marks may be the file that is damaged.
+        let hash = LogHash(rand::random()).followed_by(&[&bytes]).0;
+        let name = FileName { sequence: 0, start: 0, hash, supersedes: 0 };
+        archive.store.create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
+        if !damaged.is_empty() {
+            let names = Vec::from_iter(damaged.iter().map(FileName::text));
+            archive.store.delete(&folder(archive, node), &names).await?;
+        }
+        Ok(())
     }
 
-    async fn list_and_fetch(&self, archive: &Archive, node: NodeId) -> Result<(BTreeSet<FileName>, Marks)> {
+    async fn list_and_fetch(&self, archive: &Archive, node: NodeId) -> Result<Folder> {
+        let mut must_have_files = false;
         for _ in 0..LISTINGS {
             let listed = archive.store.list_at_once(&folder(archive, node)).await?;
             let listed = BTreeSet::from_iter(listed.iter().filter_map(|name| FileName::parse(name)));
-            if listed.is_empty() {
-                archive.check_present().await?;
-            }
-            if let Some(marks) = self.fetch(archive, node, listed.clone()).await? {
-                return Ok((listed, marks));
+            if listed.is_empty() && !must_have_files && may_have_written(archive, node).await? {
+                // It may have stored its first file, and entered the register, just after that listing.
+                must_have_files = true;
+            } else if let Some(mut found) = self.fetch(archive, node, listed).await? {
+                if !found.damaged.is_empty() || (must_have_files && found.listed.is_empty()) {
+                    found.marks.missing.insert(node);
+                }
+                return Ok(found);
             }
         }
         Err(Error::Busy)
@@ -201,8 +265,9 @@ impl MarkFiles {
         &self,
         archive: &Archive,
         node: NodeId,
-        mut sound: BTreeSet<FileName>,
-    ) -> Result<Option<Marks>> {
+        listed: BTreeSet<FileName>,
+    ) -> Result<Option<Folder>> {
+        let (mut sound, mut damaged) = (listed.clone(), Vec::new());
         let mut files = self.fetched.lock().get(&node).cloned().unwrap_or_default();
         loop {
             let superseded = BTreeSet::from_iter(sound.iter().map(|name| name.supersedes));
@@ -219,7 +284,7 @@ impl MarkFiles {
                 match read {
                     Ok(Some(marks)) => _ = files.insert(name, Arc::new(marks)),
                     Ok(None) => return Ok(None),
-                    Err(Error::Damaged { .. }) => _ = sound.remove(&name),
+                    Err(Error::Damaged { .. }) => damaged.extend(sound.take(&name)),
                     Err(error) => return Err(error),
                 }
             }
@@ -227,14 +292,49 @@ impl MarkFiles {
         let mut marks = Marks::default();
         marks.raise(files.values().flat_map(|file| file.iter()));
         self.fetched.lock().insert(node, files);
-        Ok(Some(marks))
+        Ok(Some(Folder { listed, damaged, marks }))
     }
 }
 
-/// The nodes that have a folder of marks.
-pub(crate) async fn nodes_with_marks(archive: &Archive) -> Result<Vec<NodeId>> {
-    let folders = archive.store.folders(&names::all_marks(archive.epoch().number)).await?;
-    Ok(folders.iter().filter_map(|name| name.strip_prefix('n')?.parse().ok().map(NodeId)).collect())
+/// Whether one store has marks of a node, and has lost none as far as it can tell.
+pub(crate) fn is_intact(read: &Marks) -> bool {
+    read.missing.is_empty() && read.iter().next().is_some()
+}
+
+async fn may_have_written(archive: &Archive, node: NodeId) -> Result<bool> {
+    let epoch = archive.epoch().number;
+    let (entry, complete) = (names::writer(epoch, node), names::writers_complete(epoch));
+    let ((), entry, complete) =
+        try_join3(archive.check_present(), archive.store.get(&entry), archive.store.get(&complete)).await?;
+    Ok(entry.is_some() || complete.is_none())
+}
+
+pub(crate) async fn register(archive: &Archive, node: NodeId) -> Result<()> {
+    archive.store.create(&names::writer(archive.epoch().number, node), Bytes::new()).await.map(drop)
+}
+
+/// The nodes that one store knows to have written marks.
+pub(crate) struct Writers {
+    pub registered: BTreeSet<NodeId>,
+    pub with_folders: BTreeSet<NodeId>,
+    pub is_complete: bool,
+}
+
+impl Writers {
+    pub async fn read(archive: &Archive) -> Result<Self> {
+        let epoch = archive.epoch().number;
+        let register = archive.store.list_at_once(&names::writers(epoch)).await?;
+        let folders = archive.store.folders(&names::all_marks(epoch)).await?;
+        let is_complete = archive.store.get(&names::writers_complete(epoch)).await?.is_some();
+        let [registered, with_folders] = [register, folders].map(|names| {
+            names.iter().filter_map(|name| name.strip_prefix('n')?.parse().ok().map(NodeId)).collect()
+        });
+        Ok(Self { registered, with_folders, is_complete })
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.registered.union(&self.with_folders).copied()
+    }
 }
 
 fn folder(archive: &Archive, node: NodeId) -> String {

@@ -65,7 +65,7 @@ impl TestCluster {
         })
     }
 
-    async fn wait_until_stores_are_known(&self) {
+    pub async fn wait_until_stores_are_known(&self) {
         for node in self.local.nodes() {
             let checked = node.data_dir().join("archive-checked");
             eventually("the first check", async || checked.exists().then_some(())).await;

@@ -25,6 +25,7 @@ async fn spend_after_a_backup(absent: &[usize]) -> (TestCluster, Input, [SignedP
     cluster.wait_until_archived().await;
     cluster.local.stop().await;
     cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("other")));
+    cluster.back_up_marks();
     cluster.local.start().await.unwrap();
 
     absent.iter().for_each(|&node| cluster.local.node_mut(node).kill());
@@ -58,7 +59,7 @@ fn swap_disks(cluster: &mut TestCluster, nodes: &[usize]) {
 }
 
 /// Waits until some node raises an alarm of this kind that says this.
-async fn wait_for_alarm(cluster: &TestCluster, kind: AlarmKind, words: &str) {
+pub async fn wait_for_alarm(cluster: &TestCluster, kind: AlarmKind, words: &str) {
     let is_raised = async || {
         let mut alarms = Vec::new();
         for node in 0..3 {
@@ -124,9 +125,7 @@ async fn founders_that_are_installed_again_do_not_found_the_ledger_twice() {
 /// Every node is on an old disk that no mark exposes, and every replica has found the archive ahead of it.
 async fn contradict_the_archive() -> (TestCluster, [SignedPayment; 2]) {
     let (mut cluster, _, rivals) = spend_after_a_backup(&[]).await;
-    for store in cluster.local.archive_dirs() {
-        fs::remove_dir_all(store.join("epochs/000000/marks")).unwrap();
-    }
+    cluster.put_back_old_marks();
     swap_disks(&mut cluster, &[0, 1, 2]);
     wait_for_alarm(&cluster, AlarmKind::ArchiveMismatch, "has stopped serving").await;
     // A replica is left out of the audit once it knows.
@@ -140,7 +139,7 @@ async fn contradict_the_archive() -> (TestCluster, [SignedPayment; 2]) {
 }
 
 #[tokio::test]
-async fn without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
+async fn with_old_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
     let (cluster, rivals) = contradict_the_archive().await;
     assert_refuses(&cluster, &rivals).await;
 }

@@ -15,13 +15,13 @@ use crate::feed::{assert_exactly, read_to_now};
 use crate::support::*;
 
 impl TestCluster {
-    async fn back_up(&mut self) {
+    pub async fn back_up(&mut self) {
         self.local.stop().await;
         self.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("backup")));
         self.local.start().await.unwrap();
     }
 
-    fn put_backups_in_place(&mut self) {
+    pub fn put_backups_in_place(&mut self) {
         self.local.kill_all();
         for node in self.local.nodes() {
             fs::remove_dir_all(node.data_dir()).unwrap();
@@ -35,7 +35,7 @@ impl TestCluster {
     }
 
     /// The command fails while a node is loading, and is then repeated.
-    async fn accept_loss(&self, endpoints: &str) {
+    pub async fn accept_loss(&self, endpoints: &str) {
         let vouch = async || {
             let arguments = ["vouch", "--here", "--accept-risk", "--accept-loss", "--endpoints", endpoints];
             self.local.command().args(arguments).output().unwrap().status.success().then_some(())
@@ -335,8 +335,5 @@ async fn a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too()
     }
     cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
     let answer = cluster.via(0).submit(&rival).await;
-    known_bug_async("restore-without-marks", "spent twice", async {
-        assert!(answer.is_err(), "the coin was spent twice");
-    })
-    .await;
+    assert!(answer.is_err(), "the coin was spent twice");
 }

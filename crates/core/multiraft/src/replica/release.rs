@@ -14,10 +14,10 @@
 //!
 //! A read needs every voter's confirmation and the right to the shortcut, or else a reading of the marks that began after it.
 //!
-//! A leader that meets a mark which it lacks stops serving. It stays Raft's leader, since an election would only put new marks
+//! A leader that meets a mark which it lacks stops serving, and so does one that finds [marks missing](super::missing_marks). It stays Raft's leader, since an election would only put new marks
 //! above those of the true history.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use raft::StateRole;
@@ -46,6 +46,8 @@ pub enum Hold {
     Archive { missing: Vec<NodeId> },
     /// The archive has this mark, and the leader's log does not.
     OtherHistory(Mark),
+    /// The archive has lost the marks of these nodes.
+    MarksMissing(Vec<NodeId>),
 }
 
 /// What a leader knows towards releasing its entries. It ends with the term.
@@ -73,8 +75,8 @@ pub(super) struct Releaser {
     /// An applied index that is not released, and since when. The next field is the same for one that a voter lacks.
     unreleased: Option<(u64, Now)>,
     lacked: Option<(u64, Now)>,
-    /// A mark that this log lacks, and since when there has been one.
-    refusal: Option<(Mark, Now)>,
+    /// Why the marks keep it from serving, and since when they have.
+    refusal: Option<(Hold, Now)>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -90,6 +92,7 @@ struct Round {
     written: Option<u64>,
     /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
     read: Option<(Vec<Mark>, bool)>,
+    missing: BTreeSet<NodeId>,
 }
 
 /// The released entries that a leader has named, and that this follower has yet to apply.
@@ -339,7 +342,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let mark = mark.map(|mark| releaser.last_mark.filter(is_of_use).unwrap_or(mark));
         releaser.last_mark = mark.or(releaser.last_mark);
         let written = mark.map(|mark| mark.position.index);
-        releaser.round = Some(Round { token: io.token(), written, read: None });
+        releaser.round = Some(Round { token: io.token(), written, read: None, missing: BTreeSet::new() });
         releaser.is_round_wanted &= written.is_none();
         (mark.filter(|_| !planted(Bug::RoundWithoutWrite)), nodes, is_lacked && written.is_some())
     }
@@ -350,6 +353,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(round) = releaser.round.as_mut().filter(|round| round.read.is_none()) else { return };
         match outcome {
             Some(RoundOutcome { marks, is_from_every_store }) => {
+                round.missing = marks.missing.clone();
+                self.excused_nodes.retain(|node| marks.missing.contains(node));
                 let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
                 round.read = Some((marks.collect(), *is_from_every_store || planted(Bug::RoundInOneStore)));
             }
@@ -362,7 +367,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn judge_round(&mut self, io: &mut HostContext<D>) {
         let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
-        let Some(&Round { token, written, read: Some((ref marks, is_from_every_store)), .. }) = round else {
+        let Some(&Round { token, written, read: Some((ref marks, is_from_every_store)), ref missing }) =
+            round
+        else {
             return;
         };
         let (mut lacked, mut is_pending) = (None, false);
@@ -377,11 +384,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if is_pending && lacked.is_none() {
             return;
         }
+        let missing = self.needed_of(missing);
         let (spared, first_of_starts) = (self.spares_a_store_up_to(), self.first_entry_of_starts());
         let releaser = self.releaser.as_mut().expect("it has a round");
         (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
-        if let Some(mark) = lacked {
-            return self.refuse(io, mark);
+        if lacked.is_some() || !missing.is_empty() {
+            return self.refuse(io, lacked, missing);
         }
         (releaser.last_clear, releaser.has_read_marks, releaser.refusal) = (token, true, None);
         match written {
@@ -397,20 +405,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn refuse(&mut self, io: &mut HostContext<D>, mark: Mark) {
+    fn refuse(&mut self, io: &mut HostContext<D>, lacked: Option<Mark>, missing: Vec<NodeId>) {
         reached("held: a leader met a mark that it lacks");
+        let hold = lacked.map_or_else(|| Hold::MarksMissing(missing.clone()), Hold::OtherHistory);
         let releaser = self.releaser.as_mut().expect("it made a round");
-        let since = releaser.refusal.map_or(io.now, |(_, since)| since);
+        let since = releaser.refusal.as_ref().map_or(io.now, |&(_, since)| since);
         *releaser = Releaser {
-            refusal: Some((mark, since)),
+            refusal: Some((hold.clone(), since)),
             ..Releaser::new(io.now, Position { term: releaser.term, index: u64::MAX })
         };
         self.stop_serving(io);
         // A leader that has merely been deposed finds that out sooner.
         let is_lasting = io.now >= since + REPORT_REFUSAL_AFTER;
         if is_lasting && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
-            tracing::warn!(group = %self.group, ?mark, "overriding the marks on the operator's word");
-            self.excuse_marks(io, mark.position);
+            tracing::warn!(group = %self.group, ?hold, "overriding the marks on the operator's word");
+            self.excused_nodes.extend(missing);
+            self.excuse_marks(io, lacked.map(|it| it.position).unwrap_or_default());
         }
     }
 
@@ -451,8 +461,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn hold(&self, io: &HostContext<D>) -> Option<Hold> {
         let (now, releaser) = (io.now, self.releaser()?);
-        if let Some((mark, since)) = releaser.refusal {
-            return (now >= since + REPORT_REFUSAL_AFTER).then_some(Hold::OtherHistory(mark));
+        if let Some((hold, since)) = &releaser.refusal {
+            return (now >= *since + REPORT_REFUSAL_AFTER).then(|| hold.clone());
         }
         let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
         let oldest = releaser.unreleased.map_or(0, |(index, _)| index);

@@ -1,30 +1,65 @@
 //! The nodes' [marks](tollgate_topology::Mark) in several stores.
 //!
 //! A mark may be too low, but is never wrong. So each store is written by itself, and goes on getting marks while another
-//! is down. A reader takes all that it finds.
+//! is down. A reader takes all that it finds. If one store has lost a node's marks, another must answer for it, and they are
+//! [missing](Marks::missing) only if every store has answered and none has them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
+use tollgate_archive_rules::names;
 use tollgate_topology::{Incarnation, Marks, NodeId};
 
 use super::{Mirror, Mirrors};
-use crate::mark_files::nodes_with_marks;
+use crate::mark_files::{Writers, is_intact, register};
 use crate::{Error, Result};
 
 /// How long a read waits for a store to be opened, and for the other stores once one has answered.
 const PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
+/// What the stores that have answered say together.
+#[derive(Default)]
+struct Reading {
+    marks: Marks,
+    intact: BTreeSet<NodeId>,
+    has_believed_store: bool,
+}
+
+impl Reading {
+    /// A store that has been replaced may be an old copy, so it says nothing about what is missing.
+    fn add(&mut self, store: &Mirror, node: NodeId, read: &Marks) {
+        self.marks.raise(read.iter());
+        if !store.is_write_only() {
+            self.has_believed_store = true;
+            self.intact.extend(is_intact(read).then_some(node));
+            self.marks.missing.extend(&read.missing);
+            self.marks.missing.retain(|node| !self.intact.contains(node));
+        }
+    }
+
+    /// Whether it can do without the other stores.
+    fn is_enough(&self) -> bool {
+        self.has_believed_store && self.marks.missing.is_empty()
+    }
+}
+
 impl Mirror {
     /// Adds to the marks of this start of a node, and deletes the node's files that are no longer needed. Call it regularly.
+    ///
+    /// It fails as [`Error::MarksMissing`] while this store has lost the marks of earlier starts, and no other has given them.
     pub async fn raise_marks(&self, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
         self.marks.add(marks);
         self.check_unchanged().await?;
-        self.call(|store| self.marks.write_and_tidy(store, own)).await
+        self.call(|store| async move {
+            self.marks.prepare(store, own.0, !self.is_write_only()).await?;
+            self.marks.write_and_tidy(store, own).await
+        })
+        .await
     }
 
     async fn exchange_marks(
@@ -32,15 +67,18 @@ impl Mirror {
         own: (NodeId, Incarnation),
         marks: &Marks,
         of: &[NodeId],
-    ) -> Result<Vec<Marks>> {
+    ) -> Result<BTreeMap<NodeId, Marks>> {
         self.marks.add(marks);
         self.check_unchanged().await?;
         self.call(|store| async move {
-            self.marks.write(store, own, marks).await?;
+            if self.marks.has_to_write(marks) {
+                self.marks.prepare(store, own.0, !self.is_write_only()).await?;
+                self.marks.write(store, own, marks).await?;
+            }
             let others = BTreeSet::from_iter(of.iter().copied().filter(|&node| node != own.0));
-            let others = try_join_all(others.into_iter().map(|node| self.marks.read(store, node)));
-            let (own, others) = try_join(self.marks.read_back(store, own.0, marks), others).await?;
-            Ok(others.into_iter().chain([own]).collect())
+            let reads = try_join_all(others.iter().map(|&node| self.marks.read(store, node)));
+            let (read_back, reads) = try_join(self.marks.read_back(store, own.0, marks), reads).await?;
+            Ok(others.into_iter().zip(reads).chain([(own.0, read_back)]).collect())
         })
         .await
     }
@@ -75,21 +113,23 @@ impl Mirrors {
             .map(|store| async move { (store, store.exchange_marks(own, marks, of).await) });
         let mut exchanges = FuturesUnordered::from_iter(exchanges);
         let (mut all, mut finished, mut give_up_at, mut failure) =
-            (Marks::default(), 0, None, Error::Untrusted);
+            (Reading::default(), 0, None, Error::Untrusted);
         while let Some((store, read)) = match give_up_at {
             Some(at) => timeout_at(at, exchanges.next()).await.unwrap_or(None),
             None => exchanges.next().await,
         } {
             match read {
                 Ok(read) => {
-                    all.raise(read.iter().flat_map(Marks::iter));
+                    read.iter().for_each(|(&node, marks)| all.add(store, node, marks));
                     finished += 1;
-                    give_up_at = give_up_at.or((!store.is_write_only()).then(|| Instant::now() + patience));
+                    give_up_at = all.is_enough().then(|| give_up_at.unwrap_or(Instant::now() + patience));
                 }
                 Err(error) => failure = error,
             }
         }
-        give_up_at.map(|_| (all, finished == self.stores.len())).ok_or(failure)
+        let is_from_every_store = finished == self.stores.len();
+        let is_final = all.is_enough() || (all.has_believed_store && is_from_every_store);
+        is_final.then_some((all.marks, is_from_every_store)).ok_or(failure)
     }
 
     /// Makes the next exchange write a file in each store even if it has no new mark, unless another write succeeds first.
@@ -97,32 +137,64 @@ impl Mirrors {
         self.stores.iter().for_each(|store| store.marks.demand_write());
     }
 
-    /// Gives each store that has been replaced the marks that the others have. No node that is down would do so itself.
-    pub(super) async fn copy_marks_to_new_stores(&self) -> Result<()> {
-        let (new, known): (Vec<_>, Vec<_>) = self.stores.iter().partition(|store| store.is_write_only());
-        for source in known {
-            for node in source.read(nodes_with_marks).await? {
-                let marks = source.read(|archive| source.marks.read(archive, node)).await?;
-                for store in &new {
-                    store.call(|archive| store.marks.copy_in(archive, node, &marks)).await?;
-                }
-            }
-        }
-        Ok(())
+    /// Lets this start write again although its node's earlier marks are missing. The caller answers for it that `marks` make
+    /// up for those.
+    pub fn replace_missing_marks(&self, marks: &Marks) {
+        // All stores share them.
+        self.stores[0].marks.add_earlier(marks);
     }
 
-    /// A node's marks in the stores that answer. `None` if none does.
-    pub async fn read_marks(&self, node: NodeId) -> Option<Marks> {
-        let mut reads = FuturesUnordered::from_iter(self.stores.iter().map(|store| store.read_marks(node)));
-        let mut highest = loop {
-            if let Ok(marks) = reads.next().await? {
-                break marks;
+    /// Gives each store the marks that another has, and the whole register. No node that is down would do so itself. Nothing is
+    /// copied out of a store that may be a fork's. Returns about how many requests that took.
+    pub async fn restore_marks(&self) -> Result<usize> {
+        let registers = self.on_all(Writers::read).await?;
+        let stores = || self.stores.iter().zip(&registers);
+        let believed = || stores().filter(|(store, _)| !store.is_write_only()).map(|(_, writers)| writers);
+        let nodes = BTreeSet::from_iter(believed().flat_map(Writers::nodes));
+        let requests = self.stores.len() * (3 + 2 * nodes.len());
+        for node in nodes {
+            let mut found = Reading::default();
+            for store in self.stores.iter().filter(|store| !store.is_write_only()) {
+                found.add(store, node, &store.read(|archive| store.marks.read(archive, node)).await?);
             }
-        };
-        let give_up_at = Instant::now() + PATIENCE;
-        while let Ok(Some(read)) = timeout_at(give_up_at, reads.next()).await {
-            highest.raise(read.unwrap_or_default().iter());
+            // A folder may have been made for a first file that is not there yet.
+            let has_written =
+                found.intact.contains(&node) || believed().any(|it| it.registered.contains(&node));
+            for (store, writers) in stores().filter(|_| has_written) {
+                let marks = &found.marks;
+                let restore = |archive| async move {
+                    if marks.missing.is_empty() {
+                        store.marks.copy_in(archive, node, marks).await?;
+                    }
+                    if writers.registered.contains(&node) { Ok(()) } else { register(archive, node).await }
+                };
+                store.call(restore).await?;
+            }
         }
-        Some(highest)
+        if believed().any(|it| it.is_complete) {
+            for (store, _) in stores().filter(|(_, writers)| !writers.is_complete) {
+                let name = names::writers_complete(store.trusted()?.0.epoch().number);
+                store.call(|archive| archive.store.create(&name, Bytes::new())).await?;
+            }
+        }
+        Ok(requests)
+    }
+
+    /// A node's marks in the stores that answer. `None` if none does, or if only one that does not could have them.
+    pub async fn read_marks(&self, node: NodeId) -> Option<Marks> {
+        let reads = self.stores.iter().map(|store| async move { (store, store.read_marks(node).await) });
+        let mut reads = FuturesUnordered::from_iter(reads);
+        let (mut all, mut finished, mut give_up_at) = (Reading::default(), 0, None);
+        while let Some((store, read)) = match give_up_at {
+            Some(at) => timeout_at(at, reads.next()).await.unwrap_or(None),
+            None => reads.next().await,
+        } {
+            if let Ok(read) = read {
+                all.add(store, node, &read);
+                finished += 1;
+                give_up_at = all.is_enough().then(|| give_up_at.unwrap_or(Instant::now() + PATIENCE));
+            }
+        }
+        (all.is_enough() || (all.has_believed_store && finished == self.stores.len())).then_some(all.marks)
     }
 }

@@ -32,7 +32,7 @@ use tollgate_topology::NodeId;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;
-use crate::mark_files::MarkFiles;
+use crate::mark_files::{EarlierMarks, MarkFiles};
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
 
 /// How long a read waits for one store before it asks the next as well.
@@ -158,7 +158,10 @@ impl Mirror {
 impl Mirrors {
     /// None of the stores is open yet.
     pub fn new(stores: usize) -> Self {
-        let stores = (0..stores as u32).map(|number| Mirror { number, ..Mirror::default() }).collect();
+        let earlier = EarlierMarks::default();
+        let store =
+            |number| Mirror { number, marks: MarkFiles::sharing(earlier.clone()), ..Mirror::default() };
+        let stores = (0..stores as u32).map(store).collect();
         Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default() }
     }
 

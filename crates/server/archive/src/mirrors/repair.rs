@@ -67,7 +67,7 @@ impl Mirrors {
         let comparison = self.compare(names::EPOCHS).await?;
         let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
         if is_clean {
-            self.copy_marks_to_new_stores().await?;
+            self.restore_marks().await?;
         }
         Ok((comparison, is_clean))
     }

@@ -4,7 +4,6 @@ use std::fs;
 use std::time::Duration;
 
 use tollgate_archive::*;
-use tollgate_known_bug::known_bug;
 use tollgate_topology::{GroupId, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
 
 use crate::mirrors::{Sites, flip_a_bit};
@@ -104,7 +103,7 @@ async fn a_reader_misses_no_finished_write_and_the_folder_stays_small() {
 }
 
 #[tokio::test]
-async fn a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported() {
+async fn a_damaged_file_does_not_give_way_to_the_one_before_and_a_lost_store_is_reported() {
     let sites = Sites::new().await;
     let writer = sites.node(1).await;
     for index in [5, 6] {
@@ -112,7 +111,8 @@ async fn a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported
     }
     flip_a_bit(&files(&sites)[1]);
     fs::remove_dir_all(&sites.paths(&names::marks(0, WRITER))[1]).unwrap();
-    assert_eq!(exchange(&sites.node(2).await, 2, &Marks::default()).await, [5]);
+    let found = read_in_a_round(&sites, None).await.unwrap();
+    assert!(found.covers(&marks(5, 5, 5)) && found.missing.contains(&WRITER), "{found:?}");
 
     let (own, next) = ((WRITER, Incarnation(1)), marks(7, 7, 7));
     let exchange = || writer.exchange_marks(own, &next, &[], Duration::from_secs(600));
@@ -190,7 +190,80 @@ async fn a_store_that_has_lost_the_marks_of_a_dead_node_does_not_answer_without_
     assert_eq!(found, marks(5, 10, 3));
     reader.stores()[1].distrust();
     let alone = reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await;
-    known_bug("store-loses-marks", "misses the mark", || {
-        assert!(alone.ok().is_none_or(|(it, _)| it == found), "a round in that store alone misses the mark");
-    });
+    assert!(alone.ok().is_none_or(|(it, _)| it == found), "a round in that store alone misses the mark");
+}
+
+/// What a third node's round finds of the writer's marks, with one of the stores out of reach if `without` names it.
+async fn read_in_a_round(sites: &Sites, without: Option<usize>) -> Result<Marks> {
+    let reader = sites.node(3).await;
+    without.into_iter().for_each(|store| reader.stores()[store].distrust());
+    let (own, nothing) = ((NodeId(3), Incarnation(3)), Marks::default());
+    Ok(reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await?.0)
+}
+
+/// The ways in which a store loses the writer's marks.
+const LOSSES: [fn(&Sites, usize); 4] = [
+    |sites, store| fs::remove_dir_all(&sites.paths(&names::marks(0, WRITER))[store]).unwrap(),
+    |sites, store| fs::remove_dir_all(&sites.paths(&names::all_marks(0))[store]).unwrap(),
+    |sites, store| {
+        for folder in [names::all_marks(0), names::writers(0)] {
+            fs::remove_dir_all(&sites.paths(&folder)[store]).unwrap();
+        }
+    },
+    |sites, store| {
+        let folder = fs::read_dir(&sites.paths(&names::marks(0, WRITER))[store]).unwrap();
+        folder.for_each(|file| flip_a_bit(&file.unwrap().path()));
+    },
+];
+
+#[tokio::test]
+async fn each_store_in_turn_loses_the_marks_of_a_dead_node_and_gets_them_back() {
+    for lose in LOSSES {
+        let sites = Sites([TestArchive::directory().await, TestArchive::s3().await]);
+        exchange(&sites.node(1).await, 1, &marks(5, 10, 3)).await;
+        for store in [0, 1, 0] {
+            lose(&sites, store);
+            assert!(read_in_a_round(&sites, Some(1 - store)).await.is_err());
+            assert_eq!(read_in_a_round(&sites, None).await.unwrap(), marks(5, 10, 3));
+            sites.node(2).await.restore_marks().await.unwrap();
+            assert_eq!(read_in_a_round(&sites, Some(1 - store)).await.unwrap(), marks(5, 10, 3));
+        }
+    }
+}
+
+#[tokio::test]
+async fn marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them() {
+    for lose in LOSSES {
+        let sites = Sites::new().await;
+        assert_eq!(read_in_a_round(&sites, Some(0)).await.unwrap(), Marks::default(), "it has written none");
+        exchange(&sites.node(1).await, 1, &marks(5, 10, 3)).await;
+        (0..2).for_each(|store| lose(&sites, store));
+
+        // Neither a comparison nor a start on an old disk may hide the loss.
+        let (restarted, own, old) = (sites.node(1).await, (WRITER, Incarnation(2)), marks(2, 20, 2));
+        restarted.restore_marks().await.unwrap();
+        assert!(matches!(restarted.stores()[0].raise_marks(own, &old).await, Err(Error::MarksMissing)));
+        assert!(restarted.exchange_marks(own, &old, &[], Duration::ZERO).await.is_err());
+        assert!(read_in_a_round(&sites, None).await.unwrap().missing.contains(&WRITER));
+        assert!(restarted.read_marks(WRITER).await.unwrap().missing.contains(&WRITER));
+
+        restarted.replace_missing_marks(&marks(9, 30, 9));
+        for _ in 0..2 {
+            tidy(&restarted, 2).await;
+        }
+        assert_eq!(sites.node(3).await.read_marks(WRITER).await, Some(marks(9, 30, 9)));
+    }
+}
+
+#[tokio::test]
+async fn a_start_on_an_old_disk_gives_a_store_the_marks_that_it_has_lost_and_not_just_its_own() {
+    let sites = Sites::new().await;
+    exchange(&sites.node(1).await, 1, &marks(5, 10, 3)).await;
+    LOSSES[0](&sites, 0);
+    let (restarted, own, old) = (sites.node(1).await, (WRITER, Incarnation(2)), marks(2, 20, 2));
+    assert!(restarted.stores()[0].raise_marks(own, &old).await.is_err());
+    for store in [1, 0] {
+        restarted.stores()[store].raise_marks(own, &old).await.unwrap();
+    }
+    assert_eq!(read_in_a_round(&sites, Some(1)).await.unwrap(), marks(5, 10, 3));
 }

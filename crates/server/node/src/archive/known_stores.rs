@@ -2,7 +2,7 @@
 //!
 //! The locations let it start during an outage of the archive. The identities show when a path has come to lead to a copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ struct KnownState {
     saved: String,
     /// The stores that have been replaced, and that the whole panel uses, until they have been compared with a known one.
     candidates: BTreeMap<usize, String>,
+    /// The stores that another node has said to be new.
+    reported_new: BTreeSet<usize>,
 }
 
 impl KnownStores {
@@ -50,7 +52,13 @@ impl KnownStores {
 
     /// Whether this store has replaced a known one, or has been added to the known ones.
     pub fn is_new(&self, store: usize, identity: &str) -> bool {
-        self.identity(store).map_or(!self.locations.is_empty(), |known| known != identity)
+        let was_added = !self.locations.is_empty() || self.state.lock().reported_new.contains(&store);
+        self.identity(store).map_or(was_added, |known| known != identity)
+    }
+
+    /// A node that has used no store cannot tell that one has been replaced, so it takes another's word for that.
+    pub fn note_reported_new(&self, store: usize) {
+        self.state.lock().reported_new.insert(store);
     }
 
     pub fn set_identity(&self, store: usize, identity: String) {

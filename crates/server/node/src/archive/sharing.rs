@@ -8,7 +8,8 @@
 //! A majority is not enough for a node all of whose stores have been replaced by copies. Most nodes may have mounted
 //! those by mistake, and nothing that they wrote would reach the archive. Such a node waits for the whole panel, as is
 //! right if the archive is being moved. A store that has been replaced beside a known one is written to at once, but is
-//! believed only when the whole panel uses it and it [has no file of its own](super::compare).
+//! believed only when the whole panel uses it and it [has no file of its own](super::compare). A node that has used no store
+//! learns of such a replacement from the panel's answers.
 //!
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
@@ -84,12 +85,16 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
-    let is_replaced = probed.as_ref().is_ok_and(|left| node.archive.known.is_new(number, &left.identity));
+    let is_new = || probed.as_ref().is_ok_and(|left| node.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let answers = match node.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
-        false => ask_panel(node, number, probe, is_replaced).await,
+        false => ask_panel(node, number, probe, is_new()).await,
     };
+    if answers.is_new_to_some {
+        node.archive.known.note_reported_new(number);
+    }
+    let is_replaced = is_new();
     let result = match probed {
         Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
@@ -172,6 +177,8 @@ async fn identities(archive: &NodeArchive) -> Vec<Option<String>> {
 struct Answers {
     size: usize,
     seeing: usize,
+    /// One of those has yet to compare the store with one that it knew.
+    is_new_to_some: bool,
     /// The names of those that have a store that works, and no such probe in it.
     blind: Vec<String>,
     silent: Vec<String>,
@@ -223,8 +230,9 @@ async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: 
     while (needs_all || !answers.is_confirmed())
         && let Some((name, answer)) = asked.next().await
     {
+        answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
         match answer {
-            Some(Sight::Sees | Sight::SeesInConfirmedStore) => answers.seeing += 1,
+            Some(Sight::Sees | Sight::SeesInConfirmedStore | Sight::SeesInNewStore) => answers.seeing += 1,
             Some(Sight::Blind) => answers.blind.push(name),
             None => answers.silent.push(name),
         }
@@ -245,7 +253,7 @@ async fn ask_everybody(node: &Node, number: usize, probe: Probe) -> bool {
     let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(node, peer, number, Some(probe))));
     let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
     while let Some(answer) = answers.next().await {
-        seeing += usize::from(answer == Some(Sight::Sees));
+        seeing += usize::from(matches!(answer, Some(Sight::Sees | Sight::SeesInNewStore)));
         if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
             return true;
         }
@@ -269,6 +277,8 @@ pub enum Sight {
     Blind,
     Sees,
     SeesInConfirmedStore,
+    /// The store has replaced one that this node knew, and may lack marks or be a fork.
+    SeesInNewStore,
 }
 
 impl NodeArchive {
@@ -288,6 +298,9 @@ impl NodeArchive {
             match archive.check_present().await.and(seen) {
                 Err(Error::NotShared { .. }) => Some(Sight::Blind),
                 Err(_) => None,
+                Ok(()) if this.known.is_new(number as usize, &archive.identity().await.ok()?) => {
+                    Some(Sight::SeesInNewStore)
+                }
                 Ok(()) if was_believed && store.is_believed().await => Some(Sight::SeesInConfirmedStore),
                 Ok(()) => Some(Sight::Sees),
             }

@@ -1,0 +1,51 @@
+//! What a replica does when the archive has lost a node's [marks](tollgate_topology::Marks::missing).
+//!
+//! They may have named any entry, so they count as a mark that this log lacks: a replica that [needs the marks](super::marks)
+//! does not rejoin, and a leader's [round](super::release) does not pass. That ends in one of two ways.
+//!
+//! - The node writes new marks. If it has restarted since the loss, it does so only once each of its replicas has made up for
+//!   whatever its disk may have forgotten.
+//! - An operator accepts the loss. The group then begins a new era, and the replica that took the vouch does without that node's
+//!   marks until either of the two restarts.
+
+use std::collections::BTreeSet;
+
+use tollgate_topology::NodeId;
+
+use super::Replica;
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// Those that the recovery round under way has found.
+    pub(super) fn members_without_marks(&self, io: &HostContext<D>) -> Vec<NodeId> {
+        let since = self.recovery.round().expect("it is in a round").marks_since;
+        let nodes = BTreeSet::from_iter(self.recovery_state().membership.nodes().chain([io.node]));
+        let is_missing =
+            |&node: &NodeId| io.marks.read_since(node, since).is_some_and(|it| it.missing.contains(&node));
+        nodes.into_iter().filter(is_missing).collect()
+    }
+
+    /// Those of the `missing` without whose marks a round does not pass.
+    pub(super) fn needed_of(&self, missing: &BTreeSet<NodeId>) -> Vec<NodeId> {
+        let state = self.state().expect("it leads");
+        // Once the last change is released, a fork from before it can release nothing. The node that left may never write again.
+        let left = state.last_removed.filter(|_| self.released().index < state.membership.made_by.index);
+        let nodes = state.membership.nodes().chain(left);
+        nodes.filter(|node| missing.contains(node) && !self.excused_nodes.contains(node)).collect()
+    }
+
+    /// Whether its [mark](Self::mark) is as good as any that its node may have written for this group. After an accepted loss that
+    /// takes an entry of the new era, or the same old disk could be put back unnoticed.
+    ///
+    /// A replica that has no entries of its own need only have rejoined. It may get some only after a round, which needs the marks.
+    pub(super) fn can_replace_marks(&self) -> bool {
+        let applied = self.state().filter(|_| !self.awaits_split()).map(|state| state.applied);
+        let is_current = applied.is_none_or(|applied| {
+            applied.term > self.excused.term
+                && self.recovery.has_caught_up(applied.index, self.raft.last_index())
+        });
+        self.is_removed() || self.has_forked() || (self.recovery.has_joined() && is_current)
+    }
+}

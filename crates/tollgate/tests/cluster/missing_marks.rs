@@ -1,0 +1,145 @@
+//! The archive loses marks.
+
+use std::path::PathBuf;
+use std::{fs, time::Duration};
+
+use tollgate_admin::AlarmKind;
+use tollgate_archive::names;
+use tollgate_client::Error;
+
+use crate::archive::{copy, spec};
+use crate::old_disks::wait_for_alarm;
+use crate::support::*;
+
+impl TestCluster {
+    fn marks_dirs(&self) -> [PathBuf; 2] {
+        self.local.archive_dirs().map(|store| store.join(names::all_marks(0)))
+    }
+
+    /// Call it while every node is stopped. The register goes with the marks, since a node may have yet to write its first.
+    pub fn back_up_marks(&self) {
+        for (marks, backup) in self.marks_and_backups() {
+            fs::create_dir_all(&marks).unwrap();
+            copy(&marks, &backup);
+        }
+    }
+
+    /// The marks then agree with the disks of that time, and nothing shows that there were later ones.
+    pub fn put_back_old_marks(&self) {
+        for (marks, backup) in self.marks_and_backups() {
+            fs::remove_dir_all(&marks).unwrap();
+            fs::rename(backup, marks).unwrap();
+        }
+    }
+
+    fn marks_and_backups(&self) -> impl Iterator<Item = (PathBuf, PathBuf)> {
+        self.local.archive_dirs().into_iter().flat_map(|store| {
+            let folders = [(names::all_marks(0), "old-marks"), (names::writers(0), "old-writers")];
+            folders.map(|(folder, backup)| (store.join(folder), store.with_extension(backup)))
+        })
+    }
+
+    async fn wait_for_marks_of(&self, nodes: usize) {
+        for store in self.local.archive_dirs() {
+            let register = store.join(names::writers(0));
+            let have_written = async || (fs::read_dir(&register).ok()?.count() > nodes).then_some(());
+            eventually("every node's marks", have_written).await;
+        }
+    }
+
+    /// A folder is renamed, since a running node could fill it while it is being deleted.
+    fn lose_marks(&self) {
+        for marks in self.marks_dirs() {
+            fs::rename(marks, self.local.dir().join(format!("lost-{}", rand::random::<u64>()))).unwrap();
+        }
+    }
+}
+
+/// One payment was archived, and the only trace of the other was in the marks. The coins' shard is home to neither.
+#[tokio::test]
+async fn a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shards = cluster.shards().await;
+    let archived = cluster.coin_on(&shards[0], &cluster.alice).await;
+    let unarchived = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+    let spend = |cluster: &TestCluster, coin| cluster.sign(&with_home(&shards[1], cluster.draft(&[coin])));
+    cluster.via(0).submit(&spend(&cluster, archived)).await.unwrap();
+    cluster.wait_until_archived().await;
+    cluster.swap_streams_with_files();
+    cluster.via(0).submit(&spend(&cluster, unarchived)).await.unwrap();
+    cluster.local.kill_all();
+    cluster.swap_streams_with_files();
+
+    // The first start must leave nothing that makes the second believe the disks. The third follows an accepted loss.
+    for (loses_marks, accepts_loss) in [(true, false), (false, true), (true, true)] {
+        cluster.put_backups_in_place();
+        if loses_marks {
+            cluster.lose_marks();
+        }
+        cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+        wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "has lost the marks of").await;
+        let (client, rival) =
+            (cluster.via(0).with_deadline(Duration::from_secs(2)), spend(&cluster, unarchived));
+        assert!(client.submit(&rival).await.is_err(), "the coin was spent twice");
+        if accepts_loss {
+            cluster.accept_loss(&cluster.local.endpoints().join(",")).await;
+            cluster.assert_spent(&[archived]).await;
+            cluster.audit().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let coins = cluster.coins(24).await;
+    cluster.wait_for_marks_of(3).await;
+    cluster.local.node_mut(2).kill();
+    cluster.lose_marks();
+    let is_held = async || {
+        let mut alarms = cluster.admin(0).own_alarms().await.ok()?;
+        alarms.extend(cluster.admin(1).own_alarms().await.ok()?);
+        alarms.iter().any(|it| it.message.contains("has lost the marks of node-3,")).then_some(())
+    };
+    eventually("the shards to wait", is_held).await;
+
+    cluster.local.node_mut(2).start().unwrap();
+    cluster.assert_spendable(&coins[..12]).await;
+
+    // If it is gone for good, an operator decides.
+    cluster.local.node_mut(2).kill();
+    cluster.lose_marks();
+    cluster.accept_loss(&cluster.local.endpoints()[..2].join(",")).await;
+    for (number, &coin) in coins.iter().enumerate() {
+        let answer = cluster.via(0).submit(&cluster.spend(&[coin])).await;
+        assert!(
+            if number < 12 { matches!(answer, Err(Error::Rejected(_))) } else { answer.is_ok() },
+            "{answer:?}"
+        );
+    }
+}
+
+/// No node can vet the new store while one of the panel is down. It is a copy, so its marks may be old.
+#[tokio::test]
+async fn a_new_node_does_not_believe_a_replaced_store_before_the_others_do() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.node_mut(2).kill();
+    let [_, replaced] = cluster.local.archive_dirs();
+    let (manifest, copied) = (replaced.join(names::MANIFEST), replaced.join("copied"));
+    fs::copy(&manifest, &copied).unwrap();
+    fs::rename(copied, manifest).unwrap();
+    let identity = cluster.open_store(&replaced).await.identity().await.unwrap();
+
+    let added = cluster.local.add_node().unwrap();
+    cluster.local.node_mut(added).start().unwrap();
+    let checked = cluster.local.node(added).data_dir().join("archive-checked");
+    let known = eventually("the first check", async || fs::read_to_string(&checked).ok()).await;
+    assert!(!known.contains(&identity), "the new node believes the store");
+
+    cluster.local.node_mut(2).start().unwrap();
+    let knows_it = async || fs::read_to_string(&checked).ok()?.contains(&identity).then_some(());
+    eventually("the new store to be believed", knows_it).await;
+}
