@@ -40,6 +40,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.begin_era())
     }
 
+    fn is_made_again(&self) -> bool {
+        either!(self, machine => machine.is_made_again())
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         either!(self, machine => machine.note_sync(time))
     }

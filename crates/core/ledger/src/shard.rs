@@ -439,6 +439,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.uploader.diverged_at = None;
     }
 
+    fn is_made_again(&self) -> bool {
+        self.state.is_made_by_replay()
+    }
+
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         self.tracer.entry = time;
     }

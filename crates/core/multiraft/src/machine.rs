@@ -33,6 +33,12 @@ pub trait StateMachine: Sized {
     /// entries that it had committed.
     fn begin_era(&mut self) {}
 
+    /// Whether the split that made this machine repeated one that its source had forgotten. The group that the first one made
+    /// may still exist.
+    fn is_made_again(&self) -> bool {
+        false
+    }
+
     /// For traces: when the entry that is applied next was appended here, and when it was synced, if that is known.
     fn note_sync(&mut self, _time: Option<Range<Now>>) {}
 

@@ -72,6 +72,8 @@ pub(crate) enum MessageBody {
 pub(crate) struct Ancestry {
     pub membership: Membership,
     pub lineage: Lineage,
+    /// A replay has made its shard again, and the first one may still exist.
+    pub is_provisional: bool,
 }
 
 /// From one replica to another, between one start of each of their nodes.

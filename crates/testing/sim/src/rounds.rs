@@ -45,7 +45,10 @@ impl World {
                 let mut marks = Marks::default();
                 let files = request.nodes.iter().filter_map(|node| self.archive.marks.get(node));
                 marks.raise(files.flat_map(Marks::iter));
-                HorizonEvent::RoundOver(place, Some(RoundOutcome { marks, is_from_every_store: stores == 2 }))
+                HorizonEvent::RoundOver(
+                    place,
+                    Some(RoundOutcome { marks, is_from_every_store: stores == 2, ..Default::default() }),
+                )
             }
         };
         self.send_to_archive(next);

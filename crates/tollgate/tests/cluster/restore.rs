@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_admin::{Audit, ShardStatus};
+use tollgate_admin::{Audit, ShardStatus, VouchHere};
 use tollgate_archive::Depth;
 use tollgate_client::PaymentState;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
@@ -227,11 +227,11 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     cluster.audit().await;
 }
 
-/// A node's shards split, and one of the new shards moves away. That node and a validator then go back to before the splits.
-/// Returns the coins, the shard that has moved, and the numbers of a node that has stayed up and of the restored one.
-async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
+/// A node's shards split, and one of the new shards moves away. The backup is from before the splits.
+/// Returns the coins, the shard that has moved, and the numbers of the other founder and of that node.
+async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
     let spec = Spec { settings: spec(&[]).settings, validators: 1, proxied: true, ..Spec::new(2) };
-    let (mut cluster, validator) = (TestCluster::start_as(spec).await, 2);
+    let mut cluster = TestCluster::start_as(spec).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
     let kept = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
     let (restored, mut coins) = (1 - kept, Vec::new());
@@ -266,7 +266,13 @@ async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>
     .await;
     coins.push(cluster.coin_on(&moved, &cluster.alice).await);
     cluster.wait_until_archived().await;
+    (cluster, coins, moved, [kept, restored])
+}
 
+/// The node whose shards have split then goes back to the backup, and so does a validator.
+async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
+    let (mut cluster, coins, moved, [kept, restored]) = move_a_new_shard_away().await;
+    let (validator, added) = (2, 3);
     for number in [restored, validator] {
         cluster.local.node_mut(number).kill();
         for other in [kept, added].into_iter().filter(|_| is_cut_off) {
@@ -287,9 +293,12 @@ async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>
 
 #[tokio::test]
 async fn a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away() {
-    let (cluster, coins, ..) = go_back_to_before_a_split(false).await;
+    let (cluster, coins, moved, _) = go_back_to_before_a_split(false).await;
     cluster.assert_spendable(&coins).await;
     cluster.audit().await;
+    let stop = format!("and stops group={}", moved.group);
+    let has_stopped = cluster.local.nodes().iter().any(|it| it.log_tail(1_000).contains(&stop));
+    assert!(!has_stopped, "a replica of the shard that had moved was stopped");
 }
 
 #[tokio::test]
@@ -313,10 +322,45 @@ async fn a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard()
         let payment = cluster.sign(&with_home(&moved, cluster.draft(&[coin])));
         accepted += usize::from(cluster.via(side).submit(&payment).await.is_ok());
     }
-    known_bug_async("replayed-split-makes-a-twin", "spent twice", async {
-        assert!(accepted < 2, "the coin was spent twice");
-    })
-    .await;
+    assert!(accepted < 2, "the coin was spent twice");
+}
+
+/// The node that was added is gone, and the new shard with it. Every other goes back to the backup.
+#[tokio::test]
+async fn after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch_by_name() {
+    let (mut cluster, coins, moved, _) = move_a_new_shard_away().await;
+    for store in cluster.local.archive_dirs() {
+        let has_all = async || (cluster.payments_in(&store).await? == coins.len() as u64).then_some(());
+        eventually("the added node to archive its mint", has_all).await;
+    }
+    cluster.local.kill_all();
+    let endpoints = cluster.local.endpoints()[..3].join(",");
+    for node in &mut cluster.local.nodes_mut()[..3] {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(&node.dir().join("backup"), &node.data_dir());
+        node.start().unwrap();
+    }
+    cluster.accept_loss(&endpoints).await;
+
+    // Several new shards may have moved. Those whose holder has been restored go on by themselves.
+    let vouch_for_held = async || {
+        for node in 0..2 {
+            for alarm in cluster.admin(node).own_alarms().await.ok()? {
+                if alarm.message.contains("may still serve on") {
+                    let shard = alarm.group.map(|group| group.to_string());
+                    let vouch = VouchHere { shard, seconds: 600, accept_loss: true };
+                    cluster.admin(node).vouch_here(&vouch).await.ok()?;
+                }
+            }
+        }
+        let client = cluster.via(0).with_deadline(Duration::from_secs(1));
+        client.status(coins.last().unwrap().coin.payment).await.ok()
+    };
+    assert_eq!(
+        eventually("the new shard to serve", vouch_for_held).await,
+        PaymentState::Accepted,
+        "{moved:?}"
+    );
 }
 
 #[tokio::test]

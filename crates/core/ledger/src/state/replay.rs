@@ -73,6 +73,10 @@ impl<H> ShardState<H> {
         self.totals.replay.is_some()
     }
 
+    pub(crate) fn is_made_by_replay(&self) -> bool {
+        self.totals.is_made_by_replay
+    }
+
     pub fn resumption(&self) -> Option<Resumption> {
         self.totals.resumption
     }

@@ -1,6 +1,8 @@
 //! The host's one exchange with the archive at a time, which serves the [rounds](crate::replica) of all its leaders.
 
-use tollgate_topology::{Marks, NodeId, Now};
+use std::collections::BTreeMap;
+
+use tollgate_topology::{GroupId, Marks, NodeId, Now};
 
 use super::MultiRaft;
 use crate::StateMachine;
@@ -16,6 +18,8 @@ pub struct RoundRequest {
     pub needs_every_store: bool,
     /// The exchange is to show whether the stores take writes, so it must write even if they have all of `marks`.
     pub is_trial: bool,
+    /// Last of all, it must look in every node's marks for these groups. There are seldom any.
+    pub searched: Vec<GroupId>,
 }
 
 impl RoundRequest {
@@ -24,11 +28,13 @@ impl RoundRequest {
     }
 }
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct RoundOutcome {
     /// All that was read, in the stores that finished.
     pub marks: Marks,
     pub is_from_every_store: bool,
+    /// For each group whose search has succeeded, the nodes that have a mark of it, or whose marks are missing.
+    pub holders: BTreeMap<GroupId, Vec<NodeId>>,
 }
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
@@ -51,6 +57,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                 let (mark, nodes, is_lacked) = replica.begin_round(&mut self.io);
                 request.marks.raise(mark.map(|mark| (replica.group, mark)));
                 request.nodes.extend(nodes);
+                request.searched.extend(replica.is_provisional().then_some(replica.group));
                 request.needs_every_store |= is_lacked;
             }
         }

@@ -51,7 +51,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn ancestry(&self) -> Option<Box<Ancestry>> {
         let state = self.state()?;
-        Some(Box::new(Ancestry { membership: state.membership.clone(), lineage: state.lineage.clone() }))
+        Some(Box::new(Ancestry {
+            membership: state.membership.clone(),
+            lineage: state.lineage.clone(),
+            is_provisional: self.is_provisional(),
+        }))
     }
 
     /// Shows its lineage to those of these nodes that it has not lately asked, and asks for theirs.
@@ -70,6 +74,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn tick_kin(&mut self, io: &mut HostContext<D>) {
         self.resume_if_chosen(io);
+        self.ask_holders(io);
         if self.is_removed() && !self.may_be_deleted() {
             self.ask_for_lineages(io, &Vec::from_iter(self.heard.nodes()));
         } else if !self.kin.rivals.is_empty() {
@@ -105,8 +110,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         &mut self,
         io: &mut HostContext<D>,
         from: NodeId,
-        Ancestry { membership, lineage }: &Ancestry,
+        Ancestry { membership, lineage, is_provisional }: &Ancestry,
     ) {
+        if *is_provisional || self.give_way_to(io, membership) {
+            return;
+        }
         let Some(kinship) = self.kinship(io, lineage).filter(|_| !self.kin.is_dispensable) else { return };
         let is_removed_by_them = membership.has_removed(self.id);
         match kinship {

@@ -48,6 +48,8 @@ pub enum Hold {
     OtherHistory(Mark),
     /// The archive has lost the marks of these nodes.
     MarksMissing(Vec<NodeId>),
+    /// A replay has [made this shard again](super::made_again), and these nodes may hold the first one.
+    MayExistOn(Vec<NodeId>),
 }
 
 /// What a leader knows towards releasing its entries. It ends with the term.
@@ -77,6 +79,7 @@ pub(super) struct Releaser {
     lacked: Option<(u64, Now)>,
     /// Why the marks keep it from serving, and since when they have.
     refusal: Option<(Hold, Now)>,
+    awaited_holders: Vec<NodeId>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -93,6 +96,7 @@ struct Round {
     /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
     read: Option<(Vec<Mark>, bool)>,
     missing: BTreeSet<NodeId>,
+    holders: Option<Vec<NodeId>>,
 }
 
 /// The released entries that a leader has named, and that this follower has yet to apply.
@@ -119,6 +123,7 @@ impl Releaser {
             unreleased: None,
             lacked: None,
             refusal: None,
+            awaited_holders: Vec::new(),
         }
     }
 
@@ -142,7 +147,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn begin_releasing(&mut self, io: &HostContext<D>) {
         let applied = self.state().filter(|_| self.holds_answers()).map(|state| state.applied);
         self.take_announced();
-        let inherits = if self.follows_a_released_term() { Inherits::IfAllTestify } else { Inherits::No };
+        let may_inherit = self.follows_a_released_term() && !self.is_provisional();
+        let inherits = if may_inherit { Inherits::IfAllTestify } else { Inherits::No };
         self.releaser = applied.map(|applied| Releaser { inherits, ..Releaser::new(io.now, applied) });
     }
 
@@ -342,7 +348,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let mark = mark.map(|mark| releaser.last_mark.filter(is_of_use).unwrap_or(mark));
         releaser.last_mark = mark.or(releaser.last_mark);
         let written = mark.map(|mark| mark.position.index);
-        releaser.round = Some(Round { token: io.token(), written, read: None, missing: BTreeSet::new() });
+        releaser.round =
+            Some(Round { token: io.token(), written, read: None, missing: BTreeSet::new(), holders: None });
         releaser.is_round_wanted &= written.is_none();
         (mark.filter(|_| !planted(Bug::RoundWithoutWrite)), nodes, is_lacked && written.is_some())
     }
@@ -352,7 +359,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(releaser) = &mut self.releaser else { return };
         let Some(round) = releaser.round.as_mut().filter(|round| round.read.is_none()) else { return };
         match outcome {
-            Some(RoundOutcome { marks, is_from_every_store }) => {
+            Some(RoundOutcome { marks, is_from_every_store, holders }) => {
+                round.holders = holders.get(&self.group).cloned();
                 round.missing = marks.missing.clone();
                 self.excused_nodes.retain(|node| marks.missing.contains(node));
                 let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
@@ -367,8 +375,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn judge_round(&mut self, io: &mut HostContext<D>) {
         let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
-        let Some(&Round { token, written, read: Some((ref marks, is_from_every_store)), ref missing }) =
-            round
+        let Some(&Round {
+            token,
+            written,
+            read: Some((ref marks, is_from_every_store)),
+            ref missing,
+            ref holders,
+        }) = round
         else {
             return;
         };
@@ -385,13 +398,24 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         let missing = self.needed_of(missing);
+        // `None` if the search has failed.
+        let awaited = match self.is_provisional() {
+            true => holders.clone().map(|holders| self.await_holders(io, &holders)),
+            false => Some(Vec::new()),
+        };
         let (spared, first_of_starts) = (self.spares_a_store_up_to(), self.first_entry_of_starts());
         let releaser = self.releaser.as_mut().expect("it has a round");
         (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
         if lacked.is_some() || !missing.is_empty() {
             return self.refuse(io, lacked, missing);
         }
-        (releaser.last_clear, releaser.has_read_marks, releaser.refusal) = (token, true, None);
+        releaser.refusal = None;
+        releaser.has_failed = awaited.as_ref().is_none_or(|awaited| !awaited.is_empty());
+        releaser.awaited_holders = awaited.unwrap_or_default();
+        if releaser.has_failed {
+            return;
+        }
+        (releaser.last_clear, releaser.has_read_marks) = (token, true);
         match written {
             Some(index) if is_from_every_store => {
                 reached("held: a round passed");
@@ -465,6 +489,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return (now >= *since + REPORT_REFUSAL_AFTER).then(|| hold.clone());
         }
         let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
+        if !releaser.awaited_holders.is_empty() {
+            return Some(Hold::MayExistOn(releaser.awaited_holders.clone()));
+        }
         let oldest = releaser.unreleased.map_or(0, |(index, _)| index);
         let is_missing =
             |&id: &ReplicaId| self.raft.matched(id) < oldest || !serving.heard_within(id, now, ALIVE_FOR);

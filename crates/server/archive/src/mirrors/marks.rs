@@ -12,7 +12,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_archive_rules::names;
-use tollgate_topology::{Incarnation, Marks, NodeId};
+use tollgate_topology::{GroupId, Incarnation, Marks, NodeId};
 
 use super::{Mirror, Mirrors};
 use crate::mark_files::{Writers, is_intact, register};
@@ -178,6 +178,27 @@ impl Mirrors {
             }
         }
         Ok(requests)
+    }
+
+    /// For each of the groups, the nodes that have a mark of it, or whose marks are missing. It needs every store.
+    pub async fn find_holders(&self, groups: &[GroupId]) -> Result<BTreeMap<GroupId, Vec<NodeId>>> {
+        let registers = self.on_all(Writers::read).await?;
+        let nodes = BTreeSet::from_iter(registers.iter().flat_map(Writers::nodes));
+        // If every store has lost its register too, nobody can say who is missing, and a node that does not exist stands for them.
+        let nodes = nodes.into_iter().chain(registers.iter().all(|it| !it.is_complete).then_some(NodeId(0)));
+        let marks = try_join_all(nodes.map(|node| async move {
+            let mut found = Reading::default();
+            for store in &self.stores {
+                found.add(store, node, &store.call(|archive| store.marks.read(archive, node)).await?);
+            }
+            Ok::<_, Error>((node, found.marks))
+        }));
+        let marks = marks.await?;
+        let holders = |group| {
+            let held = marks.iter().filter(|(_, it)| it.of(group).is_some() || !it.missing.is_empty());
+            held.map(|&(node, _)| node).collect()
+        };
+        Ok(groups.iter().map(|&group| (group, holders(group))).collect())
     }
 
     /// A node's marks in the stores that answer. `None` if none does, or if only one that does not could have them.

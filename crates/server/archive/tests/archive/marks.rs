@@ -198,7 +198,10 @@ async fn read_in_a_round(sites: &Sites, without: Option<usize>) -> Result<Marks>
     let reader = sites.node(3).await;
     without.into_iter().for_each(|store| reader.stores()[store].distrust());
     let (own, nothing) = ((NodeId(3), Incarnation(3)), Marks::default());
-    Ok(reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await?.0)
+    let (mut found, _) = reader.exchange_marks(own, &nothing, &[WRITER], Duration::ZERO).await?;
+    // A store without its register cannot tell that the reader has never written.
+    found.missing.remove(&own.0);
+    Ok(found)
 }
 
 /// The ways in which a store loses the writer's marks.

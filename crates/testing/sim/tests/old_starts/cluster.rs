@@ -228,7 +228,11 @@ impl Cluster {
                         self.archive.entry(node(name)).or_default().raise(own.iter());
                         let mut marks = Marks::default();
                         marks.raise(nodes.iter().filter_map(|it| self.archive.get(it)).flat_map(Marks::iter));
-                        RoundOutcome { marks, is_from_every_store: !self.is_one_store_down }
+                        RoundOutcome {
+                            marks,
+                            is_from_every_store: !self.is_one_store_down,
+                            ..Default::default()
+                        }
                     });
                     process.take(Input::RoundOver(outcome));
                 }
