@@ -1,23 +1,27 @@
-# A shard that replays its own split behind a cut makes a second new shard
+# A shard that replayed its own split behind a cut made a second new shard
 
-- **Outcome:** Not reached.
-- **Test:** `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard`, in the cluster tests, which is expected to fail. `a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away` is the same without the cut, and passes.
-- **Cost:** None.
-- **Still open:** If a shard goes back to before its own split, the new shard has since moved to other nodes, and an operator accepts the loss while the restored nodes hear from no node that knows of that move, the replay makes the new shard a second time. Both serve, and a coin can be spent twice until an upload of one contradicts the other.
+- **Outcome:** Fixed.
+- **Test:** `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard`, `a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away` and
+  `after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch_by_name`, in the cluster tests.
+- **Cost:** A shard that a replay has made reads every node's marks from every store before its first answer. If it had moved to a node that is now silent, it waits for a second vouch, which names it, and other shards' replays wait with it.
+  A shard's state and a lineage each have one more field (storage format 15, wire version 21).
 
 ## How it showed
 
-An independent reviewer [named the case](bug-restore-has-no-way-out.md#review). In the test a shard with one replica splits, and the new shard moves to a node that has just joined. The source's node and a validator go back to a backup, and are cut off from
-the others. They are a majority of the archive's panel as they know it, and both sides reach the archive. After the replay the test blocks the new shard's stream, so that no upload ends the fork early. Each side then accepts a payment of the same coin.
-
-Without the cut, the restored node hears of the move and deletes the second new shard before it has served.
+An independent reviewer [named the case](bug-restore-has-no-way-out.md#review). In the test a shard with one replica splits, and the new shard moves to a node that has just joined. The source's node goes back to a backup, and is cut off from
+that node. Both sides reach the archive. After the replay the test blocks the new shard's stream, so that no upload ends the fork early. Each side then accepted a payment of the same coin.
 
 ## The cause
 
-A replayed split gives the new shard the source's members, since the archive records no moves. Its rounds read only the marks of those nodes. The true shard needs no rounds while all its voters answer.
-So the operator's word about the source also revives a shard that has lost nothing.
+A replayed split gives the new shard the source's members, since the archive records no moves. Its rounds read only the marks of those nodes. So the operator's word about the source also revived a shard that had lost nothing.
 
-## A fix to try
+## The fix
 
-Before a shard that a replay has made answers, read every node's marks for its group. If a node that is no member has one, wait for that node or for a vouch that names this shard.
-It must not simply refuse: after a restore of the whole cluster such marks exist too, and the replicas that wrote them are gone.
+Such a shard is [provisional](../crates/core/multiraft/src/replica/made_again.rs) until it has released an entry of its own. Its rounds look in every node's marks, and pass only once each other node that has held it says that it knows of the shard nowhere else.
+A node whose marks are missing counts as one that has held it. After a restore of the whole cluster the restored nodes say so at once. One that is silent is waited for, unless a vouch accepts the loss of this shard by name.
+
+Its era would make the second shard outrank the first, and stop it. So a provisional shard writes no regular marks, gives its route the version of a guess, and shows a lineage that stops nobody. It is deleted when a replica of the first shard answers.
+
+## Changed tests
+
+`a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away` now also asserts that no replica of that shard has stopped.

@@ -42,7 +42,7 @@ An independent reviewer read the replay, the resolving of claims from sealed fil
 
 - **A double spend:** [the replay missed payments in other shards' spools](bug-replay-misses-spooled-payments.md). Fixed.
 - **The audit passed** with more money than was minted: it had no problem in its JSON, and exit status 0. It now fails. [The money is still created](bug-restore-creates-money.md).
-- **[A restore without the marks](bug-restore-without-marks.md)** starts no replay, and spends a coin twice. Open.
+- **[A restore without the marks](bug-restore-without-marks.md)** starts no replay, and spends a coin twice. Since fixed.
 - **Claims resolved from sealed files:** nothing found, by reading. A sealed `accepted` means that the coin is spent whoever holds it now, and a release names one ticket, of a payment that has expired.
 - **Changed tests:** all three are as strict. The restore test has the same assertions, `short_lived_mints` still waits for every horizon, and the search by time meets the same state of the archive.
 - **Not tried:** backups with claims on real nodes, moves or joins since the backup, a store replaced during a restore, and one shard that goes back to before its own split (since tried: [it can spend a coin twice](bug-replayed-split-makes-a-twin.md)). The simulator still has no restore, and does not model the wait for other spools.

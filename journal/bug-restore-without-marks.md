@@ -1,17 +1,34 @@
-# A cluster that is restored beside an archive without its marks spends coins twice
+# A cluster that was restored beside an archive without its marks spent coins twice
 
-- **Outcome:** Not reached.
-- **Test:** `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If a majority of a shard goes back to old disks and the archive's `marks` folders are lost from every store, nothing starts a replay. A shard that has archived a later payment gives wrong answers until its first upload,
-  and then stops for good. Any other goes on serving, and accepts again the coins that payments with other homes have spent.
+- **Outcome:** Fixed.
+- **Test:** `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`, `a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive` and
+  `a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down` on real nodes; `marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them` in the archive's tests.
+- **Cost:** If every store loses a node's marks, its shards stop until it has written new ones. That takes an operator and a replay if the node is gone, or if a majority has rebooted. Each voter that comes to lead may then begin one more replay.
+  A round makes no further call unless a folder is empty. A node with replicas lists its own folder every second even when idle. The archive has a register (format 4).
+
+## How it showed
+
+A majority of a shard went back to old disks, and the archive's `marks` folders were lost from every store. Nothing started a replay. A shard that had archived a later payment gave wrong answers until its first upload,
+and then stopped for good. Any other went on serving, and accepted again the coins that payments with other homes had spent. The independent checker saw 96 coins spent twice.
 
 ## The cause
 
-Only [the marks](../docs/replication.md#marks-when-a-majority-may-have-forgotten) make a restored shard refuse, and only overriding that refusal begins [a replay](bug-restore-has-no-way-out.md).
-An upload compares the shard with its own stream alone, and runs beside its first answers.
+An empty folder was read as a node that had never written a mark, and a damaged file as one that did not exist. Within a second each node also wrote the marks of its old disk there, which hid the loss.
 
-## A fix to try
+## The fix
 
-A leader's first round could also read the end of its stream and its `watermark` file. If either is ahead of its state, it would refuse as it does for a mark that it lacks, and `--accept-loss` would then begin the replay.
-That leaves the claims that were made after the last upload.
+The archive can now [tell that marks are missing](../docs/replication.md#missing-marks), and they count as a mark that no log has. So the usual refusal follows, and `--accept-loss` begins the usual replay.
+A node that has restarted writes no marks until its replicas have made up for the lost ones. After an accepted loss that takes an entry of the new era, or the same backup could be put back a second time unnoticed.
+
+We did not compare each shard with the end of its stream, as first proposed. That shows neither a claim nor a payment that was not yet archived, and the rule above needs no evidence of what was lost.
+Nor did we simply demand a file of every member: a node that joins and dies before its first write would stop its shards.
+
+The rule notices marks that are absent, and not marks that are old. If every store is given an earlier copy of its marks, or loses just the newest files of a folder, the archive has [gone back too](bug-everything-goes-back.md).
+The same holds if a machine that is reverted with its memory fills an empty folder.
+
+## Changed tests
+
+Three tests deleted the marks in order to reach the second check, that of the segments: `a_mismatch_raises_an_alarm_and_stops_the_trimming`, `a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archive` and
+`without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`, which is now `with_old_marks_...`. They now put back the marks of the backup's time. Their assertions are the same.
+
+`a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported` asserted that a round passes on the older file. As `a_damaged_file_does_not_give_way_...` it asserts that the older mark is read, and that the node's marks are reported missing.
