@@ -1,10 +1,11 @@
 # A cluster that was restored beside an archive without its marks spent coins twice
 
 - **Outcome:** Fixed.
-- **Test:** `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`, `a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive` and
-  `a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down` on real nodes; `marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them` in the archive's tests.
+- **Test:** `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`, `a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive`,
+  `a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down` and `a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too` on real nodes;
+  `marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them` and `a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported` in the archive's tests.
 - **Cost:** If every store loses a node's marks, its shards stop until it has written new ones. That takes an operator and a replay if the node is gone, or if a majority has rebooted. Each voter that comes to lead may then begin one more replay.
-  A round makes no further call unless a folder is empty. A node with replicas lists its own folder every second even when idle. The archive has a register (format 4).
+  A round makes no further call unless a folder is empty. A node with replicas lists its own folder every second even when idle, and makes one more small write a second in each store. The archive has a register (format 4).
 
 ## How it showed
 
@@ -23,12 +24,14 @@ A node that has restarted writes no marks until its replicas have made up for th
 We did not compare each shard with the end of its stream, as first proposed. That shows neither a claim nor a payment that was not yet archived, and the rule above needs no evidence of what was lost.
 Nor did we simply demand a file of every member: a node that joins and dies before its first write would stop its shards.
 
-The rule notices marks that are absent, and not marks that are old. If every store is given an earlier copy of its marks, or loses just the newest files of a folder, the archive has [gone back too](bug-everything-goes-back.md).
-The same holds if a machine that is reverted with its memory fills an empty folder.
+A folder may also lose just its newest files, or be put back from an earlier copy. So the register says how far each folder has got, as of a second ago and of every upload. Starts, rejoins and the comparison check that. Rounds do not, since each would pay for it.
+
+The rule does not notice marks that are lost without a trace: those of the last second alone, from every store; or a folder that a machine fills again after it was reverted with its memory. If the register goes back together with the marks and the disks,
+only a shard's own segments are left to show it, as when [everything goes back](bug-everything-goes-back.md).
 
 ## Changed tests
 
 Three tests deleted the marks in order to reach the second check, that of the segments: `a_mismatch_raises_an_alarm_and_stops_the_trimming`, `a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archive` and
-`without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`, which is now `with_old_marks_...`. They now put back the marks of the backup's time. Their assertions are the same.
+`without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`, which is now `with_old_marks_...`. They now put back the marks and the register of the backup's time. Their assertions are the same.
 
 `a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported` asserted that a round passes on the older file. As `a_damaged_file_does_not_give_way_...` it asserts that the older mark is read, and that the node's marks are reported missing.

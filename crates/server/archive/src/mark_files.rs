@@ -13,6 +13,9 @@
 //! An empty folder does not show that its node has answered nothing. So a node enters a *register* with its first file, and
 //! its marks are [missing](Marks::missing) if it is registered and has no file, or if a file that counts is damaged. It must not
 //! hide that by writing the marks of a disk that may be old. So a start writes nothing until it knows what earlier ones wrote.
+//!
+//! A folder may also lose just its newest files, or be put back from an earlier copy. So a node's entry in the register has its
+//! *floor*: a sequence that the folder has reached. The regular write raises it. Rounds do not read it, which would cost a call.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -83,6 +86,8 @@ struct Writer {
     /// This start has once found its node's marks here, or found that there never were any.
     has_read_own: bool,
     is_registered: bool,
+    /// What this start has last put in the register.
+    floor: u64,
     sequence: u64,
     /// The last file that this start is known to have stored.
     last: Option<(FileName, Marks)>,
@@ -107,7 +112,8 @@ impl MarkFiles {
         if writer.has_read_own || writer.last.is_some() {
             return Ok(());
         }
-        let found = self.read(archive, node).await?;
+        let (floor, Folder { marks: found, .. }) = self.check_against_floor(archive, node).await?;
+        writer.sequence = writer.sequence.max(floor);
         self.add(&found);
         writer.has_read_own = found.missing.is_empty();
         if is_believed && is_intact(&found) {
@@ -146,7 +152,17 @@ impl MarkFiles {
 
     /// Makes all that has been added durable, and deletes the files that the last tidying found to be covered.
     pub async fn write_and_tidy(&self, archive: &Archive, own: (NodeId, Incarnation)) -> Result<()> {
-        let obsolete = self.take_over(archive, own, &mut *self.writer.lock().await).await?;
+        let (obsolete, floor) = {
+            let writer = &mut *self.writer.lock().await;
+            let obsolete = self.take_over(archive, own, writer).await?;
+            (obsolete, writer.last.as_ref().map(|(last, _)| last.sequence).filter(|&it| it != writer.floor))
+        };
+        // No round waits for this.
+        if let Some(floor) = floor {
+            let name = names::writer(archive.epoch().number, own.0);
+            archive.store.replace(&name, frame::encode(archive.ledger(), &floor).into()).await?;
+            self.writer.lock().await.floor = floor;
+        }
         match obsolete.is_empty() {
             true => Ok(()),
             false => archive.store.delete(&folder(archive, own.0), &obsolete).await,
@@ -211,6 +227,24 @@ impl MarkFiles {
         Ok(self.list_and_fetch(archive, node).await?.marks)
     }
 
+    /// Like [`Self::read`], but they are also missing if the folder has lost its newest files.
+    pub async fn read_checked(&self, archive: &Archive, node: NodeId) -> Result<Marks> {
+        Ok(self.check_against_floor(archive, node).await?.1.marks)
+    }
+
+    /// The floor is read first, since it is written last. An entry that is empty or damaged has none.
+    async fn check_against_floor(&self, archive: &Archive, node: NodeId) -> Result<(u64, Folder)> {
+        let floor = match archive.read_small(&names::writer(archive.epoch().number, node)).await {
+            Err(Error::Damaged { .. }) => 0,
+            floor => floor?.unwrap_or(0),
+        };
+        let mut found = self.list_and_fetch(archive, node).await?;
+        if found.listed.last().map_or(0, |highest| highest.sequence) < floor {
+            found.marks.missing.insert(node);
+        }
+        Ok((floor, found))
+    }
+
     /// Reads this node's marks, and fails unless they cover those just `written`. The store may since have been replaced
     /// by an older copy, or its listings may lag. Nobody else would then see them either.
     pub async fn read_back(&self, archive: &Archive, node: NodeId, written: &Marks) -> Result<Marks> {
@@ -223,17 +257,17 @@ impl MarkFiles {
         Err(Error::Untrusted)
     }
 
-    /// Adds all the marks of any node, as they were found in another store. The file belongs to no start and has the lowest
-    /// sequence, so it displaces nothing, and the node takes it over like any other.
+    /// Adds all the marks of any node, as they were found in another store. The file belongs to no start and supersedes
+    /// none, so it displaces nothing, and the node takes it over like any other.
     pub async fn copy_in(&self, archive: &Archive, node: NodeId, marks: &Marks) -> Result<()> {
-        let Folder { damaged, marks: found, .. } = self.list_and_fetch(archive, node).await?;
+        let (floor, Folder { damaged, marks: found, .. }) = self.check_against_floor(archive, node).await?;
         if found.missing.is_empty() && found.covers(marks) {
             return Ok(());
         }
         let bytes = frame::encode(archive.ledger(), marks);
         // An earlier copy of the same marks may be the file that is damaged.
         let hash = LogHash(rand::random()).followed_by(&[&bytes]).0;
-        let name = FileName { sequence: 0, start: 0, hash, supersedes: 0 };
+        let name = FileName { sequence: floor, start: 0, hash, supersedes: 0 };
         archive.store.create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
         if !damaged.is_empty() {
             let names = Vec::from_iter(damaged.iter().map(FileName::text));

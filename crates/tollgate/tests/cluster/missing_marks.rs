@@ -6,6 +6,7 @@ use std::{fs, time::Duration};
 use tollgate_admin::AlarmKind;
 use tollgate_archive::names;
 use tollgate_client::Error;
+use tollgate_topology::NodeId;
 
 use crate::archive::{copy, spec};
 use crate::old_disks::wait_for_alarm;
@@ -16,7 +17,7 @@ impl TestCluster {
         self.local.archive_dirs().map(|store| store.join(names::all_marks(0)))
     }
 
-    /// Call it while every node is stopped. The register goes with the marks, since a node may have yet to write its first.
+    /// Call it while every node is stopped. The register goes with the marks.
     pub fn back_up_marks(&self) {
         for (marks, backup) in self.marks_and_backups() {
             fs::create_dir_all(&marks).unwrap();
@@ -39,11 +40,10 @@ impl TestCluster {
         })
     }
 
-    async fn wait_for_marks_of(&self, nodes: usize) {
+    async fn wait_for_marks_of(&self, node: NodeId) {
         for store in self.local.archive_dirs() {
-            let register = store.join(names::writers(0));
-            let have_written = async || (fs::read_dir(&register).ok()?.count() > nodes).then_some(());
-            eventually("every node's marks", have_written).await;
+            let entry = store.join(names::writer(0, node));
+            eventually("the node's first marks", async || entry.exists().then_some(())).await;
         }
     }
 
@@ -95,7 +95,7 @@ async fn a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_
 async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let coins = cluster.coins(24).await;
-    cluster.wait_for_marks_of(3).await;
+    cluster.wait_for_marks_of(NodeId(3)).await;
     cluster.local.node_mut(2).kill();
     cluster.lose_marks();
     let is_held = async || {
@@ -142,4 +142,28 @@ async fn a_new_node_does_not_believe_a_replaced_store_before_the_others_do() {
     cluster.local.node_mut(2).start().unwrap();
     let knows_it = async || fs::read_to_string(&checked).ok()?.contains(&identity).then_some(());
     eventually("the new store to be believed", knows_it).await;
+}
+
+#[tokio::test]
+async fn a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.local.stop().await;
+    cluster.back_up_marks();
+    cluster.back_up().await;
+    let payment = cluster.sign(&with_home(&shards[1], cluster.draft(&[coin])));
+    cluster.via(0).submit(&payment).await.unwrap();
+    cluster.wait_until_archived().await;
+
+    cluster.put_backups_in_place();
+    for (marks, backup) in cluster.marks_and_backups().filter(|(folder, _)| folder.ends_with("marks")) {
+        fs::remove_dir_all(&marks).unwrap();
+        fs::rename(backup, marks).unwrap();
+    }
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "has lost the marks of").await;
+    cluster.accept_loss(&cluster.local.endpoints().join(",")).await;
+    cluster.assert_spent(&[coin]).await;
 }

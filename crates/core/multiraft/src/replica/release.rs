@@ -48,7 +48,7 @@ pub enum Hold {
     OtherHistory(Mark),
     /// The archive has lost the marks of these nodes.
     MarksMissing(Vec<NodeId>),
-    /// A replay has [made this shard again](super::made_again), and these nodes may hold the first one.
+    /// A replay has made this shard again, and these nodes may hold the first one.
     MayExistOn(Vec<NodeId>),
 }
 

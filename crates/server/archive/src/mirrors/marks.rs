@@ -89,7 +89,7 @@ impl Mirror {
         while self.opened().is_none() && Instant::now() < give_up_at {
             sleep(LOOK_EVERY).await;
         }
-        self.marks.read(self.opened().ok_or(Error::Untrusted)?, node).await
+        self.marks.read_checked(self.opened().ok_or(Error::Untrusted)?, node).await
     }
 }
 
@@ -151,11 +151,11 @@ impl Mirrors {
         let stores = || self.stores.iter().zip(&registers);
         let believed = || stores().filter(|(store, _)| !store.is_write_only()).map(|(_, writers)| writers);
         let nodes = BTreeSet::from_iter(believed().flat_map(Writers::nodes));
-        let requests = self.stores.len() * (3 + 2 * nodes.len());
+        let requests = self.stores.len() * (3 + 4 * nodes.len());
         for node in nodes {
             let mut found = Reading::default();
             for store in self.stores.iter().filter(|store| !store.is_write_only()) {
-                found.add(store, node, &store.read(|archive| store.marks.read(archive, node)).await?);
+                found.add(store, node, &store.read(|archive| store.marks.read_checked(archive, node)).await?);
             }
             // A folder may have been made for a first file that is not there yet.
             let has_written =

@@ -270,3 +270,28 @@ async fn a_start_on_an_old_disk_gives_a_store_the_marks_that_it_has_lost_and_not
     }
     assert_eq!(read_in_a_round(&sites, Some(1)).await.unwrap(), marks(5, 10, 3));
 }
+
+#[tokio::test]
+async fn a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported() {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    for index in [5, 6] {
+        exchange(&writer, 1, &marks(index, index, index)).await;
+    }
+    tidy(&writer, 1).await;
+    let lose_newest = |store: usize| {
+        let folder = fs::read_dir(&sites.paths(&names::marks(0, WRITER))[store]).unwrap();
+        fs::remove_file(folder.map(|file| file.unwrap().path()).max().unwrap()).unwrap();
+    };
+    for store in 0..2 {
+        lose_newest(store);
+        sites.node(2).await.restore_marks().await.unwrap();
+        assert_eq!(read_in_a_round(&sites, Some(1 - store)).await.unwrap(), marks(6, 6, 6));
+        assert_eq!(sites.node(3).await.read_marks(WRITER).await, Some(marks(6, 6, 6)));
+    }
+
+    (0..2).for_each(lose_newest);
+    let restarted = sites.node(1).await;
+    assert!(restarted.stores()[0].raise_marks((WRITER, Incarnation(2)), &marks(5, 5, 5)).await.is_err());
+    assert!(sites.node(3).await.read_marks(WRITER).await.unwrap().missing.contains(&WRITER));
+}
