@@ -25,6 +25,7 @@ use crate::{
     CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION, dir,
     failure::{At, Failure, Result},
     history::{CheckpointAge, CheckpointAges},
+    pages::PageSet,
     sealed::{SealedFile, Writer},
     small_file,
 };
@@ -35,6 +36,7 @@ struct CheckpointSummary {
     header: CheckpointHeader,
     pieces: Vec<Range<u64>>,
     history_edition: u64,
+    page_set: PageSet,
 }
 
 pub struct CheckpointFile {
@@ -73,6 +75,10 @@ pub struct CheckpointWriter {
 impl CheckpointWriter {
     pub fn header(&self) -> &CheckpointHeader {
         &self.summary.header
+    }
+
+    pub fn set_page_set(&mut self, set: PageSet) {
+        self.summary.page_set = set;
     }
 
     pub fn append(&mut self, piece: &[u8]) -> Result<()> {
@@ -131,15 +137,26 @@ impl Checkpoints {
         self.by_group.lock().iter().map(|(group, it)| (*group, age(&it.summary))).collect()
     }
 
-    pub fn needed_pages(&self) -> Vec<(GroupId, Range<u64>)> {
-        self.by_group.lock().iter().map(|(group, it)| (*group, it.header().pages.clone())).collect()
+    /// The set that holds the pages of the group's present state.
+    pub fn page_set(&self, group: GroupId) -> PageSet {
+        self.get(group).map_or(PageSet::first(group), |it| it.summary.page_set)
+    }
+
+    pub fn needed_pages(&self) -> Vec<(PageSet, Range<u64>)> {
+        self.by_group.lock().values().map(|it| (it.summary.page_set, it.header().pages.clone())).collect()
     }
 
     pub fn begin(&self, group: GroupId, header: CheckpointHeader) -> Result<CheckpointWriter> {
         let writer = Writer::create(&path_of(&self.dir, group), FORMAT_VERSION)?;
         Ok(CheckpointWriter {
             writer,
-            summary: CheckpointSummary { group, header, pieces: Vec::new(), history_edition: 0 },
+            summary: CheckpointSummary {
+                group,
+                header,
+                pieces: Vec::new(),
+                history_edition: 0,
+                page_set: self.page_set(group),
+            },
         })
     }
 
@@ -168,7 +185,11 @@ pub fn listed(data_dir: &Path) -> Result<BTreeSet<GroupId>> {
 }
 
 /// Reads the whole of the group's checkpoint, if it has one.
-pub fn verify(data_dir: &Path, group: GroupId, is_listed: bool) -> Result<Option<CheckpointHeader>> {
+pub fn verify(
+    data_dir: &Path,
+    group: GroupId,
+    is_listed: bool,
+) -> Result<Option<(CheckpointHeader, PageSet)>> {
     let path = path_in(data_dir, group);
     if !dir::exists(&path)? {
         return if is_listed {
@@ -179,7 +200,7 @@ pub fn verify(data_dir: &Path, group: GroupId, is_listed: bool) -> Result<Option
     }
     let checkpoint = CheckpointFile::open(&path, group)?;
     (0..checkpoint.piece_count()).try_for_each(|number| checkpoint.piece(number).map(drop))?;
-    Ok(Some(checkpoint.summary.header))
+    Ok(Some((checkpoint.summary.header, checkpoint.summary.page_set)))
 }
 
 pub fn path_in(data_dir: &Path, group: GroupId) -> PathBuf {

@@ -14,6 +14,7 @@ use crate::{
     checkpoints::{CheckpointFile, CheckpointWriter},
     failure::Result,
     history::{ANY_EXPIRY, Frozen, HistoryRow},
+    pages::PageSet,
 };
 
 const ROWS_PER_PIECE: usize = (1 << 20) / HistoryRow::BYTES;
@@ -32,7 +33,9 @@ pub fn serve(shared: Arc<SharedStorage>, tasks: Receiver<FileTask>) -> Result<()
     for task in tasks {
         match task {
             FileTask::Job(job, on_done) => files.run(job, &*on_done)?,
-            FileTask::ReadPage(group, number, on_read) => on_read(files.shared.pages.read(group, number)?),
+            FileTask::ReadPage(group, number, on_read) => {
+                on_read(files.shared.pages.read(files.shared.checkpoints.page_set(group), number)?)
+            }
             FileTask::Flush(frozen) => frozen.flush_oldest(|rows| files.shared.history.add(rows))?,
         }
     }
@@ -59,14 +62,18 @@ impl Files {
                         self.drafts.get_mut(&group).expect("a checkpoint was begun").append(&bytes)?;
                         self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
                     }
-                    Piece::Page(number, bytes) => self.write_page(group, number, &bytes)?,
+                    Piece::Page(number, bytes) => {
+                        let set = checkpoints.page_set(group).next();
+                        self.drafts.get_mut(&group).expect("a checkpoint was begun").set_page_set(set);
+                        self.write_page(set, number, &bytes)?;
+                    }
                     Piece::History(_) => unreachable!("rows have a job of their own"),
                 }
                 on_done(DiskDone::PieceWritten { group, token });
             }
             DiskJob::WriteRows { group, token, .. } => on_done(DiskDone::PieceWritten { group, token }),
             DiskJob::WritePage { group, number, bytes } => {
-                self.write_page(group, number, &bytes)?;
+                self.write_page(checkpoints.page_set(group), number, &bytes)?;
                 self.shared.page_backlog.remove(bytes.len());
             }
             // The lane queued a flush of its history before this job, so those rows are already synced.
@@ -75,9 +82,12 @@ impl Files {
                 let first_page = draft.header().pages.start;
                 checkpoints.finish(draft, self.shared.history.edition())?;
                 on_done(DiskDone::CheckpointFinished { group, token });
-                pages.retain(group, |number| number >= first_page)?;
+                pages.retain(checkpoints.page_set(group), |number| number >= first_page)?;
             }
-            DiskJob::AbandonCheckpoint(group) => drop(self.drafts.remove(&group)),
+            DiskJob::AbandonCheckpoint(group) => {
+                self.drafts.remove(&group);
+                pages.retain(checkpoints.page_set(group), |_| true)?;
+            }
             DiskJob::DeleteCheckpoint(group) => {
                 checkpoints.delete(group).and_then(|()| pages.delete(group))?
             }
@@ -103,7 +113,10 @@ impl Files {
                         if checkpoint.header().pages.contains(&number) =>
                     {
                         let next = checkpoint.header().cursor_at_page(number + 1);
-                        Some((Piece::Page(number, pages.read_needed(group, number)?), Some(next)))
+                        Some((
+                            Piece::Page(number, pages.read_needed(checkpoints.page_set(group), number)?),
+                            Some(next),
+                        ))
                     }
                     _ => None,
                 };
@@ -113,8 +126,8 @@ impl Files {
         Ok(())
     }
 
-    fn write_page(&self, group: GroupId, number: u64, bytes: &[u8]) -> Result<()> {
-        self.shared.pages.write(group, number, bytes)?;
+    fn write_page(&self, set: PageSet, number: u64, bytes: &[u8]) -> Result<()> {
+        self.shared.pages.write(set, number, bytes)?;
         self.shared.stats.lock().spool_written_bytes += bytes.len() as u64;
         Ok(())
     }

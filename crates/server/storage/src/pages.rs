@@ -2,6 +2,9 @@
 //!
 //! A page is written once, and then shared by every checkpoint that names it. Only the files thread uses this module
 //! once the node runs.
+//!
+//! A snapshot may be of another history than the state that it is to replace, with other contents under the same numbers. So its
+//! pages form a new [`PageSet`], which takes over when its checkpoint is put in place.
 
 use std::{
     fs,
@@ -10,6 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use tollgate_topology::GroupId;
@@ -19,6 +23,24 @@ use crate::{
     failure::{At, Failure, Result},
     sealed::{SealedFile, Writer},
 };
+
+/// The pages of one state of a group, and of the states that follow from it by the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PageSet {
+    pub group: GroupId,
+    /// How many snapshots have brought pages since the group last had no checkpoint here.
+    snapshots: u64,
+}
+
+impl PageSet {
+    pub fn first(group: GroupId) -> Self {
+        Self { group, snapshots: 0 }
+    }
+
+    pub fn next(self) -> Self {
+        Self { snapshots: self.snapshots + 1, ..self }
+    }
+}
 
 pub struct Pages {
     dir: PathBuf,
@@ -55,16 +77,16 @@ impl PageBacklog {
     }
 }
 
-/// The group and number of a page, and where its one frame lies.
-type PageLabel = (GroupId, u64, Range<u64>);
+/// The set and number of a page, and where its one frame lies.
+type PageLabel = (PageSet, u64, Range<u64>);
 
 impl Pages {
     pub fn at(dir: &Path) -> Self {
         Self { dir: dir.to_owned() }
     }
 
-    pub fn check_present(&self, group: GroupId, numbers: Range<u64>) -> Result<()> {
-        for path in numbers.map(|number| self.path(group, number)) {
+    pub fn check_present(&self, set: PageSet, numbers: Range<u64>) -> Result<()> {
+        for path in numbers.map(|number| self.path(set, number)) {
             if !dir::exists(&path)? {
                 return Err(Failure::corrupt("this page is missing")).at(&path);
             }
@@ -73,53 +95,53 @@ impl Pages {
     }
 
     /// Deletes the pages that no checkpoint names: replaying the log brings them back.
-    pub fn open(dir: &Path, needed: Vec<(GroupId, Range<u64>)>) -> Result<Self> {
+    pub fn open(dir: &Path, needed: Vec<(PageSet, Range<u64>)>) -> Result<Self> {
         let pages = Self::at(dir);
         for folder in dir::list(dir)? {
-            if !needed.iter().any(|(group, _)| pages.folder(*group) == folder) {
+            if !needed.iter().any(|(set, _)| pages.folder(set.group) == folder) {
                 fs::remove_dir_all(&folder).at(&folder)?;
             }
         }
-        for (group, numbers) in needed {
-            pages.retain(group, |number| numbers.contains(&number))?;
+        for (set, numbers) in needed {
+            pages.retain(set, |number| numbers.contains(&number))?;
         }
         Ok(pages)
     }
 
-    pub fn write(&self, group: GroupId, number: u64, bytes: &[u8]) -> Result<()> {
-        dir::create(&self.folder(group))?;
-        let mut writer = Writer::create(&self.path(group, number), FORMAT_VERSION)?;
-        let label: PageLabel = (group, number, writer.append(bytes)?);
+    pub fn write(&self, set: PageSet, number: u64, bytes: &[u8]) -> Result<()> {
+        dir::create(&self.folder(set.group))?;
+        let mut writer = Writer::create(&self.path(set, number), FORMAT_VERSION)?;
+        let label: PageLabel = (set, number, writer.append(bytes)?);
         writer.seal(&label).map(drop)
     }
 
     /// `None` if it has been deleted.
-    pub fn read(&self, group: GroupId, number: u64) -> Result<Option<Bytes>> {
-        let path = self.path(group, number);
+    pub fn read(&self, set: PageSet, number: u64) -> Result<Option<Bytes>> {
+        let path = self.path(set, number);
         if !path.try_exists().at(&path)? {
             return Ok(None);
         }
         let (file, label) = SealedFile::open::<PageLabel>(&path, FORMAT_VERSION)?;
-        if (label.0, label.1) != (group, number) {
-            return Err(file.damage(&format!("it is page {} of group {}", label.1, label.0)));
+        if (label.0, label.1) != (set, number) {
+            return Err(file.damage(&format!("it is page {} of {:?}", label.1, label.0)));
         }
         Ok(Some(file.read(label.2)?.into()))
     }
 
     /// Like [`Self::read`], for a page that the group's checkpoint names.
-    pub fn read_needed(&self, group: GroupId, number: u64) -> Result<Bytes> {
-        let page = self.read(group, number)?;
-        page.ok_or_else(|| Failure::corrupt("this page is missing")).at(&self.path(group, number))
+    pub fn read_needed(&self, set: PageSet, number: u64) -> Result<Bytes> {
+        let page = self.read(set, number)?;
+        page.ok_or_else(|| Failure::corrupt("this page is missing")).at(&self.path(set, number))
     }
 
-    /// Deletes the group's other pages. A crash may bring some back until the next start.
-    pub fn retain(&self, group: GroupId, keep: impl Fn(u64) -> bool) -> Result<()> {
-        let folder = self.folder(group);
+    /// Deletes the group's other pages, and its other sets. A crash may bring some back until the next start.
+    pub fn retain(&self, set: PageSet, keep: impl Fn(u64) -> bool) -> Result<()> {
+        let (folder, prefix) = (self.folder(set.group), format!("{}-", set.snapshots));
         if !folder.try_exists().at(&folder)? {
             return Ok(());
         }
         for path in dir::list(&folder)? {
-            match path.file_name().and_then(|name| name.to_str()?.parse().ok()) {
+            match path.file_name().and_then(|name| name.to_str()?.strip_prefix(&prefix)?.parse().ok()) {
                 Some(number) if keep(number) => {}
                 _ => fs::remove_file(&path).at(&path)?,
             }
@@ -144,7 +166,7 @@ impl Pages {
         self.dir.join(format!("{group}-{}", group.lane_key()))
     }
 
-    fn path(&self, group: GroupId, number: u64) -> PathBuf {
-        self.folder(group).join(number.to_string())
+    fn path(&self, set: PageSet, number: u64) -> PathBuf {
+        self.folder(set.group).join(format!("{}-{number}", set.snapshots))
     }
 }

@@ -41,7 +41,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
     for &StoredGroup { group, .. } in stored.iter().filter(|it| it.dropped_at.is_none()) {
         let check = || {
             let header = checkpoints::verify(data_dir, group, listed.contains(&group))?;
-            header.iter().try_for_each(|header| pages.check_present(group, header.pages.clone()))?;
+            header.iter().try_for_each(|(header, set)| pages.check_present(*set, header.pages.clone()))?;
             Ok(header)
         };
         match unless_damaged(check())? {
@@ -59,11 +59,11 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
         let check = || {
             log.check_entries(group)?;
             // A replica without a checkpoint gets all its rows again when the logs are replayed.
-            let Some(header) = headers.get(&group) else { return Ok(()) };
+            let Some((header, set)) = headers.get(&group) else { return Ok(()) };
             if group != GroupId::DIRECTORY && history.ranges.iter().any(|it| it.overlaps(&header.range)) {
                 return Err(Failure::corrupt("a part of its history is missing or fails its checksum"));
             }
-            header.pages.clone().try_for_each(|number| pages.read_needed(group, number).map(drop))
+            header.pages.clone().try_for_each(|number| pages.read_needed(*set, number).map(drop))
         };
         if let Err(damage) = unless_damaged(catch_panic(check))? {
             damaged.entry(group).or_insert(damage);

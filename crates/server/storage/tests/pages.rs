@@ -96,3 +96,41 @@ fn pages_that_the_disk_cannot_keep_up_with_take_only_so_much_memory() {
     assert_eq!(node.storage.totals().spool_written_bytes, PAGES * 1000);
     assert!(!node.storage.is_behind_with_pages());
 }
+
+/// The sender may have another history than the state here, and only a finished snapshot replaces that state.
+#[test]
+fn a_snapshot_and_the_state_beside_it_do_not_overwrite_each_others_pages() {
+    let (dir, group, other) = (TempDir::new().unwrap(), shard(0), Bytes::from("of another history"));
+    let fetch = |node: &TestStorage, page: &dyn Fn(u64) -> Bytes| {
+        node.disk.submit(DiskJob::BeginCheckpoint(
+            group,
+            CheckpointHeader { pages: 1..4, ..header(9, IdRange::ALL) },
+        ));
+        for piece in [state(1, 10)].into_iter().chain((1..4).map(|it| Piece::Page(it, page(it)))) {
+            node.run(DiskJob::WritePiece { group, piece, token: 0 }).unwrap();
+        }
+    };
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(group);
+    write_pages(&node, 0..2);
+    checkpoint(&node, 5, 0..2);
+    fetch(&node, &|_| other.clone());
+    node.disk.submit(DiskJob::AbandonCheckpoint(group));
+    assert_eq!(held(&node), [0, 1]);
+    assert_eq!(files(&dir.path().join("spool")).len(), 2);
+    fetch(&node, &|_| other.clone());
+    drop(node);
+
+    let node = TestStorage::open(dir.path()).unwrap();
+    assert_eq!(held(&node), [0, 1]);
+    fetch(&node, &page);
+    [2, 4]
+        .into_iter()
+        .for_each(|number| node.disk.submit(DiskJob::WritePage { group, number, bytes: other.clone() }));
+    node.run(DiskJob::FinishCheckpoint { group, token: 0 }).unwrap();
+    assert_eq!(held(&node), [1, 2, 3]);
+    write_pages(&node, 4..5);
+    checkpoint(&node, 10, 2..5);
+    drop(node);
+    assert_eq!(held(&TestStorage::open(dir.path()).unwrap()), [2, 3, 4]);
+}
