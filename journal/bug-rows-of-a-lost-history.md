@@ -1,7 +1,7 @@
 # A losing fork's payments counted on a node that never noticed the fork
 
 - **Outcome:** Fixed.
-- **Test:** The six tests in `old_starts/forked_rows.rs` whose names begin `a_row_`, with the planted bug `count-any-author`, and
+- **Test:** The six tests in `old_starts/forked_rows.rs` whose names begin `a_row_`, with the planted bug `count-any-author`, the random scripts of `the_rows_that_count_agree_with_the_coins_whatever_follows_a_fork`, and
   `the_rows_of_several_authors_are_kept_apart_in_look_ups_snapshots_and_seals`.
 - **Cost:** A row of history takes 48 bytes and not 40, on disk and in a lane's buffer. Rows that a restart or a snapshot writes again are no longer merged with their earlier copies, and stay until the horizon passes them.
   A checkpoint's header has 20 bytes more for each start whose rows are above the horizon. Storage format 15, wire version 21.
@@ -9,6 +9,8 @@
 ## How it showed
 
 An independent reviewer tried to break [the fix for split shards](bug-forked-rows-in-a-split-shard.md), whose entry says what such rows did to a real cluster.
+
+Before the fix, five of the six scripts ended with a replica that said `accepted` of two payments of one coin. In the sixth, the abandoned snapshot, it said `accepted` of payments that its history lacked.
 
 ## The cause
 

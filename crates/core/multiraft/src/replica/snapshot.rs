@@ -2,7 +2,8 @@
 //!
 //! The leader only offers a snapshot. The receiver pulls piece after piece at its own pace, writing each to its next
 //! checkpoint and loading it into a new machine. A checkpoint is committed state, so it stays valid if the leader
-//! changes. Once it is in place, the replica starts Raft again on it, just as after a restart.
+//! changes. But if the group has since lost it, the replica must not give up later entries for it, so a fetch ends when the
+//! log grows. Once it is in place, the replica starts Raft again on it, just as after a restart.
 //!
 //! An offer is *urgent* if the group cannot commit without a snapshot. The receiver then pulls as fast as it can.
 
@@ -124,6 +125,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether the checkpoint holds something that this replica's own log cannot give it.
     pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
         header.position.index > self.raft.commit_index() && !self.raft.has_entry(header.position)
+    }
+
+    /// Whether the checkpoint is of another history, as far as lineages and hashes show.
+    pub(super) fn has_forked_from_snapshot(&self, io: &HostContext<D>, header: &CheckpointHeader) -> bool {
+        self.would_lose_entries_to(io, &header.lineage)
+            || self.differs_at((header.position, header.hashes.last()))
     }
 
     pub(super) fn is_installing(&self) -> bool {
@@ -289,7 +296,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         };
         let (header, token) = (fetch.header.clone(), fetch.token);
-        if !self.needs(&header) {
+        // Entries that were in the log when the snapshot was offered may have been applied since.
+        let has_forked = self.has_forked_from_snapshot(io, &header) && !planted(Bug::InstallOverNewEntries);
+        if !self.needs(&header) || has_forked {
             return self.abandon_fetch(io);
         } else if self.commit_open_split(&header) {
             return;

@@ -7,7 +7,7 @@ use tollgate_sim::{DiskImage, SimRng};
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
-use crate::paying::payments_of;
+use crate::paying::{PAYING_WORDS, payments_of};
 use crate::releasing::release_beside_a_clone;
 use crate::words::prefix;
 
@@ -199,4 +199,87 @@ fn a_row_of_a_deleted_learner_does_not_count_for_its_successor() {
     cluster.order(SHARD, move_to_d);
     assert!(rows_of_peach(&cluster, "d") > 0, "the script needs the rows to stay");
     assert_peach_is_lost_to(cluster, "d");
+}
+
+/// When the fetch began, `c` had nothing that the snapshot lacks.
+#[test]
+fn a_snapshot_does_not_replace_entries_that_were_applied_during_its_fetch() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "peach");
+    truncate_the_log(&mut cluster);
+    cluster.links = None;
+    cluster.run_until("rows to arrive", |it| rows_of_peach(it, "c") > 0);
+    cluster.at("a").is_paused = true;
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", backup);
+    cluster.run(0.2);
+    cluster.at("b").take(Input::AcceptLoss);
+    // This ends before the fetch would time out.
+    cluster.commit(SHARD, "melon");
+    assert!(cluster.is_released(SHARD, "melon"), "the script needs melon to be released");
+
+    (cluster.at("a").is_paused, cluster.links) = (false, None);
+    cluster.run(10.0);
+    assert!(cluster.holds("c", SHARD, "melon"), "a snapshot has replaced a released entry");
+    cluster.assert_serves("olive");
+}
+
+/// No payment spends the outputs of these, so a state has accepted one just if it has its coin.
+#[test]
+fn the_rows_that_count_agree_with_the_coins_whatever_follows_a_fork() {
+    let payments = PAYING_WORDS.map(payments_of).concat();
+    for seed in 0..200 {
+        let mut rng = SimRng::new(seed);
+        let (mut cluster, names) = if rng.chance(0.5) {
+            let mut cluster = release_beside_a_clone();
+            commit_peach(&mut cluster, "a");
+            (cluster, ["a2", "b", "c"])
+        } else {
+            (fork_within_a_term(), ["a", "b", "c"])
+        };
+        let mut backups = names.map(|name| cluster.image(name));
+        for _ in 0..25 {
+            let (at, group) = (rng.number(0..=2), rng.pick(&[SHARD, UPPER]));
+            let (name, leader) = (names[at], cluster.leader(group));
+            let Some(drive) = cluster.processes.get(name).map(|it| it.disk.drive.clone()) else { continue };
+            match rng.number(0..=10) {
+                0 => cluster.links = None,
+                1 => cluster.link_only(&[(name, names[(at + 1) % 3])]),
+                2 => {
+                    drive.borrow_mut().crash(&mut rng);
+                    cluster.restart(name);
+                }
+                3 if drive.borrow().groups().contains(&group) => {
+                    drive.borrow_mut().sync_history();
+                    drive.borrow_mut().drop_replica(group, false);
+                    cluster.restart(name);
+                }
+                4 => backups[at] = cluster.image(name),
+                5 => cluster.start(name, backups[at].clone()),
+                6 => drop(cluster.at(name).take(Input::AcceptLoss)),
+                7 if leader.is_some() && group == SHARD => {
+                    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')))
+                }
+                _ => {
+                    let word = rng.pick(&PAYING_WORDS).to_string();
+                    leader
+                        .into_iter()
+                        .for_each(|it| drop(cluster.at(it).take(Input::Write(group, word.clone()))));
+                }
+            }
+            cluster.run(rng.pick(&[0.02, 0.1, 3.0]));
+            for (name, process) in &cluster.processes {
+                for ledger in
+                    process.host.statuses().filter_map(|it| Some(&process.host.machine(it.group)?.ledger))
+                {
+                    for payment in &payments {
+                        let is_accepted = ledger.read(&Read::Status(payment.id())) == ShardReply::Accepted;
+                        assert_eq!(is_accepted, ledger.has(&payment.spend(0)), "seed {seed}: on {name}");
+                    }
+                }
+            }
+        }
+    }
 }

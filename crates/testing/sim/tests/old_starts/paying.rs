@@ -11,7 +11,7 @@ use tollgate_topology::{IdRange, Now};
 
 use crate::words::Words;
 
-const PAYING_WORDS: [&str; 3] = ["melon", "olive", "peach"];
+pub const PAYING_WORDS: [&str; 3] = ["melon", "olive", "peach"];
 /// More than fit in one piece of a snapshot.
 const MINTS: u64 = 40;
 
