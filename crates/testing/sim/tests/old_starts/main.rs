@@ -16,6 +16,7 @@ mod revived_routes;
 mod stalls;
 mod twins;
 mod two_histories;
+mod unreleased_fork;
 #[allow(dead_code)]
 #[path = "../replication/words.rs"]
 mod words;
