@@ -21,6 +21,8 @@ as soon as its own stream is done. It still answers nothing until the end.
 
 After a long stop, restored shards' ledger times are far behind the clock. So a stream that is idle, and thus had an empty spool, need only reach the time to which the reader's own ledger time leapt.
 
+A [fence](bug-replay-trusts-clocks.md) has since replaced this comparison of times, and the long waits with it.
+
 ## Review
 
 An independent reviewer read the fix, and ran nothing. They found no cycle of waits: a shard's first pass waits for no other shard, and its uploads wait only for its own entries to be released.

@@ -45,4 +45,6 @@ An independent reviewer read the replay, the resolving of claims from sealed fil
 - **[A restore without the marks](bug-restore-without-marks.md)** starts no replay, and spends a coin twice. Since fixed.
 - **Claims resolved from sealed files:** nothing found, by reading. A sealed `accepted` means that the coin is spent whoever holds it now, and a release names one ticket, of a payment that has expired.
 - **Changed tests:** all three are as strict. The restore test has the same assertions, `short_lived_mints` still waits for every horizon, and the search by time meets the same state of the archive.
-- **Not tried:** backups with claims on real nodes, moves or joins since the backup, a store replaced during a restore, and one shard that goes back to before its own split (since tried: [it can spend a coin twice](bug-replayed-split-makes-a-twin.md)). The simulator still has no restore, and does not model the wait for other spools.
+- **Not tried:** backups with claims on real nodes, moves or joins since the backup, a store replaced during a restore, and one shard that goes back to before its own split (since tried: [it can spend a coin twice](bug-replayed-split-makes-a-twin.md)). The simulator still has no restore.
+- **Since tried, with nothing found:** `claims_that_are_open_in_a_backup_end_as_they_had_ended_since`, and `a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again`. Both pass at eac46144 too.
+  But a claim that was granted *after* the backup [could still be used](bug-replay-trusts-clocks.md).

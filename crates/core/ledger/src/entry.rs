@@ -5,7 +5,7 @@ use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
-use crate::{ReplayStep, SpoolCut, SpoolPlace, Ticket, Write};
+use crate::{ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -17,12 +17,14 @@ const ADVANCE_TIME: u64 = 6;
 const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
+const FENCE: u64 = 13;
 const REPLAY_ACCEPT: u64 = 20;
 const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
 const REPLAY_SPEND: u64 = 23;
 const REPLAY_END: u64 = 24;
 const REPLAY_RESUME: u64 = 25;
+const REPLAY_READ_ON: u64 = 26;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -57,14 +59,17 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.coin(coin);
                 ticket.pack(&mut to, &mut last);
             }
-            Write::TrimSpool(StreamCursor { epoch, range, position, serial, hash }) => {
+            Write::TrimSpool(cursor) => {
                 to.number(TRIM_SPOOL);
-                [*epoch, range.first, range.last].into_iter().for_each(|number| to.number(number.into()));
-                [*position, *serial].into_iter().for_each(|number| to.number(number));
-                to.id(&PaymentId(*hash));
+                pack_cursor(&mut to, cursor);
             }
             Write::CutSpool(SpoolCut { end, watermark }) => {
                 [CUT_SPOOL, end.position, end.serial, *watermark].into_iter().for_each(|it| to.number(it));
+            }
+            Write::Fence { home, ticket } => {
+                to.number(FENCE);
+                to.number((*home).into());
+                ticket.pack(&mut to, &mut last);
             }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
@@ -111,6 +116,7 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
+        FENCE => Write::Fence { home: from.number() as u32, ticket: Ticket::unpack(from, last) },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
@@ -118,13 +124,7 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
             end: SpoolPlace { position: from.number(), serial: from.number() },
             watermark: from.number(),
         }),
-        TRIM_SPOOL => Write::TrimSpool(StreamCursor {
-            epoch: from.number() as u32,
-            range: IdRange { first: from.number() as u32, last: from.number() as u32 },
-            position: from.number(),
-            serial: from.number(),
-            hash: from.id().0,
-        }),
+        TRIM_SPOOL => Write::TrimSpool(unpack_cursor(from)),
         REPLAY_ACCEPT => Write::Replay(ReplayStep::Accept {
             payment: from.payment(),
             serial: from.number(),
@@ -137,8 +137,32 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         REPLAY_WATERMARK => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(from.number()))),
         REPLAY_SPEND => Write::Replay(ReplayStep::Spend(from.input())),
         REPLAY_RESUME => Write::Replay(ReplayStep::Resume(Timestamp(from.number()))),
+        REPLAY_READ_ON => {
+            let streams = (0..from.number()).map(|_| StreamRead {
+                cursor: unpack_cursor(from),
+                may_skip: from.number() > 0,
+                fenced_at: from.number().checked_sub(1),
+            });
+            Write::Replay(ReplayStep::ReadOnFrom(streams.collect()))
+        }
         REPLAY_END => Write::Replay(ReplayStep::End),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
+    }
+}
+
+fn pack_cursor(to: &mut Packer, StreamCursor { epoch, range, position, serial, hash }: &StreamCursor) {
+    [*epoch, range.first, range.last].into_iter().for_each(|number| to.number(number.into()));
+    [*position, *serial].into_iter().for_each(|number| to.number(number));
+    to.id(&PaymentId(*hash));
+}
+
+fn unpack_cursor(from: &mut Unpacker) -> StreamCursor {
+    StreamCursor {
+        epoch: from.number() as u32,
+        range: IdRange { first: from.number() as u32, last: from.number() as u32 },
+        position: from.number(),
+        serial: from.number(),
+        hash: from.id().0,
     }
 }
 
@@ -160,6 +184,16 @@ impl ReplayStep {
             Self::Spend(input) => {
                 to.number(REPLAY_SPEND);
                 return to.input(input);
+            }
+            Self::ReadOnFrom(streams) => {
+                to.number(REPLAY_READ_ON);
+                to.number(streams.len() as u64);
+                for StreamRead { cursor, may_skip, fenced_at } in streams {
+                    pack_cursor(to, cursor);
+                    to.number((*may_skip).into());
+                    to.number(fenced_at.map_or(0, |position| position + 1));
+                }
+                return;
             }
             Self::ExpectSplit(split) => &[REPLAY_SPLIT, split.at.into(), split.watermark],
             Self::RaiseWatermark(watermark) => &[REPLAY_WATERMARK, watermark.0],
@@ -188,7 +222,9 @@ impl Ticket {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey};
+    use tollgate_payment::{
+        Amount, Draft, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
+    };
 
     use super::*;
 
@@ -223,7 +259,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..14, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..16, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -249,6 +285,16 @@ mod tests {
                 10 => Write::Replay(ReplayStep::Spend(input)),
                 11 => Write::Replay(ReplayStep::Resume(Timestamp(time_us))),
                 12 => Write::Replay(ReplayStep::End),
+                13 => Write::Fence { home: validator as u32, ticket },
+                14 => {
+                    let cursor = StreamCursor::origin(LedgerId([1; 16]), 0, IdRange::ALL, validator);
+                    let stream = |&n: &u16| StreamRead {
+                        cursor,
+                        may_skip: n % 2 == 0,
+                        fenced_at: u64::from(n % 3).checked_sub(1),
+                    };
+                    Write::Replay(ReplayStep::ReadOnFrom(claimed.iter().map(stream).collect()))
+                }
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

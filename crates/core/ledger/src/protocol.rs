@@ -13,7 +13,8 @@ use tollgate_topology::{ClientId, NodeId, Timestamp};
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct Ticket {
-    /// Roughly the wall clock. It is used to prune old abort records, and a wrong one costs only a retry.
+    /// Roughly the wall clock. It is used to prune old abort records, where a wrong one costs only a retry, and by
+    /// [`Write::Fence`].
     pub time_us: u64,
     /// Drawn at the validator's start.
     pub validator: u64,
@@ -34,6 +35,9 @@ pub enum Write {
     Settle { coin: CoinId },
     /// Sent to the coin's shard: this ticket can never commit, so remove it from the claim. There is no reply.
     Release { coin: CoinId, ticket: Ticket },
+    /// Sent by a shard that replays the archive to the shard whose range begins at `home`: a ticket up to this one may rest
+    /// on a claim that the sender has forgotten, so it must never commit.
+    Fence { home: u32, ticket: Ticket },
     /// Made by the leader itself: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
     /// Made by the leader itself: the next upload ends here, whoever makes it. It is ignored while another cut awaits
@@ -108,6 +112,11 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
+            Self::Fence { home, .. } => {
+                let mut first = PaymentId([0; 32]);
+                first.0[..4].copy_from_slice(&home.to_be_bytes());
+                Some(first)
+            }
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::AdvanceTime(_)
@@ -132,6 +141,7 @@ impl Write {
             Self::Commit { payment, .. } | Self::Replay(crate::ReplayStep::Accept { payment, .. }) => {
                 64 + payment.submission().len()
             }
+            Self::Replay(crate::ReplayStep::ReadOnFrom(streams)) => 64 * streams.len(),
             Self::Claim { .. } | Self::Replay(_) => 128,
             _ => 48,
         }
@@ -177,7 +187,10 @@ impl Op {
     pub fn expects_reply(&self) -> bool {
         match self {
             Self::Write(write) => {
-                matches!(write, Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. })
+                matches!(
+                    write,
+                    Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. } | Write::Fence { .. }
+                )
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
             Self::Grant(_) | Self::Renew { .. } | Self::Withdraw { .. } => false,
@@ -267,6 +280,8 @@ pub enum ShardReply {
     NoOffer,
     /// Like `Parked`, but the coin is taken by a copy of the same payment, so no rival is to blame.
     ParkedBehindCopy,
+    /// A reply to a Fence: every payment that the shard had accepted by then lies before this position of its stream.
+    Fenced { end: u64 },
 }
 
 impl ShardReply {

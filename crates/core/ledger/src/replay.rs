@@ -8,14 +8,17 @@
 //! 2. **Every stream,** for the payments that spent its coins from another home. Those whose claims it still has are
 //!    settled in the usual way, once it and their homes serve again.
 //!
-//! Such a payment may still be in its home's spool, so the second pass reads each stream up to [the present](Present). Two
-//! shards may wait for each other in this way, so each keeps time and uploads again once its first pass is over.
+//! Such a payment may still be in its home's spool, or on its way there. So the second pass first sends each home a
+//! [fence](Write::Fence), which aborts the attempts that are under way, and then reads its stream up to the position in the
+//! reply. Two shards may wait for each other in this way, so each takes fences and uploads again once its first pass is over.
 //!
-//! All progress is in [the replicated state](crate::ReplayStep) but that of the
-//! second pass, which a new leader begins again. Like an upload, each read is handed out, and its outcome comes later.
+//! All progress is in [the replicated state](crate::ReplayStep), so a new leader goes on where the last one stopped. Like an
+//! upload, each read is handed out, and its outcome comes later.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::{Accepted, MAX_SEGMENT_BYTES, Record, Segment, StreamCursor};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Input, Payment};
@@ -25,6 +28,10 @@ use tollgate_topology::{IdRange, Now, Timestamp};
 use crate::{ReplayStep, ShardState, SpoolStart, Upload, Write};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The pause before asking again for a fence that was refused, or for a segment that its shard has yet to upload.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+/// A shard whose upload does not come may have lost those records in its turn. Its next fence then lies earlier.
+const FENCE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A group ignores an order while it is changing, so a split is ordered again this often.
 const ORDER_EVERY: Duration = Duration::from_millis(100);
 
@@ -33,39 +40,33 @@ pub enum ReplayTask {
     Split(u32),
     /// It must end in one call of [`Shard::finish_replay_read`](crate::Shard::finish_replay_read) with this time.
     Read(Now, ReplayRead),
+    /// A fence must be sent to each of these shards, and end in a call of
+    /// [`Shard::finish_fence`](crate::Shard::finish_fence) with this time.
+    Fence(Now, Vec<u32>),
 }
 
 #[derive(Debug, Clone)]
 pub enum ReplayRead {
     /// Read the segment at the front of this spool, and [compare](ReplayOutcome::of_segment) the two.
     Own(Upload),
-    /// Find the [coins of `range`](spent_from_elsewhere) that payments later than `since` have spent. The streams are read
-    /// from `unread`, and at first from the archive's roots. Each stays unread until it has reached the `present`.
-    Spends { range: IdRange, since: Timestamp, present: Present, unread: Option<Vec<StreamRead>> },
+    /// Find the [coins of `range`](spent_from_elsewhere) that payments later than `since` have spent. A stream stays
+    /// `unread` until it is read to its end, and at least to its fence. `None` asks for the archive's roots.
+    Spends { range: IdRange, since: Timestamp, unread: Option<Vec<StreamRead>> },
 }
 
 /// How far a stream has been read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct StreamRead {
     pub cursor: StreamCursor,
-    /// That of the last segment, or zero.
-    pub watermark: Timestamp,
+    /// Whether so much of it may be older than the replay that a search by time is worth its requests.
+    pub may_skip: bool,
+    /// The position at which its shard has set the fence. It is not read until that is known.
+    pub fenced_at: Option<u64>,
 }
 
-/// A time that is later than the history which the shard has lost.
-#[derive(Debug, Clone, Copy)]
-pub struct Present {
-    clock: Timestamp,
-    /// The ledger time at which the shard's own stream went on. After a long outage it is far behind the clock, as is that
-    /// of the other restored shards.
-    resumed_at: Timestamp,
-}
-
-impl Present {
-    /// Whether a stream with this watermark holds all that its shard had accepted before the present. One that `is_idle`
-    /// had an empty spool, while a segment may be the first of a backlog.
-    pub fn is_reached(self, watermark: Timestamp, is_idle: bool) -> bool {
-        watermark >= self.clock || (is_idle && watermark >= self.resumed_at)
+impl StreamRead {
+    pub fn new(cursor: StreamCursor, may_skip: bool) -> Self {
+        Self { cursor, may_skip, fenced_at: None }
     }
 }
 
@@ -120,81 +121,100 @@ pub(crate) struct Replayer {
     /// When the read that is under way was handed out.
     asked: Option<Now>,
     pause_until: Now,
-    pass: Pass,
+    has_read_own_stream: bool,
+    /// The fences that this leader has asked for, by shard.
+    fences: BTreeMap<u32, Fence>,
     /// The time that a majority of the voters' clocks have reached, or zero.
     pub clock: Timestamp,
 }
 
-#[derive(Default)]
-enum Pass {
-    #[default]
-    OwnStream,
-    OwnStreamRead,
-    Spends(Present, Option<Vec<StreamRead>>),
-    Done,
+#[derive(Clone, Copy, PartialEq)]
+enum Fence {
+    DueAt(Now),
+    SentAt(Now),
+    Set { end: u64 },
 }
 
 impl Replayer {
     /// Call it only when every write that it has given is applied. That bounds what a replay keeps in memory.
     pub fn poll<H: History>(&mut self, now: Now, state: &ShardState<H>) -> Option<ReplayTask> {
+        let unread = state.unread_streams();
+        let is_due = |stream: &&StreamRead| match self.fences.get(&stream.cursor.shard()) {
+            None => stream.fenced_at.is_none(),
+            Some(fence) => matches!(fence, Fence::DueAt(at) if *at <= now),
+        };
+        let homes = Vec::from_iter(unread.into_iter().flatten().filter(is_due).map(|it| it.cursor.shard()));
+        if !homes.is_empty() {
+            self.fences.extend(homes.iter().map(|&home| (home, Fence::SentAt(now))));
+            return Some(ReplayTask::Fence(now, homes));
+        }
         let progress = state.replay_progress().filter(|_| self.asked.is_none() && now >= self.pause_until)?;
         if let Some(split) = progress.split {
             self.pause_until = now + ORDER_EVERY;
             return Some(ReplayTask::Split(split.at));
         }
-        if let Some(resumed_at) = progress.resumed_at {
-            let clock = Some(self.clock).filter(|it| *it > Timestamp::ZERO)?;
-            match &mut self.pass {
-                // Clocks that were far ahead may have been corrected.
-                Pass::Spends(present, _) => present.clock = present.clock.min(clock),
-                Pass::Done => {}
-                pass => *pass = Pass::Spends(Present { clock, resumed_at }, None),
+        let read = if progress.has_resumed {
+            let unread = unread.map(|streams| Vec::from_iter(streams.iter().map(|it| self.with_fence(*it))));
+            if unread.as_ref().is_some_and(|streams| streams.iter().all(|it| it.fenced_at.is_none())) {
+                return None;
             }
-        }
-        let read = match &self.pass {
-            Pass::OwnStream => {
-                let from = state.spool().front();
-                // That reaches the end of any segment, or else of the spool.
-                let slice = state
-                    .read_spool(SpoolStart::Position(from.place().position), 2 * MAX_SEGMENT_BYTES as u64);
-                ReplayRead::Own(Upload {
-                    from,
-                    horizon: state.horizon(),
-                    slice: slice.expect("that is its front"),
-                })
-            }
-            &Pass::Spends(present, ref unread) => ReplayRead::Spends {
-                range: state.range(),
-                since: progress.since,
-                present,
-                unread: unread.clone(),
-            },
-            Pass::OwnStreamRead | Pass::Done => return None,
+            ReplayRead::Spends { range: state.range(), since: progress.since, unread }
+        } else if self.has_read_own_stream {
+            return None;
+        } else {
+            let from = state.spool().front();
+            // That reaches the end of any segment, or else of the spool.
+            let slice =
+                state.read_spool(SpoolStart::Position(from.place().position), 2 * MAX_SEGMENT_BYTES as u64);
+            ReplayRead::Own(Upload {
+                from,
+                horizon: state.horizon(),
+                slice: slice.expect("that is its front"),
+            })
         };
         self.asked = Some(now);
         Some(ReplayTask::Read(now, read))
     }
 
+    fn with_fence(&self, stream: StreamRead) -> StreamRead {
+        match self.fences.get(&stream.cursor.shard()) {
+            Some(&Fence::Set { end }) if stream.fenced_at.is_none_or(|at| end < at) => {
+                StreamRead { fenced_at: Some(end), ..stream }
+            }
+            _ => stream,
+        }
+    }
+
     /// The writes to be logged. The read may have been asked for in an earlier leadership, and is then ignored.
-    pub fn finish(&mut self, now: Now, asked: Now, outcome: ReplayOutcome) -> Vec<Write> {
+    pub fn finish<H>(
+        &mut self,
+        now: Now,
+        asked: Now,
+        outcome: ReplayOutcome,
+        state: &ShardState<H>,
+    ) -> Vec<Write> {
         if self.asked.take_if(|it| *it == asked).is_none() {
             return Vec::new();
         }
         match outcome {
             ReplayOutcome::Writes(writes) => writes,
             ReplayOutcome::StreamEnded(watermark) => {
-                self.pass = Pass::OwnStreamRead;
+                self.has_read_own_stream = true;
                 vec![Write::Replay(ReplayStep::RaiseWatermark(watermark))]
             }
-            ReplayOutcome::Spends { spent, unread } => {
-                match &mut self.pass {
-                    Pass::Spends(_, Some(before)) if *before == unread => {
-                        self.pause_until = now + RETRY_AFTER
+            ReplayOutcome::Spends { unread, .. } if state.unread_streams() == Some(&unread) => {
+                self.pause_until = now + ASK_EVERY;
+                for stream in unread.into_iter().filter(|it| it.fenced_at.is_some()) {
+                    let fence = self.fences.get(&stream.cursor.shard());
+                    if matches!(fence, None | Some(Fence::Set { .. })) && self.with_fence(stream) == stream {
+                        self.fences.insert(stream.cursor.shard(), Fence::DueAt(now + FENCE_AGAIN_AFTER));
                     }
-                    Pass::Spends(_, before) if !unread.is_empty() => *before = Some(unread),
-                    pass => *pass = Pass::Done,
                 }
-                spent.into_iter().map(ReplayStep::Spend).map(Write::Replay).collect()
+                Vec::new()
+            }
+            ReplayOutcome::Spends { spent, unread } => {
+                let last = if unread.is_empty() { ReplayStep::End } else { ReplayStep::ReadOnFrom(unread) };
+                spent.into_iter().map(ReplayStep::Spend).chain([last]).map(Write::Replay).collect()
             }
             ReplayOutcome::Failed => {
                 self.pause_until = now + RETRY_AFTER;
@@ -203,7 +223,14 @@ impl Replayer {
         }
     }
 
-    /// The write that ends a pass, if it is due. After the first, ledger time leaps, since what the lost history called `expired`
+    /// `end` is `None` if the shard did not set the fence. The reply to one of an earlier leadership is ignored.
+    pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
+        if let Some(fence) = self.fences.get_mut(&home).filter(|it| **it == Fence::SentAt(asked)) {
+            *fence = end.map_or(Fence::DueAt(now + ASK_EVERY), |end| Fence::Set { end });
+        }
+    }
+
+    /// The write that ends the first pass, if it is due. Ledger time then leaps, since what the lost history called `expired`
     /// must stay so. It goes no further than it would have to be believed, in case the restored machines' clocks are wrong.
     pub fn end_of_pass<H>(&self, state: &ShardState<H>) -> Option<Write> {
         let time = match state.watermark() {
@@ -211,10 +238,6 @@ impl Replayer {
             watermark => self.clock.clamp(watermark, watermark + MOST_CLOCK_DOUBT),
         };
         let may_resume = state.is_replaying_own_stream() && self.clock > Timestamp::ZERO;
-        match self.pass {
-            Pass::OwnStreamRead if may_resume => Some(Write::Replay(ReplayStep::Resume(time))),
-            Pass::Done => Some(Write::Replay(ReplayStep::End)),
-            _ => None,
-        }
+        (self.has_read_own_stream && may_resume).then_some(Write::Replay(ReplayStep::Resume(time)))
     }
 }

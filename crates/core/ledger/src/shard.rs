@@ -115,6 +115,9 @@ impl<H: History> Shard<H> {
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         proposer.has_diverged = has_diverged;
         for request in requests {
+            if let Op::Write(Write::Fence { .. }) = request.op {
+                self.uploader.hurry(self.state.spool());
+            }
             // An Offer and the messages that complete it are one request's worth of load.
             let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
             self.stats.requests += u64::from(is_counted);
@@ -287,9 +290,13 @@ impl<H: History> Shard<H> {
         self.replayer.poll(now, &self.state)
     }
 
+    pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
+        self.replayer.finish_fence(now, asked, home, end);
+    }
+
     pub fn finish_replay_read(&mut self, now: Now, asked: Now, outcome: ReplayOutcome) {
         let Some(proposer) = &mut self.proposer else { return };
-        for write in self.replayer.finish(now, asked, outcome) {
+        for write in self.replayer.finish(now, asked, outcome, &self.state) {
             proposer.write(now, &self.state, write);
         }
     }

@@ -16,7 +16,7 @@ use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::shard_client::{Call, ShardClient};
 use crate::tickets::TicketClock;
-use crate::{Attempt, AttemptContext, CallKind, Effect};
+use crate::{Attempt, AttemptContext, CallKind, Effect, FenceOutcome};
 
 /// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
 /// deadline would be spent on a rapid series of attempts.
@@ -46,6 +46,7 @@ pub(crate) enum TaskKind {
         ticket: Ticket,
         coins: BTreeSet<CoinId>,
     },
+    Fence(FenceOutcome),
 }
 
 #[derive(Clone, Copy)]
@@ -98,6 +99,10 @@ impl TaskKind {
                 return false;
             }
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
+            (Self::Fence(outcome), ShardReply::Fenced { end }) => {
+                outcome.end = Some(end);
+                return true;
+            }
             (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
             (Self::Status(_), ShardReply::NotFound) => ClientResponse::Status(PaymentStatus::NotFound),
             (Self::Status(_), ShardReply::Expired) => ClientResponse::Status(PaymentStatus::Expired),
@@ -159,7 +164,7 @@ impl TaskKind {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve { .. } => {}
+            Self::Resolve { .. } | Self::Fence(_) => {}
         }
         true
     }

@@ -50,6 +50,18 @@ pub struct ValidatorOutput {
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
+    pub fences: Vec<FenceOutcome>,
+}
+
+/// How a [fence](Validator::fence) has ended.
+#[derive(Debug, Clone, Copy)]
+pub struct FenceOutcome {
+    /// The shard that wanted it, and when.
+    pub asker: GroupId,
+    pub asked: Now,
+    pub home: u32,
+    /// The end of the home's stream, unless it has refused or been silent.
+    pub end: Option<u64>,
 }
 
 pub struct Validator {
@@ -145,6 +157,21 @@ impl Validator {
                 TaskKind::Resolve { payment, ticket, coins: [coin].into() }
             });
         }
+    }
+
+    /// Has the shard whose range begins at `home` abort every ticket up to the present. Exactly one outcome follows.
+    pub fn fence(&mut self, now: Now, asker: GroupId, home: u32) {
+        self.start(now, None, ClientId(0), |world| {
+            let ticket = world.ticket();
+            world.emit(Effect::Ask {
+                call: CallKind::Abort(ticket),
+                op: Op::Write(Write::Fence { home, ticket }),
+                empty_handed: true,
+                seniority: None,
+                is_slowed: false,
+            });
+            TaskKind::Fence(FenceOutcome { asker, asked: now, home, end: None })
+        });
     }
 
     /// Sends the home a grant that one of this lane's shards has made. If it is lost, the payment takes a hop more.
@@ -264,7 +291,7 @@ impl Validator {
             shard_client,
             commit_order,
             tickets,
-            output: ValidatorOutput { contested, responses },
+            output: ValidatorOutput { contested, responses, fences },
             ..
         } = self;
         let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
@@ -311,6 +338,7 @@ impl Validator {
                         "one task resolves a ticket"
                     )
                 }
+                TaskKind::Fence(outcome) => fences.push(outcome),
                 _ => {}
             }
         }

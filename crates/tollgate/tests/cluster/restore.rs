@@ -4,8 +4,9 @@ use std::{fs, time::Duration};
 
 use tollgate_admin::{Audit, ShardStatus, VouchHere};
 use tollgate_archive::Depth;
-use tollgate_client::PaymentState;
+use tollgate_bench::endpoints_of;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
+use tollgate_client::{Client, PaymentState};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{Draft, Expiry, Input, SignedPayment};
@@ -29,7 +30,7 @@ impl TestCluster {
         }
     }
 
-    async fn start_and_accept_loss(&mut self) {
+    pub async fn start_and_accept_loss(&mut self) {
         self.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
         self.accept_loss(&self.local.endpoints().join(",")).await;
     }
@@ -43,7 +44,7 @@ impl TestCluster {
         eventually("the vouch", vouch).await;
     }
 
-    async fn restore(&mut self) {
+    pub async fn restore(&mut self) {
         self.put_backups_in_place();
         self.start_and_accept_loss().await;
     }
@@ -52,7 +53,7 @@ impl TestCluster {
         FeedReader::new(self.endpoints.clone(), cursor, OwnerFilter::default()).unwrap()
     }
 
-    async fn assert_accepted(&self, payments: &[SignedPayment]) {
+    pub async fn assert_accepted(&self, payments: &[SignedPayment]) {
         for payment in payments {
             assert_eq!(self.via(0).status(payment.id()).await.unwrap(), PaymentState::Accepted);
         }
@@ -269,26 +270,35 @@ async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usiz
     (cluster, coins, moved, [kept, restored])
 }
 
-/// The node whose shards have split then goes back to the backup, and so does a validator.
+/// The node whose shards have split then goes back to the backup, and so does a validator. Behind a cut the other founder does
+/// too, since a replay must reach every shard. The first of the two nodes that it returns has stayed up.
 async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
     let (mut cluster, coins, moved, [kept, restored]) = move_a_new_shard_away().await;
     let (validator, added) = (2, 3);
-    for number in [restored, validator] {
+    let (gone_back, stayed) = match is_cut_off {
+        true => (vec![restored, validator, kept], added),
+        false => (vec![restored, validator], kept),
+    };
+    let endpoint = endpoints_of(&cluster.local).unwrap().remove(added);
+    cluster.clients.push(Client::new([endpoint]).unwrap().with_deadline(PATIENCE));
+    for &number in &gone_back {
         cluster.local.node_mut(number).kill();
-        for other in [kept, added].into_iter().filter(|_| is_cut_off) {
-            let [one, other] = [number, other].map(|it| cluster.local.node(it).peer_listen.ip());
+        if is_cut_off {
+            let [one, other] = [number, added].map(|it| cluster.local.node(it).peer_listen.ip());
             cluster.network.cut(one, other);
             cluster.network.cut(other, one);
         }
     }
-    for number in [restored, validator] {
+    for &number in &gone_back {
         let node = cluster.local.node_mut(number);
         fs::remove_dir_all(node.data_dir()).unwrap();
         copy(&node.dir().join("backup"), &node.data_dir());
         node.start().unwrap();
     }
-    cluster.accept_loss(&cluster.local.node(restored).endpoint()).await;
-    (cluster, coins, moved, [kept, restored])
+    for number in gone_back.into_iter().filter(|&it| it != validator) {
+        cluster.accept_loss(&cluster.local.node(number).endpoint()).await;
+    }
+    (cluster, coins, moved, [stayed, restored])
 }
 
 #[tokio::test]

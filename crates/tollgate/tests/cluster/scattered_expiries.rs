@@ -16,7 +16,7 @@ use crate::support::*;
 const OPEN_FILES: u32 = 16_384;
 
 /// Stops the cluster. From their next start, its nodes have the limit on files, and clocks that [`shift_clock`] sets.
-async fn prepare_machines(cluster: &mut TestCluster) {
+pub async fn prepare_machines(cluster: &mut TestCluster) {
     let folder = cluster.local.dir().to_owned();
     fs::write(folder.join("clock.c"), include_str!("../../../testing/chaos/src/faults/clock.c")).unwrap();
     let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
@@ -35,9 +35,9 @@ async fn prepare_machines(cluster: &mut TestCluster) {
     }
 }
 
-fn shift_clock(cluster: &TestCluster, node: usize, seconds: u32) {
+pub fn shift_clock(cluster: &TestCluster, node: usize, seconds: impl Into<i64>) {
     let offset = fs::File::options().write(true).open(cluster.local.node(node).dir().join("offset"));
-    offset.unwrap().write_all_at(&i64::from(seconds).to_ne_bytes(), 0).unwrap();
+    offset.unwrap().write_all_at(&seconds.into().to_ne_bytes(), 0).unwrap();
 }
 
 /// Ordinary transfers, one for each of these expiries.

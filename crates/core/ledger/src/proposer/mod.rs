@@ -208,7 +208,9 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
-        if self.has_diverged {
+        // Shards that replay at once wait for each other's fences.
+        let is_fence = matches!(request.op, Op::Write(Write::Fence { .. }));
+        if self.has_diverged && !(is_fence && state.is_replaying_other_streams()) {
             return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
         }
         let ShardRequest { client, waiting, op, .. } = request;

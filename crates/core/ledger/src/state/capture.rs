@@ -6,7 +6,7 @@ use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 
 use super::{ShardState, Totals};
-use crate::{Ticket, spool::SpoolPiece};
+use crate::{StreamRead, Ticket, spool::SpoolPiece};
 
 /// Claims, abort records or unbacked coins in one piece.
 const ROWS_PER_PIECE: usize = 4096;
@@ -19,6 +19,7 @@ enum StateChunk {
     Coins(CoinChunk),
     Spool(SpoolPiece),
     Unbacked(Vec<(CoinId, Amount)>),
+    Unread(Vec<StreamRead>),
 }
 
 impl StateChunk {
@@ -44,7 +45,7 @@ impl<H: History> ShardState<H> {
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
         let unbacked = Vec::from_iter(self.unbacked.iter().map(|(&coin, &amount)| (coin, amount)));
         let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
-        let rows = claims.chain(aborts).chain(unbacked);
+        let rows = claims.chain(aborts).chain(unbacked).chain(self.unread.clone().map(StateChunk::Unread));
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -70,6 +71,7 @@ impl<H: History> ShardState<H> {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
             StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
+            StateChunk::Unread(streams) => self.unread = Some(streams),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }

@@ -14,6 +14,7 @@ use tollgate_probe::reached;
 use tollgate_topology::Timestamp;
 
 use super::ShardState;
+use crate::StreamRead;
 
 /// A replay that is under way. The new shard of a split inherits it.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -22,8 +23,8 @@ pub(crate) struct ReplayProgress {
     pub since: Timestamp,
     /// The stream's next record, if that is a split. Only the Raft group can carry it out.
     pub split: Option<Split>,
-    /// Set once its own stream is replayed. The shard keeps time and uploads again, and has done so since this ledger time.
-    pub resumed_at: Option<Timestamp>,
+    /// Set once its own stream is replayed. The shard then keeps time and uploads again.
+    pub has_resumed: bool,
 }
 
 /// Where a shard's stream went on after its last replay.
@@ -53,6 +54,9 @@ pub enum ReplayStep {
     Resume(Timestamp),
     /// An archived payment of another shard has spent this coin. It follows the whole of the shard's own stream.
     Spend(Input),
+    /// The spends before these places are replayed, as are those of every stream that is not listed and cannot be reached
+    /// from one that is.
+    ReadOnFrom(Vec<StreamRead>),
     /// The shard serves again.
     End,
 }
@@ -60,13 +64,18 @@ pub enum ReplayStep {
 impl<H> ShardState<H> {
     pub fn begin_replay(&mut self) {
         let since = self.watermark();
-        let first = ReplayProgress { since, split: None, resumed_at: None };
-        self.totals.replay.get_or_insert(first).resumed_at = None;
+        let first = ReplayProgress { since, split: None, has_resumed: false };
+        self.totals.replay.get_or_insert(first).has_resumed = false;
+        self.unread = None;
     }
 
     /// Whether the stream in the archive may be ahead of this state. The ledger time stands still, and nothing is uploaded.
     pub(crate) fn is_replaying_own_stream(&self) -> bool {
-        self.totals.replay.is_some_and(|it| it.resumed_at.is_none())
+        self.totals.replay.is_some_and(|it| !it.has_resumed)
+    }
+
+    pub(crate) fn is_replaying_other_streams(&self) -> bool {
+        self.totals.replay.is_some_and(|it| it.has_resumed)
     }
 
     pub fn is_replaying(&self) -> bool {
@@ -79,6 +88,10 @@ impl<H> ShardState<H> {
 
     pub fn resumption(&self) -> Option<Resumption> {
         self.totals.resumption
+    }
+
+    pub(crate) fn unread_streams(&self) -> Option<&Vec<StreamRead>> {
+        self.unread.as_ref()
     }
 
     pub(crate) fn replay_progress(&self) -> Option<ReplayProgress> {
@@ -113,15 +126,16 @@ impl<H: History> ShardState<H> {
             }
             ReplayStep::RaiseWatermark(watermark) => self.totals.time.raise_watermark(watermark),
             ReplayStep::Spend(input) => self.spend(&input),
+            ReplayStep::ReadOnFrom(ref streams) => self.unread = Some(streams.clone()),
             ReplayStep::Resume(time) => {
-                progress.resumed_at = Some(time);
+                progress.has_resumed = true;
                 self.totals.time.advance(time);
                 let (position, watermark) = (self.spool.end().position, self.watermark());
                 self.totals.resumption = Some(Resumption { position, watermark });
             }
             ReplayStep::End => {
                 reached("replay: ended");
-                self.totals.replay = None;
+                (self.totals.replay, self.unread) = (None, None);
             }
         }
     }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use tollgate_archive_rules::{Accepted, Record, Segment, Split, StreamCursor};
+use tollgate_known_bug::known_bug;
 use tollgate_ledger::{
     LedgerTuning, Obstacle, Op, Read, ReplayOutcome, ReplayRead, ReplayTask, Shard, ShardReply, SpoolStart,
-    Write,
+    StreamRead, UploadOutcome, Write,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::Author;
-use tollgate_payment::{Input, LedgerId, Payment, RetryReason};
+use tollgate_payment::{Draft, Input, LedgerId, Output, Payment, Placement, RetryReason};
 use tollgate_topology::{IdRange, Timestamp};
 
 use crate::support::*;
@@ -48,6 +49,7 @@ fn step(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
             };
             leader.shard.finish_replay_read(NOW, asked, outcome);
         }
+        Some(ReplayTask::Fence(..)) => unreachable!("no other stream is named"),
         None => {}
     }
     leader.round();
@@ -161,4 +163,144 @@ fn a_segment_that_contradicts_the_spool_is_not_replayed() {
         panic!("it agrees")
     };
     assert_eq!(writes.last(), Some(&Write::TrimSpool(segment.header.end)));
+}
+
+fn fence(time_us: u64) -> Op {
+    Op::Write(Write::Fence { home: 0, ticket: ticket(time_us) })
+}
+
+/// A shard grants a claim, forgets it and replays, all while the Commit is on its way. The fence has the ticket 5.
+/// Returns how many payments then spend the coin.
+fn spends_after_a_late_commit(ticket_us: u64) -> usize {
+    let (mut restored, mut home) = (TestLeader::new(), TestLeader::new());
+    let input = restored.mint(1);
+    let late =
+        (0..).map(|nonce| scattered(input, nonce)).find(|it| it.id().prefix() < input.coin.payment.prefix());
+    let late = late.unwrap();
+    _ = home.shard.split(input.coin.payment.prefix());
+
+    restored.shard.begin_era();
+    let origin = StreamCursor::origin(LedgerId([1; 16]), 0, IdRange::ALL, 0);
+    for _ in 0..20 {
+        restored.read_clocks(CLOCK_S);
+        match restored.shard.poll_replay(NOW) {
+            Some(ReplayTask::Read(asked, read)) => {
+                let outcome = match read {
+                    ReplayRead::Own(_) => ReplayOutcome::StreamEnded(Timestamp::ZERO),
+                    ReplayRead::Spends { unread, .. } => {
+                        let root = unread.is_none().then(|| StreamRead::new(origin, false));
+                        ReplayOutcome::Spends { spent: Vec::new(), unread: Vec::from_iter(root) }
+                    }
+                };
+                restored.shard.finish_replay_read(NOW, asked, outcome);
+            }
+            Some(ReplayTask::Fence(asked, _)) => {
+                let Some(ShardReply::Fenced { end }) = home.call(fence(5)) else { panic!("it is refused") };
+                restored.shard.finish_fence(NOW, asked, 0, Some(end));
+            }
+            _ => {}
+        }
+        restored.round();
+    }
+    restart(&mut restored);
+    let late =
+        Write::Commit { payment: late, ticket: ticket(ticket_us), claimed: vec![0], after: Timestamp(1) };
+    let replies = [restored.call(commit(&pay(input, 0), 9)), home.call(Op::Write(late))];
+    replies.into_iter().filter(|it| *it == Some(ShardReply::Accepted)).count()
+}
+
+fn scattered(input: Input, nonce: u64) -> Payment {
+    let output = Output { owner: input.owner, amount: input.amount };
+    Draft { nonce, placement: Placement::Scatter, ..Draft::transfer(vec![input], vec![output]) }
+        .seal()
+        .unwrap()
+}
+
+#[test]
+fn a_commit_that_rests_on_a_forgotten_claim_is_refused_after_the_replay() {
+    assert_eq!(spends_after_a_late_commit(4), 1);
+}
+
+#[test]
+fn a_commit_that_rests_on_a_forgotten_claim_is_refused_although_its_validators_clock_is_ahead() {
+    let spends = spends_after_a_late_commit(60_000_000);
+    known_bug("late-commit-passes-the-fence", "spent twice", || {
+        assert!(spends == 1, "the coin was spent twice")
+    });
+}
+
+#[test]
+fn a_fence_is_set_only_once_the_spool_has_all_of_the_stream_and_makes_an_upload_due() {
+    let mut leader = TestLeader::new();
+    let segment = first_segment(&[later(&mint(1), 1)]);
+    leader.shard.begin_era();
+    assert_eq!(leader.call(fence(0)), Some(ShardReply::Busy(RetryReason::ArchiveUnavailable)));
+    while leader.shard.state().resumption().is_none() {
+        step(&mut leader, Some(&segment), &[]);
+    }
+    assert!(leader.shard.has_diverged());
+    assert_eq!(leader.call(fence(0)), Some(ShardReply::Fenced { end: 1 }));
+
+    replay(&mut leader, Some(&segment), &[]);
+    restart(&mut leader);
+    assert!(leader.shard.tick_spool(NOW, false).is_some());
+    leader.shard.finish_upload(NOW, UploadOutcome::Idle);
+    leader.mint(2);
+    assert!(leader.shard.tick_spool(NOW, false).is_none() && !leader.shard.has_proposal());
+    assert_eq!(leader.call(fence(0)), Some(ShardReply::Fenced { end: 2 }));
+    leader.shard.tick_spool(NOW, false);
+    leader.round();
+    assert_eq!(leader.shard.tick_spool(NOW, false).map(|it| it.slice.end.position), Some(2));
+}
+
+/// Finds the shard's own stream empty, and returns the streams that it then wants to read.
+fn next_read(leader: &mut TestLeader, now: Duration) -> Option<Vec<StreamRead>> {
+    for _ in 0..20 {
+        leader.read_clocks(CLOCK_S);
+        leader.round();
+        match leader.shard.poll_replay(now) {
+            Some(ReplayTask::Read(_, ReplayRead::Spends { unread, .. })) => return unread,
+            Some(_) => leader.shard.finish_replay_read(now, now, ReplayOutcome::StreamEnded(Timestamp::ZERO)),
+            None => {}
+        }
+    }
+    panic!("the shard reads no other stream")
+}
+
+/// A shard that has read one payment of another shard, whose fence is at position 7.
+fn waiting_for_an_upload() -> (TestLeader, StreamRead) {
+    let mut leader = TestLeader::new();
+    leader.shard.begin_era();
+    assert_eq!(next_read(&mut leader, NOW), None);
+    let cursor = first_segment(&[later(&mint(1), 1)]).header.end;
+    let stream = StreamRead { cursor, may_skip: false, fenced_at: Some(7) };
+    leader.shard.finish_replay_read(
+        NOW,
+        NOW,
+        ReplayOutcome::Spends { spent: Vec::new(), unread: vec![stream] },
+    );
+    leader.round();
+    (leader, stream)
+}
+
+#[test]
+fn a_new_leader_reads_on_from_where_the_last_one_stopped_unless_a_new_era_has_begun() {
+    let (mut leader, stream) = waiting_for_an_upload();
+    restart(&mut leader);
+    assert_eq!(next_read(&mut leader, NOW), Some(vec![stream]));
+
+    leader.shard.begin_era();
+    restart(&mut leader);
+    assert_eq!(next_read(&mut leader, NOW), None);
+}
+
+#[test]
+fn a_replay_stops_waiting_for_records_that_the_other_shard_has_lost_in_its_turn() {
+    let (mut leader, stream) = waiting_for_an_upload();
+    let unread = next_read(&mut leader, NOW).unwrap();
+    leader.shard.finish_replay_read(NOW, NOW, ReplayOutcome::Spends { spent: Vec::new(), unread });
+    let later = Duration::from_secs(10);
+    assert!(matches!(leader.shard.poll_replay(later), Some(ReplayTask::Fence(_, homes)) if homes == [0]));
+    leader.shard.finish_fence(later, later, 0, Some(1));
+    assert_eq!(next_read(&mut leader, later), Some(vec![StreamRead { fenced_at: Some(1), ..stream }]));
 }

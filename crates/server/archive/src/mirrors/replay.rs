@@ -10,6 +10,11 @@ impl Mirrors {
     pub async fn next_segment(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {
         self.on_first(|store| store.next_segment(cursor), Option::is_some).await
     }
+
+    /// The same, but a segment that every store has lost passes for the end.
+    pub async fn segment_at(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {
+        self.on_first(|store| store.segment_at(cursor), Option::is_some).await
+    }
 }
 
 impl Archive {

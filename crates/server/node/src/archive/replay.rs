@@ -4,15 +4,15 @@ use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
 use tollgate_archive::{Error, Mirrors, Writer, names};
-use tollgate_lane::{Present, ReplayOutcome, ReplayRead, StreamRead, Upload, spent_from_elsewhere};
+use tollgate_lane::{ReplayOutcome, ReplayRead, StreamRead, Upload, spent_from_elsewhere};
 use tollgate_topology::{GroupId, IdRange, Now, Timestamp};
 
 use super::health::Work;
 use super::load_records;
 use crate::node::Node;
 
-/// One read of other shards' streams ends after this many segments, or once it has found this many coins.
-const SEGMENTS_AT_ONCE: usize = 64;
+/// One read of other shards' streams ends after this many segments and searches, or once it has found this many coins.
+const STEPS_AT_ONCE: usize = 64;
 const SPENDS_AT_ONCE: usize = 32_768;
 
 /// Returns at once. The shard's lane is told the outcome, whatever it is.
@@ -20,11 +20,11 @@ pub fn start_replay_read(node: &Arc<Node>, group: GroupId, asked: Now, read: Rep
     let task_node = node.clone();
     node.archive.spawn(async move {
         let node = task_node;
-        let _permit = node.archive.uploads.acquire().await.expect("it is never closed");
         let outcome = match read {
             ReplayRead::Own(spool) => read_own(&node, group, spool).await,
-            ReplayRead::Spends { range, since, present, unread } => {
-                read_spends(&node.archive.stores, range, since, present, unread).await
+            ReplayRead::Spends { range, since, unread } => {
+                let _permit = node.archive.replay_reads.acquire().await.expect("it is never closed");
+                read_spends(&node.archive.stores, range, since, unread).await
             }
         };
         match &outcome {
@@ -53,6 +53,7 @@ fn log_progress(group: GroupId, outcome: &ReplayOutcome) {
 }
 
 async fn read_own(node: &Node, group: GroupId, spool: Upload) -> Result<ReplayOutcome, Error> {
+    let _permit = node.archive.uploads.acquire().await.expect("it is never closed");
     let stores = &node.archive.stores;
     let any = stores.any().ok_or(Error::Untrusted)?;
     let from = spool.from.cursor(any.ledger(), any.epoch().number);
@@ -74,40 +75,43 @@ async fn read_spends(
     stores: &Mirrors,
     range: IdRange,
     since: Timestamp,
-    present: Present,
-    unread: Option<Vec<StreamRead>>,
+    streams: Option<Vec<StreamRead>>,
 ) -> Result<ReplayOutcome, Error> {
     let any = stores.any().ok_or(Error::Untrusted)?;
-    let start = |cursor| StreamRead { cursor, watermark: Timestamp::ZERO };
-    let mut unread = unread.unwrap_or_else(|| any.roots().into_iter().map(start).collect());
-    let mut spent = Vec::new();
-    for _ in 0..SEGMENTS_AT_ONCE {
-        let Some(read @ StreamRead { cursor, .. }) = unread.pop_if(|_| spent.len() < SPENDS_AT_ONCE) else {
-            break;
-        };
-        if cursor.position == 0
-            && let Some(later) = stores.skip_until(&cursor, since.0).await?
+    let old_stream = |origin| StreamRead::new(origin, true);
+    let streams = streams.unwrap_or_else(|| any.roots().into_iter().map(old_stream).collect());
+    let (mut spent, mut unread, mut steps) = (Vec::new(), Vec::new(), 0);
+    'streams: for mut stream in streams {
+        while let Some(fence) =
+            stream.fenced_at.filter(|_| steps < STEPS_AT_ONCE && spent.len() < SPENDS_AT_ONCE)
         {
-            unread.extend(later.into_iter().map(start));
-        } else if let Some(segment) = stores.next_segment(&cursor).await? {
-            unread.extend(segment.header.new_stream(any.ledger()).map(|(origin, _)| start(origin)));
-            unread.push(StreamRead {
-                cursor: segment.header.end,
-                watermark: Timestamp(segment.header.watermark),
-            });
+            let is_owed = stream.cursor.position < fence;
+            if std::mem::take(&mut stream.may_skip) && is_owed {
+                let later = stores.skip_until(&stream.cursor, since.0).await?;
+                if let Some((start, origins)) = later.as_deref().and_then(<[_]>::split_first) {
+                    stream.cursor = *start;
+                    unread.extend(origins.iter().copied().map(old_stream));
+                }
+                steps += 1;
+                continue;
+            }
+            // Looking for signs of a lost segment takes many requests, and only one before the fence matters.
+            let next = match is_owed {
+                true => stores.next_segment(&stream.cursor).await?,
+                false => stores.segment_at(&stream.cursor).await?,
+            };
+            let segment = match next {
+                Some(segment) => segment,
+                None if is_owed => break,
+                None => continue 'streams,
+            };
+            let new_stream = segment.header.new_stream(any.ledger());
+            unread.extend(new_stream.map(|(origin, born)| StreamRead::new(origin, born < since.0)));
+            (stream.cursor, steps) = (segment.header.end, steps + 1);
             let found = spawn_blocking(move || spent_from_elsewhere(&segment, range, since)).await;
             spent.extend(found.expect("it does not panic"));
-        } else if !ends_in_the_present(stores, read, present).await? {
-            unread.push(read);
-            break;
         }
+        unread.push(stream);
     }
     Ok(ReplayOutcome::Spends { spent, unread })
-}
-
-async fn ends_in_the_present(stores: &Mirrors, end: StreamRead, present: Present) -> Result<bool, Error> {
-    let idle = stores.idle_mark_in(end.cursor.epoch, end.cursor.shard()).await?;
-    let idle = idle.filter(|it| it.at.position <= end.cursor.position);
-    Ok(present.is_reached(end.watermark, false)
-        || idle.is_some_and(|it| present.is_reached(Timestamp(it.watermark), true)))
 }

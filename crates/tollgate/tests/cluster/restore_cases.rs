@@ -1,0 +1,169 @@
+//! Restores of backups that hold open claims, that are older than a move, or that are put back under other clocks.
+
+use std::fs;
+
+use tollgate_admin::ShardStatus;
+use tollgate_client::PaymentState;
+use tollgate_local::Spec;
+use tollgate_payment::{ClientRequest, Input, SignedPayment};
+
+use crate::archive::{copy, spec};
+use crate::scattered_expiries::{prepare_machines, shift_clock};
+use crate::support::*;
+
+/// A node, and a shard whose only replica it has.
+type Host = (usize, ShardStatus);
+
+/// Two nodes with one replica of each shard. The first that is returned has the directory.
+async fn two_hosts() -> (TestCluster, [Host; 2]) {
+    let cluster = TestCluster::start_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
+    let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
+    let first = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
+    let shard_on = |node: usize| status.shards.iter().find(|it| it.voters == [status.nodes[node].id]);
+    let hosts = [first, 1 - first].map(|node| (node, shard_on(node).unwrap().clone()));
+    (cluster, hosts)
+}
+
+impl TestCluster {
+    async fn restore_alone(&mut self, number: usize) {
+        let node = self.local.node_mut(number);
+        node.kill();
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(&node.dir().join("backup"), &node.data_dir());
+        node.start().unwrap();
+        self.accept_loss(&self.local.node(number).endpoint()).await;
+    }
+
+    fn spend_at(&self, home: &ShardStatus, coin: Input) -> SignedPayment {
+        self.sign(&with_home(home, self.draft(&[coin])))
+    }
+}
+
+#[tokio::test]
+async fn claims_that_are_open_in_a_backup_end_as_they_had_ended_since() {
+    let (mut cluster, [(holder, of_coins), (other, home)]) = two_hosts().await;
+    let mut coins = Vec::new();
+    for _ in 0..4 {
+        coins.push(cluster.coin_on(&of_coins, &cluster.alice).await);
+    }
+    let claimants = Vec::from_iter(coins.iter().map(|&coin| cluster.spend_at(&home, coin)));
+    // A claim that is granted after its home has stopped can end in no way until the home is back.
+    cluster.local.node_mut(other).pause();
+    let ask = |it: &SignedPayment| cluster.via(holder).ask_once(ClientRequest::Submit(it.bytes().clone()));
+    let are_claimed = async || (cluster.admin(holder).stats().await.ok()?.claims == 4).then_some(());
+    tokio::join!(futures::future::join_all(claimants.iter().map(ask)), eventually("claims", are_claimed));
+    cluster.local.node_mut(other).kill();
+    assert_eq!(cluster.admin(holder).stats().await.unwrap().claims, 4);
+    cluster.back_up().await;
+
+    // The first claimant wins, two lose to rivals with different homes, and the last is abandoned.
+    let winners =
+        [claimants[0].clone(), cluster.spend_at(&home, coins[1]), cluster.spend_at(&of_coins, coins[2])];
+    cluster.accept_all(&winners).await;
+    cluster.wait_until_archived().await;
+    let before = cluster.audit().await;
+
+    for is_alone in [true, false] {
+        if is_alone {
+            cluster.restore_alone(holder).await;
+        } else {
+            cluster.restore().await;
+        }
+        tokio::join!(cluster.assert_spent(&coins[..3]), cluster.assert_accepted(&winners));
+        for loser in &claimants[1..] {
+            assert_eq!(cluster.via(0).status(loser.id()).await.unwrap(), PaymentState::NotFound);
+        }
+        let after = cluster.audit().await;
+        assert_eq!((after.unspent, after.coins, after.claims), (before.unspent, before.coins, 0));
+    }
+    cluster.assert_spendable(&coins[3..]).await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let coins = cluster.coins(60).await;
+    cluster.back_up().await;
+    let spend_all =
+        |cluster: &TestCluster, coins: &[Input]| Vec::from_iter(coins.chunks(2).map(|it| cluster.spend(it)));
+    let move_everything = async |cluster: &mut TestCluster| {
+        cluster.local.start().await.unwrap();
+        for name in ["node-1", "node-2", "node-3"] {
+            eventually("the drain to be allowed", async || cluster.admin(0).drain(name).await.ok()).await;
+        }
+        let has_moved = async || {
+            let status = cluster.admin(0).status().await.ok()?;
+            let is_new = |id| status.nodes[..3].iter().all(|old| old.id != id);
+            let mut voters = status.shards.iter().chain([&status.directory]).flat_map(|it| &it.voters);
+            voters.all(|&id| is_new(id)).then_some(())
+        };
+        eventually("the moves", has_moved).await;
+    };
+    (0..3).for_each(|_| _ = cluster.local.add_node().unwrap());
+    move_everything(&mut cluster).await;
+    let later = spend_all(&cluster, &coins[..30]);
+    cluster.accept_all(&later).await;
+    let is_archived = async || {
+        let archived = cluster.payments_in(&cluster.local.archive_dirs()[1]).await?;
+        (archived == (coins.len() + later.len()) as u64).then_some(())
+    };
+    eventually("the uploads", is_archived).await;
+
+    cluster.local.kill_all();
+    for (number, node) in cluster.local.nodes_mut().iter_mut().enumerate() {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        if number < 3 {
+            copy(&node.dir().join("backup"), &node.data_dir());
+            node.start().unwrap();
+        }
+    }
+    cluster.accept_loss(&cluster.local.endpoints()[..3].join(",")).await;
+    tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));
+    cluster.audit().await;
+
+    move_everything(&mut cluster).await;
+    tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));
+    cluster.accept_all(&spend_all(&cluster, &coins[30..])).await;
+    assert_eq!(cluster.audit().await.unspent, 600);
+}
+
+#[tokio::test]
+async fn a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shards_spool() {
+    let (mut cluster, [(kept, home), (restored, of_coin)]) = two_hosts().await;
+    let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
+    prepare_machines(&mut cluster).await;
+    cluster.local.node_mut(kept).set("archive_interval_s", 3600);
+    cluster.back_up().await;
+    // A leader's first upload comes at once, and should not take the payment with it.
+    for _ in 0..2 {
+        cluster.coin_on(&home, &cluster.alice).await;
+    }
+    let first = cluster.spend_at(&home, coin);
+    cluster.via(kept).submit(&first).await.unwrap();
+
+    cluster.local.node_mut(restored).kill();
+    shift_clock(&cluster, restored, -600);
+    cluster.restore_alone(restored).await;
+    let answer = cluster.via(restored).submit(&cluster.spend_at(&of_coin, coin)).await;
+    assert!(answer.is_err(), "the coin was spent twice");
+    cluster.assert_spent(&[coin]).await;
+}
+
+#[tokio::test]
+async fn a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_with_the_clock() {
+    let (mut cluster, [(kept, home), (restored, of_coin)]) = two_hosts().await;
+    let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
+    prepare_machines(&mut cluster).await;
+    cluster.back_up().await;
+    let [first, minted] =
+        [cluster.spend_at(&home, coin), cluster.spend_at(&of_coin, cluster.coins(1).await[0])];
+    cluster.accept_all(&[first, minted.clone()]).await;
+    cluster.wait_until_archived().await;
+
+    cluster.local.kill_all();
+    (0..2).for_each(|node| shift_clock(&cluster, node, 24 * 3600));
+    cluster.local.node_mut(kept).start().unwrap();
+    cluster.restore_alone(restored).await;
+    cluster.assert_accepted(&[minted]).await;
+    cluster.audit().await;
+}
