@@ -1,16 +1,17 @@
 //! How a leader brings its shard up to the archive, after an operator has accepted a loss.
 //!
-//! A payment that the archive holds was acked, so a shard that may have forgotten some answers nothing until it has
+//! A payment that the archive holds was acked, so a shard that may have forgotten some lets no coin be spent until it has
 //! read them back. Each shard does that by itself, in two passes:
 //!
 //! 1. **Its own stream,** a segment at a time. The payments and splits enter the spool just as they are archived, and are
 //!    trimmed, so the stream goes on where it ended. Records that the spool already has must agree with the segment.
 //! 2. **Every stream,** for the payments that spent its coins from another home. Those whose claims it still has are
-//!    settled in the usual way, once it and their homes serve again.
+//!    settled in the usual way.
 //!
 //! Such a payment may still be in its home's spool, or on its way there. So the second pass first sends each home a
 //! [fence](Write::Fence), which aborts the attempts that are under way, and then reads its stream up to the position in the
-//! reply. Two shards may wait for each other in this way, so each takes fences and uploads again once its first pass is over.
+//! reply. Two shards may wait for each other in this way, so each takes fences and uploads again once its first pass is over. It
+//! then knows all its own payments, so it also gives statuses and ends claims.
 //!
 //! All progress is in [the replicated state](crate::ReplayStep), so a new leader goes on where the last one stopped. Like an
 //! upload, each read is handed out, and its outcome comes later.

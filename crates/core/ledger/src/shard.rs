@@ -114,6 +114,8 @@ impl<H: History> Shard<H> {
         let has_diverged = self.has_diverged();
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         proposer.has_diverged = has_diverged;
+        proposer.knows_its_payments =
+            !self.state.is_replaying_own_stream() && !self.uploader.has_diverged(self.state.spool());
         for request in requests {
             if let Op::Write(Write::Fence { .. }) = request.op {
                 self.uploader.hurry(self.state.spool());
@@ -282,7 +284,8 @@ impl<H: History> Shard<H> {
 
     /// Call it in every turn. It returns something only on a leader, and only while the shard replays the archive.
     pub fn poll_replay(&mut self, now: Now) -> Option<ReplayTask> {
-        let proposer = self.proposer.as_mut().filter(|it| self.state.is_replaying() && it.is_drained())?;
+        let proposer =
+            self.proposer.as_mut().filter(|it| self.state.is_replaying() && it.has_applied_replay())?;
         self.replayer
             .end_of_pass(&self.state)
             .into_iter()
@@ -302,7 +305,7 @@ impl<H: History> Shard<H> {
     }
 
     /// Whether the archive has shown accepted payments that this state lacks, or has yet to be replayed into it. A leader
-    /// then answers and seals nothing.
+    /// then seals nothing, and says nothing about coins.
     pub fn has_diverged(&self) -> bool {
         self.state.is_replaying() || self.uploader.has_diverged(self.state.spool())
     }

@@ -164,6 +164,8 @@ pub(crate) struct Proposer {
     pub capacity: Capacity,
     /// This state lacks or may lack archived payments, so no answer may rest on it.
     pub has_diverged: bool,
+    /// It has every payment whose home it is, although others may have spent coins that it still holds.
+    pub knows_its_payments: bool,
 }
 
 impl Proposer {
@@ -195,6 +197,7 @@ impl Proposer {
             closed_reads: Vec::new(),
             capacity: Capacity::new(ceiling),
             has_diverged: false,
+            knows_its_payments: false,
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
         }
@@ -208,9 +211,7 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
-        // Shards that replay at once wait for each other's fences.
-        let is_fence = matches!(request.op, Op::Write(Write::Fence { .. }));
-        if self.has_diverged && !(is_fence && state.is_replaying_other_streams()) {
+        if self.has_diverged && !(self.knows_its_payments && needs_no_coin(&request.op)) {
             return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
         }
         let ShardRequest { client, waiting, op, .. } = request;
@@ -461,9 +462,9 @@ impl Proposer {
         self.queue.push_back(pending);
     }
 
-    /// Whether every write has been applied.
-    pub fn is_drained(&self) -> bool {
-        self.queue.is_empty()
+    /// Whether every write that a replay has given has been applied. Validators' writes must not hold a replay up.
+    pub fn has_applied_replay(&self) -> bool {
+        !self.queue.iter().any(|it| matches!(it.write, Write::Replay(_) | Write::TrimSpool(_)))
     }
 
     pub fn has_proposal(&self) -> bool {
@@ -683,6 +684,17 @@ impl Proposer {
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
         (self.queued_bytes, self.parking.bytes() + self.backlog.bytes() + self.offers.bytes())
     }
+}
+
+/// Whether the request neither takes a coin nor asks about one.
+fn needs_no_coin(op: &Op) -> bool {
+    matches!(
+        op,
+        Op::Read(Read::Status(_))
+            | Op::Write(
+                Write::Abort { .. } | Write::Settle { .. } | Write::Release { .. } | Write::Fence { .. }
+            )
+    )
 }
 
 /// The coins in `range` that a Claim or a Commit would take, each with its position among the inputs.

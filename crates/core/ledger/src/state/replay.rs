@@ -74,10 +74,6 @@ impl<H> ShardState<H> {
         self.totals.replay.is_some_and(|it| !it.has_resumed)
     }
 
-    pub(crate) fn is_replaying_other_streams(&self) -> bool {
-        self.totals.replay.is_some_and(|it| it.has_resumed)
-    }
-
     pub fn is_replaying(&self) -> bool {
         self.totals.replay.is_some()
     }

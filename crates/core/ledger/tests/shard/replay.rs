@@ -304,3 +304,30 @@ fn a_replay_stops_waiting_for_records_that_the_other_shard_has_lost_in_its_turn(
     leader.shard.finish_fence(later, later, 0, Some(1));
     assert_eq!(next_read(&mut leader, later), Some(vec![StreamRead { fenced_at: Some(1), ..stream }]));
 }
+
+#[test]
+fn a_shard_gives_statuses_and_ends_claims_while_it_waits_for_other_streams_but_shows_no_coin() {
+    let mut leader = TestLeader::new();
+    let [settled, released] = [1, 2].map(|nonce| leader.mint(nonce));
+    for input in [settled, released] {
+        assert!(is_claimed(leader.call(claim(&pay(input, 0), 2))));
+    }
+    leader.shard.begin_era();
+    next_read(&mut leader, NOW);
+    assert_eq!(leader.call(Op::Read(Read::Status(mint(1).id()))), Some(ShardReply::Accepted));
+    assert!(matches!(leader.call(abort(&pay(released, 0), 2)), Some(ShardReply::Dead { .. })));
+    leader.call(release(released, 2));
+    leader.call(Op::Write(Write::Settle { coin: settled.coin }));
+    assert_eq!(leader.shard.state().claim_count(), 0);
+    for op in [Op::Read(Read::Coin(released)), claim(&pay(released, 1), 3), commit(&pay(released, 1), 3)] {
+        assert_eq!(leader.call(op), Some(ShardReply::Busy(RetryReason::ArchiveUnavailable)));
+    }
+
+    // The spend of a coin that is settled already changes nothing, and a queued Abort does not hold the replay up.
+    let unread = vec![StreamRead::new(first_segment(&[later(&mint(1), 1)]).header.end, false)];
+    leader.shard.finish_replay_read(NOW, NOW, ReplayOutcome::Spends { spent: vec![settled], unread });
+    leader.round();
+    assert_eq!((leader.shard.state().audit().unspent, leader.shard.state().audit().unbacked), (10, 0));
+    leader.send(abort(&pay(released, 2), 4), true);
+    assert!(matches!(leader.shard.poll_replay(NOW), Some(ReplayTask::Fence(..))));
+}
