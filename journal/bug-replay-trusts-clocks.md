@@ -30,6 +30,7 @@ Tickets still come from clocks, which leaves [one case open](bug-late-commit-pas
 ## Changed tests
 
 `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard` cut the restored node off from a founder that had stayed up. Its replay now never ends in that state, so the test would have shown nothing. Now both founders go back, and only the node
-with the true new shard is behind the cut. The assertion is the same, and the coin was still spent twice.
+with the true new shard is behind the cut. The assertion is the same, and without [that bug's fix](bug-replayed-split-makes-a-twin.md) the coin was still spent twice.
+With it the second shard cannot answer its own fence, so the test goes on once the replay has ended or the alarm says why it waits.
 
 The simulator now follows streams and fences as a node does. It used to read all segments at once, and wait for nothing.

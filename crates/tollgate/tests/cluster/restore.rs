@@ -315,7 +315,12 @@ async fn a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_
 async fn a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard() {
     let (cluster, coins, moved, sides) = go_back_to_before_a_split(true).await;
     let (coin, done) = (*coins.last().unwrap(), format!("every stream has been read group={}", moved.group));
-    let has_replayed = async || cluster.local.node(sides[1]).log_tail(1_000).contains(&done).then_some(());
+    // A shard that releases nothing cannot answer its own fence, so its replay does not end.
+    let has_replayed = async || {
+        let alarms = cluster.admin(sides[1]).own_alarms().await.unwrap_or_default();
+        let is_held = alarms.iter().any(|it| it.message.contains("may still serve on"));
+        (is_held || cluster.local.node(sides[1]).log_tail(1_000).contains(&done)).then_some(())
+    };
     eventually("the replay", has_replayed).await;
     // The first upload of a payment would stop the other side, so the stream takes none.
     for store in cluster.local.archive_dirs() {

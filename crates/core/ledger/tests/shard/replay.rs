@@ -331,3 +331,24 @@ fn a_shard_gives_statuses_and_ends_claims_while_it_waits_for_other_streams_but_s
     leader.send(abort(&pay(released, 2), 4), true);
     assert!(matches!(leader.shard.poll_replay(NOW), Some(ReplayTask::Fence(..))));
 }
+
+#[test]
+fn a_replayed_split_keeps_its_archived_watermark_although_the_shards_own_is_later() {
+    let mut leader = TestLeader::new();
+    leader.read_clocks(CLOCK_S);
+    leader.round();
+    let split = Split { at: 1 << 31, watermark: 5_000 };
+    leader.shard.begin_era();
+    (0..2).for_each(|_| step(&mut leader, Some(&first_segment(&[Record::Split(split)])), &[]));
+    assert_eq!(records(&leader), [Record::Split(split)]);
+}
+
+#[test]
+fn ledger_time_resumes_at_the_archived_watermark_although_the_clocks_are_behind_it() {
+    let mut leader = TestLeader::new();
+    let mut segment = first_segment(&[later(&mint(1), 1)]);
+    segment.header.watermark = 5 * CLOCK_S * 1_000_000;
+    leader.shard.begin_era();
+    replay(&mut leader, Some(&segment), &[]);
+    assert_eq!(leader.shard.state().ledger_time().seconds(), 5 * CLOCK_S);
+}
