@@ -33,4 +33,7 @@ Tickets still come from clocks, which leaves [one case open](bug-late-commit-pas
 with the true new shard is behind the cut. The assertion is the same, and without [that bug's fix](bug-replayed-split-makes-a-twin.md) the coin was still spent twice.
 With it the second shard cannot answer its own fence, so the test goes on once the replay has ended or the alarm says why it waits.
 
+`a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` is unchanged, but the fence now hurries the upload that it holds back. With only the wait removed, that test passed, and the one with the slow clock failed.
+With the hurry removed as well, both failed.
+
 The simulator now follows streams and fences as a node does. It used to read all segments at once, and wait for nothing.
