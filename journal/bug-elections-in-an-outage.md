@@ -1,21 +1,44 @@
-# Two elections in a row stop a shard while the archive is down
+# Two elections in a row stopped a shard while the archive was down
 
-- **Outcome:** Partly fixed.
-- **Test:** `a_shard_goes_on_in_an_outage_after_two_elections_in_a_row`, on bare Raft groups, which is expected to fail.
-- **Cost:** None.
-- **Still open:** While every store of the archive is down, a shard stops answering if a term goes by without an answer, as when an election times out or a second one follows before every voter is back. It goes on when any store returns, and its claims last until then. No answer is wrong.
+- **Outcome:** Fixed.
+- **Test:** `a_shard_goes_on_in_an_outage_after_two_elections_in_a_row`. `a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut` and `a_leader_inherits_no_shortcut_beside_a_rival_of_its_term` guard its safety, each with a planted bug.
+- **Cost:** The wire and storage formats have changed, together with those for [restarts](bug-restart-in-an-outage.md).
+
+An election that [overwrites a follower's entry](bug-overwritten-in-an-outage.md) still waits, and must.
 
 ## How it showed
 
-The independent checker saw a claim last 33.7 s when a zone was lost during an outage. Acks stayed at 30% of the offer after every voter was back. [One election](bug-deposed-leader-in-an-outage.md) no longer does this, and
-[needless handovers](bug-handovers-in-an-outage.md) are avoided. A voter that comes back by [a restart](bug-restart-in-an-outage.md) is a case of its own.
+The independent checker saw a claim last 33.7 s when a zone was lost during an outage. Acks stayed at 30% of the offer after every voter was back.
 
 ## The cause
 
-Without a round, a leader may answer only if the term just before its own released an entry, and every voter testifies that it has voted for nobody else and has nothing that the leader lacks.
-A leader in between could have overwritten an entry that a twin had released. [The model](held-answers.md#what-the-model-showed) spends a coin twice if the first condition is dropped, or if a unanimous election is trusted.
+Without a round, a leader could answer only if the term just before its own had released an entry. A leader in between might have overwritten an entry that a twin had released, and nobody remembered whether one had.
 
-## A fix to try
+## The fix
 
-Let each voter also testify to the last term in which any of its entries was overwritten. If none is later than the last term that released an entry, the terms in between seem harmless. That has not been modelled.
-It would not cover a follower that has lost entries, since a twin may have released those.
+Now each replica remembers the highest entry that it has stored and then given up, and every envelope names it. An entry that a round has released was on a voter that has forgotten nothing. That voter still has it, or knows that it was overwritten.
+So a leader inherits the shortcut once every voter has its first entry, if nothing was overwritten above its released position. The number of terms in between no longer matters. `replica/inherit.rs` has the whole rule.
+
+A deposed leader leaves out the entries that it made and had not applied, as before. A candidate that lost the term may now testify to the winner, so a split vote costs nothing either.
+
+## Attempts that failed
+
+We first dropped the testimony about votes, since a follower already refuses a second leader of its term. The model spent a coin twice in three terms: a reverted voter wins the same term, gets no acknowledgement,
+and then wins the next term with a log that seems as new. `an_heir_needs_the_testimony_of_every_voter` has those steps.
+
+## What was searched
+
+SEARCHED
+
+## Changed tests
+
+The model's rule of inheritance was replaced with the code's. Its searches are the same, with more added, and three tests of its parts have changed.
+
+| test | what became of it |
+| --- | --- |
+| `an_heir_must_contain_the_log_of_each_witness` | It is `an_heir_must_ask_what_has_been_overwritten`, with the same search. |
+| `an_heir_must_follow_a_term_that_has_released_an_entry` | It is `an_heir_must_hear_of_what_a_term_in_between_has_overwritten`, with the same steps. |
+| `a_witness_must_have_synced_unless_its_restart_ends_the_shortcut` | It is gone with its step. A leader now needs a synced acknowledgement from each witness, and a testimony ends with the start that gave it. |
+
+The simulator used to refuse any release with no round in its term, unless the term before had released an entry. It now refuses that if a follower's entry was overwritten in between.
+It also checks what it did not before: that nothing is released without a round after a voter has begun a new run. It still catches `shortcut-without-round`.

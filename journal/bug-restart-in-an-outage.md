@@ -1,20 +1,37 @@
-# After a restart while every store is down, a shard answers nothing
+# After a process had restarted while every store was down, its shards answered nothing
 
-- **Outcome:** Not reached.
-- **Test:** `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin`, whose first payment is expected to fail. It also shows that the wait ends by itself. `a_shard_goes_on_after_a_follower_has_restarted_in_an_outage`, which is expected to fail too, shows it on bare Raft groups.
-- **Cost:** None beyond that of [held answers](held-answers.md#the-price).
-- **Still open:** If a voter restarts while every store of the archive is down, the shard takes no payment until one store is back, even with every voter up. No answer is false.
+- **Outcome:** Fixed.
+- **Test:** `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin` on real processes. On bare Raft groups, `a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage`,
+  `a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed` and `a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has`.
+  `a_twin_between_two_starts_of_one_run_takes_the_shortcut_away`, `a_leader_that_crashes_does_not_disown_what_it_has_released` and `a_run_goes_on_through_restarts_and_ends_with_a_restore_or_a_reboot` guard its safety.
+- **Cost:** An envelope grows by about 50 bytes, and a replica's saved record by about 120. The first round after an outage waits for one sync of the leader's log. The wire and storage formats have changed.
+
+A restart that follows [a reboot](bug-one-reboot-in-an-outage.md) still waits, and must.
 
 ## How it showed
 
-That test restarted every node with no store, and then paid. It passed until answers were held.
+That first test restarted every node with no store, and then paid. It passed until answers were held.
 
 ## The cause
 
-A leader needs one round in its term, and another after each voter's new start, before it may answer without the archive. A new start may be the stand-in of a process that only hangs, and nobody can tell that from a restart.
-Without the round, `a_twin_beside_an_old_disk_loses_no_answer` loses an answered payment. We keep the wait, since that is worse.
-[The review's third proof](held-answers-review.md#what-cannot-be-had) shows that it must stay wherever the earlier process may still exist. [Elections](bug-elections-in-an-outage.md) are a case of their own.
+A leader needed a round after each voter's new start, since that may be [the stand-in of a process that only hangs](bug-twin-beside-an-old-disk.md). And all that a new leader needed to inherit the shortcut was kept in memory.
 
-## A fix to try
+## The fix
 
-The file in shared memory that [proves a disk current](../docs/replication.md#marks-when-a-majority-may-have-forgotten) might also show that the earlier process has ended. That would cover a restart without a reboot. It is not modelled.
+The file in shared memory already proved that a disk has every write of the earlier start. Each process now also holds a lock on it, so it proves that the earlier one has ended. Such starts form a *run*,
+and the table of starts names each one's run. A restart within a run is no different from a pause, and takes nothing away.
+
+Three more things were needed.
+
+- **A twin may have its turn between two starts of one run,** unseen by the leader. So each replica counts the changes of run that it sees, and any rise of that count takes the shortcut away. A fork and a lasting refusal by the marks raise it too.
+- **What [inheritance](bug-elections-in-an-outage.md) rests on is now on disk:** the runs with which the group had the shortcut, the highest overwritten entry, and the start that got the last vote.
+- **A leader that crashes does not know how far it had committed.** It may have released its last entry by a round, or be the only one that ever had it. So while rounds fail, its disk records that it releases nothing by them.
+  It takes that back, and waits for the sync, before a round counts again.
+
+The model has restarts within a run, also of a machine that was reverted with its memory. [Its searches](bug-elections-in-an-outage.md#what-was-searched) found no wrong answer.
+
+Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](bug-shortcut-forgotten.md) can do in an outage with a restart what they could already do without one.
+
+## Changed tests
+
+`a_shard_goes_on_after_a_follower_has_restarted_in_an_outage` gave the follower no proof, as after a reboot. It is unchanged but for its name, which now says `rebooted`, and belongs to [that entry](bug-one-reboot-in-an-outage.md).

@@ -103,7 +103,7 @@ So we can have the shortcut or the cure, and have found no way to have both.
 - An exchange is several calls to a store in a row. With a zone dead, the independent checker found the promises kept at 25 ms a call, and not at 150 ms.
 - **A shard that lacks a voter answers nothing [while any store is down](bug-voter-and-store-down.md).** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
   Nor can the voter be replaced until the store is back.
-- **While every store is down, a shard answers nothing after [a voter's restart](bug-restart-in-an-outage.md) or [two elections in a row](bug-elections-in-an-outage.md),** even once every voter is back. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
+- **While every store is down, a shard answers nothing after [a voter's reboot](bug-one-reboot-in-an-outage.md),** even once every voter is back. So it was after [any restart](bug-restart-in-an-outage.md) and after [two elections in a row](bug-elections-in-an-outage.md), until the rule of inheritance was replaced. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
 - A node whose stores the panel has not confirmed can make no rounds.
 - The formats of marks, entries, checkpoints and messages have changed.
 

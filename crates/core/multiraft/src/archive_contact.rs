@@ -41,6 +41,10 @@ impl ArchiveContact {
         self.under_way_since.is_some_and(|began| now >= began + ROUND_HUNG_AFTER)
     }
 
+    pub fn is_failing(&self, now: Now) -> bool {
+        self.is_down || self.is_hung(now)
+    }
+
     pub fn note_round(&mut self, began: Now, now: Now, outcome: Option<&RoundOutcome>) {
         if self.only_reads && outcome.is_some() {
             self.under_way_since = None;

@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, Incarnation, LogHash, Membership, ReplicaId, Sl
 
 use crate::archive_contact::ArchiveReach;
 use crate::disk::{Cursor, Lineage, Piece, Position};
-use crate::replica::{HashedPosition, Testimony};
+use crate::replica::HashedPosition;
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.
@@ -97,8 +97,12 @@ pub(crate) struct Envelope {
     pub released: Option<HashedPosition>,
     /// If it leads, the hash of the starts with which the group last had the shortcut.
     pub marked_starts: Option<LogHash>,
-    /// What may spare the recipient a round, if it leads.
-    pub testimony: Option<Testimony>,
+    /// A term in which the sender has helped to elect nobody but the recipient.
+    pub testimony: Option<u64>,
+    /// The sender's count of breaks between the voters' runs.
+    pub breaks: u64,
+    /// The highest entry that the sender knows a replica to have given up.
+    pub overwritten: Position,
     pub payload: Payload,
 }
 

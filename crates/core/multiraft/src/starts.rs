@@ -22,11 +22,23 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, ReplicaId};
 
+use crate::disk::Disk;
+use crate::io::HostContext;
+
 /// Starts are ordered by generation. The incarnation breaks a tie between copies of one disk.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Start {
     pub generation: u64,
     pub incarnation: Incarnation,
+    /// Two starts have the same one only if the earlier has ended, and the later has found all that it wrote.
+    pub run: u64,
+}
+
+impl Start {
+    pub fn of_this_process(io: &HostContext<impl Disk>, generation: u64) -> Self {
+        // A doubt says that the disk may lack something after all.
+        Self { generation, incarnation: io.incarnation, run: io.disk.run().wrapping_add(io.disk.doubts()) }
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]

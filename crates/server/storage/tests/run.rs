@@ -31,4 +31,15 @@ fn a_run_goes_on_through_restarts_and_ends_with_a_restore_or_a_reboot() {
 
     fs::remove_dir_all(&memory).unwrap();
     assert_ne!(start_and_write(), restored);
+
+    fs::create_dir(&memory).unwrap();
+    let rebooted = start_and_write();
+
+    // A process hangs, and its stand-in is given a complete copy at the same path.
+    let hung =
+        TestStorage::open_with(&data, StorageOptions { memory_dir: Some(memory.clone()), ..TINY }).unwrap();
+    assert_eq!(hung.disk.run(), rebooted);
+    fs::rename(&data, &backup).unwrap();
+    assert!(Command::new("cp").arg("-R").args([&backup, &data]).status().unwrap().success());
+    assert_ne!(start_and_write(), rebooted);
 }

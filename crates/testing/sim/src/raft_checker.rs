@@ -69,6 +69,32 @@ impl RaftChecker {
         self.synced.get(&(group, index, term)).is_some_and(|nodes| nodes.contains(&node))
     }
 
+    /// The highest index that the node has ever synced in the group.
+    pub fn last_synced(&self, node: NodeId, id: GroupId) -> u64 {
+        let mut entries = self.synced.range((id, 0, 0)..=(id, u64::MAX, 0));
+        entries.rfind(|(_, nodes)| nodes.contains(&node)).map_or(0, |(entry, _)| entry.1)
+    }
+
+    /// Whether the group has gone on without an entry above `released` that one of the chosen voters had synced as a follower.
+    pub fn has_overwritten(
+        &self,
+        id: GroupId,
+        released: Position,
+        is_chosen: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let group = &self.groups[&id];
+        self.synced.range((id, released.index + 1, 0)..=(id, u64::MAX, 0)).any(
+            |(&(_, index, term), nodes)| {
+                let applied = self.applied_terms.range((id, 0)..=(id, index)).next_back();
+                let followers =
+                    group.membership.voters().filter(|it| group.leaders.get(&term) != Some(&it.node));
+                term >= released.term
+                    && applied.is_some_and(|(_, &applied_term)| applied_term > term)
+                    && followers.map(|it| it.node).any(|node| nodes.contains(&node) && is_chosen(node))
+            },
+        )
+    }
+
     /// Looks at a lane that has just been polled.
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
         for ReplicaStatus { group: id, route, phase, applied, applied_term, .. } in lane.statuses() {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_lane::Lane;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, IdRange, Marks, NodeId};
+use tollgate_topology::{GroupId, IdRange, Marks, NodeId, Position};
 
 use crate::disk::SimDisk;
 use crate::raft_checker::RaftChecker;
@@ -19,6 +19,10 @@ pub struct ReleaseChecker {
     marked: BTreeMap<GroupId, u64>,
     /// The latest term in which a round has written to any store.
     marked_terms: BTreeMap<GroupId, u64>,
+    /// How many runs each node has begun.
+    runs: BTreeMap<NodeId, usize>,
+    /// Shards in which a voter has begun a new run since the last round, each with the last index that it had synced.
+    unmarked_runs: BTreeMap<GroupId, u64>,
     /// The home of each accepted payment, and an index that was applied before it.
     accepted_after: BTreeMap<PaymentId, (GroupId, u64)>,
     told: BTreeSet<PaymentId>,
@@ -40,11 +44,28 @@ impl ReleaseChecker {
     pub fn written(&mut self, marks: &Marks, is_in_every_store: bool) {
         let raise = |highest: &mut u64, to| *highest = (*highest).max(to);
         for (group, mark) in marks.iter() {
+            self.unmarked_runs.remove(&group);
             raise(self.marked_terms.entry(group).or_default(), mark.position.term);
             if is_in_every_store {
                 raise(self.marked.entry(group).or_default(), mark.position.index);
             }
         }
+    }
+
+    /// A process starts, and cannot prove that it continues an earlier one. If it `has_twin`, that may go on in its place.
+    pub fn began_run(&mut self, node: NodeId, has_twin: bool, raft: &RaftChecker) {
+        *self.runs.entry(node).or_default() += 1;
+        for (&id, group) in raft.groups.iter().filter(|_| !has_twin) {
+            let memberships = [&group.membership, &group.earlier_membership];
+            if memberships.iter().all(|members| members.voters().any(|voter| voter.node == node)) {
+                self.unmarked_runs.entry(id).or_insert(raft.last_synced(node, id).max(group.applied));
+            }
+        }
+    }
+
+    /// A process that a script has kept hidden goes on in place of its stand-in.
+    pub fn woke_twin(&mut self) {
+        self.unmarked_runs.clear();
     }
 
     /// Call it when a replica applies the payment, before [`Self::watch`] sees the same poll.
@@ -93,7 +114,10 @@ impl ReleaseChecker {
             if released.index <= shard.released {
                 continue;
             }
-            let may_inherit = released.term <= shard.released_term + 1;
+            let before = Position { term: shard.released_term, index: shard.released };
+            let remembers = |node| self.runs.get(&node) == Some(&1);
+            let may_inherit =
+                released.term <= before.term + 1 || !raft.has_overwritten(id, before, remembers);
             (shard.released, shard.released_term) = (released.index, released.term);
             let is_marked = self.marked.get(&id) >= Some(&released.index);
             let has_it = |node| {
@@ -105,6 +129,10 @@ impl ReleaseChecker {
             assert!(
                 is_marked || is_everywhere,
                 "{id} has released {released:?}, which a majority could forget"
+            );
+            assert!(
+                is_marked || self.unmarked_runs.get(&id).is_none_or(|&synced| released.index <= synced),
+                "{id} has released {released:?} with no round since a voter began a new run"
             );
             assert!(
                 may_inherit || self.marked_terms.get(&id) >= Some(&released.term),

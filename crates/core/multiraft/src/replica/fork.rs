@@ -53,6 +53,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());
             self.retire(io);
+            self.count_break();
             if !self.is_removed() {
                 self.has_met_fork = true;
                 self.save(io);

@@ -4,7 +4,7 @@
 //!
 //! 1. A leader that cannot answer for want of a round hands over to a voter that reaches every store.
 //! 2. No leadership goes to a node without the archive just to gain speed or balance. The successor could answer only by
-//!    [inheriting](super::inherit) the shortcut, and one election that times out would stop the shard until the outage ends.
+//!    [inheriting](super::inherit) the shortcut, which takes every voter and can fail.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

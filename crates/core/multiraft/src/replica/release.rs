@@ -147,7 +147,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn begin_releasing(&mut self, io: &HostContext<D>) {
         let applied = self.state().filter(|_| self.holds_answers()).map(|state| state.applied);
         self.take_announced();
-        let may_inherit = self.follows_a_released_term() && !self.is_provisional();
+        let may_inherit = self.has_released_with_these_members() && !self.is_provisional();
         let inherits = if may_inherit { Inherits::IfAllTestify } else { Inherits::No };
         self.releaser = applied.map(|applied| Releaser { inherits, ..Releaser::new(io.now, applied) });
     }
@@ -217,13 +217,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.releaser = None;
         }
         let had_shortcut = self.meet_new_starts();
+        let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
+        self.update_use_of_rounds(io, round.is_some_and(|it| it.written.is_some() && it.read.is_some()));
         self.judge_round(io);
         let first_of_starts = self.first_entry_of_starts();
         let (applied, everywhere) = (self.raft.applied_index(), self.stored_by_all());
         let (mut released, spared) = (self.released().index, self.spares_a_store_up_to());
-        let is_heir = |it: &Releaser| {
-            it.inherits == Inherits::IfAllTestify && self.has_every_witness() && self.are_starts_marked()
-        };
+        let is_heir = |it: &Releaser| it.inherits == Inherits::IfAllTestify && self.may_inherit(everywhere);
         let is_heir = self.releaser.as_ref().is_some_and(is_heir);
         if let Some(releaser) = &mut self.releaser {
             if is_heir {
@@ -242,10 +242,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             track(&mut releaser.lacked, everywhere, applied, io.now);
         }
         if !had_shortcut && self.releaser.as_ref().is_some_and(Releaser::may_take_shortcut) {
-            self.new_starts.marked = Some(self.hash_of_starts());
+            self.hear_of_marked_starts(self.hash_of_starts());
         }
         self.note_released(released);
         self.take_announced();
+        self.save_marked_starts(io);
         self.tell_machine(io);
     }
 
@@ -394,6 +395,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 MarkCheck::Behind | MarkCheck::Contradicts => lacked = lacked.max(Some(*mark)),
             }
         }
+        is_pending |= written.is_some() && !self.may_release_by_round(io);
         if is_pending && lacked.is_none() {
             return;
         }
@@ -441,6 +443,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.stop_serving(io);
         // A leader that has merely been deposed finds that out sooner.
         let is_lasting = io.now >= since + REPORT_REFUSAL_AFTER;
+        if is_lasting {
+            self.count_break();
+            self.save(io);
+        }
         if is_lasting && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
             tracing::warn!(group = %self.group, ?hold, "overriding the marks on the operator's word");
             self.excused_nodes.extend(missing);

@@ -152,7 +152,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 order: None,
             };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
-            self.inheritance.led = Some(term);
             self.begin_releasing(io);
         }
     }
@@ -170,7 +169,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub fn learn_term(&mut self, io: &HostContext<D>, term: u64) {
         if self.is_serving() && term > self.raft.term() {
-            self.enter_term(term);
+            self.raft.step_down(term);
             self.stop_serving(io);
             // The followers know nothing of this term, and would wait out their election timeout.
             self.campaign_eagerly(io);

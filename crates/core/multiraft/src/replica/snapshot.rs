@@ -329,6 +329,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         state: AppliedState<M>,
         checkpoint: Option<CheckpointHeader>,
     ) {
+        self.note_append(1, false);
         let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
         let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
         log.checkpoint = checkpoint;

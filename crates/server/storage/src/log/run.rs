@@ -3,6 +3,8 @@
 //! After each sync, and before the write is acknowledged, its number goes to a file outside the data directory, in memory.
 //! No backup of the disk takes that file back in time. A start whose log reaches that number continues the same
 //! [run](tollgate_multiraft::disk::Disk::run). Any other start begins a new one.
+//!
+//! Each process holds a shared lock on the file. One that finds it held begins a new run, since an earlier process only hangs.
 
 use std::fs::{self, File};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -39,16 +41,18 @@ impl Run {
             let file = options.open(&path).ok()?;
             // Anybody may create a file there.
             (file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw()).then_some(())?;
-            Some((file, path, hash((boot, log_secret))))
+            let is_alone = file.try_lock().is_ok();
+            file.lock_shared().ok()?;
+            Some((file, path, hash((boot, log_secret)), is_alone))
         };
-        let Some((file, path, key)) = open() else { return new };
+        let Some((file, path, key, is_alone)) = open() else { return new };
         let mut bytes = [0; 24];
         let is_read = file.read_exact_at(&mut bytes, 0).is_ok();
         let [id, number, check] = [0, 1, 2].map(|field| u64::from_le_bytes(bytes.as_chunks().0[field]));
         // A process may die between a sync and its record, but the log can be no further ahead unless it was used elsewhere.
         let goes_on =
             is_read && check == hash((key, id, number)) && (number..=number + 1).contains(&last_write);
-        let run = Self { id: if goes_on { id } else { new.id }, file: Some((file, path)), key };
+        let run = Self { id: if goes_on && is_alone { id } else { new.id }, file: Some((file, path)), key };
         // Only a file's first write can fail for lack of space, and that must not stop the node.
         if run.record(last_write).is_ok() { run } else { new }
     }

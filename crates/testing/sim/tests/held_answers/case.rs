@@ -15,7 +15,7 @@ pub enum Shortcut {
     /// Once it has made one round in its term, or if it took over from a leader that could use the shortcut. Every voter
     /// must then have been in that leader's term, with a log that the successor's contains.
     AfterRoundOrHandover,
-    /// Once it has made one round in its term, or on the testimony of every other voter.
+    /// Once it has made one round in its term, or if nothing that may have been released has been overwritten.
     AfterRoundOr(Heir),
     Never,
 }
@@ -23,14 +23,16 @@ pub enum Shortcut {
 /// What a leader needs to inherit the shortcut. `inherit.rs` has the rule.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Heir {
-    /// The term just before its own has released an entry.
-    pub follows_release: bool,
-    /// Its log contains the one with which each witness came into the term.
-    pub contains_logs: bool,
-    /// A witness has synced what it testifies to.
-    pub waits_for_sync: bool,
-    /// Some leader has had the shortcut with the voters' present starts.
+    /// No voter has had an entry overwritten above the released position.
+    pub checks_overwritten: bool,
+    /// A leader that crashes still knows how far it had committed, or else counts all its entries as overwritten.
+    pub remembers_commit: bool,
+    /// Some leader has had the shortcut with the voters' present runs.
     pub needs_marked_starts: bool,
+    /// Replicas count the changes of run that they see, and tell each other.
+    pub counts_breaks: bool,
+    /// Every voter testifies that it has helped to elect nobody else in the term.
+    pub needs_testimony: bool,
 }
 
 /// What a leader does in the archive before it answers without every voter.

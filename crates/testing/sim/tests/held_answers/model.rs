@@ -6,7 +6,7 @@ use stateright::{Model, Property};
 
 use crate::case::*;
 use crate::log::Log;
-use crate::process::{Leader, Process, Role};
+use crate::process::{Hearsay, Leader, Process, Role};
 use crate::rounds::Mark;
 
 pub const ONE_SPENDER: &str = "no two payments of the coin are answered `accepted`";
@@ -25,6 +25,7 @@ struct Ack {
     term: u8,
     log: Log,
     starts: [u8; 3],
+    hearsay: Hearsay,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -55,9 +56,9 @@ pub enum Step {
     /// The same, but the acknowledgement is delayed.
     Send(usize, usize),
     DeliverAck,
-    /// A follower takes a leader's log and testifies. It then crashes, and has synced none of that.
-    TestifyAndCrash(usize, usize),
     Resign(usize),
+    /// A candidate gets no vote but its own.
+    LoseElection(usize),
     /// The next call of a leader's round, to this store.
     CallArchive(usize, usize),
     BeginRead(usize),
@@ -67,6 +68,8 @@ pub enum Step {
     /// A recovery round, and who answers it.
     Rejoin(usize, usize, Option<usize>),
     Restart(usize),
+    /// A restart that continues the run. A machine that was reverted with its memory can prove that too.
+    RestartInRun(usize),
     TakeImage(usize),
     UseImage(usize),
     ArchiveReturns,
@@ -98,9 +101,10 @@ impl Case {
     /// Exchanges tables of starts. It fails if either knows that the other has been replaced.
     fn meet(&self, state: &mut State, one: usize, other: usize) -> Option<()> {
         let (ours, theirs) = (state.at(one).starts, state.at(other).starts);
+        let (we_say, they_say) = (state.at(one).hearsay, state.at(other).hearsay);
         let (our_node, their_node) = (self.node(one), self.node(other));
-        state.at(one).learn_starts(theirs, self.rules.new_start);
-        state.at(other).learn_starts(ours, self.rules.new_start);
+        state.at(one).learn_starts(theirs, they_say, self.rules);
+        state.at(other).learn_starts(ours, we_say, self.rules);
         (theirs[our_node] <= ours[our_node] && ours[their_node] <= theirs[their_node]).then_some(())
     }
 
@@ -113,6 +117,7 @@ impl Case {
         let node = self.node(process);
         state.latest_starts[node] += 1;
         disk.starts[node] = state.latest_starts[node];
+        disk.hearsay.runs[node] = self.heir().map_or(0, |_| disk.starts[node]);
         state.processes[process] = Some(Process { role: Role::Rejoining { is_sound }, ..disk.disk() });
     }
 
@@ -143,7 +148,7 @@ impl Case {
             fence = fence.max(highest);
             let (node, recorded) = (self.node(process), state.recorded_starts);
             (recorded[node] <= own.starts[node]).then_some(())?;
-            state.at(process).learn_starts(recorded, self.rules.new_start);
+            state.at(process).learn_starts(recorded, Hearsay::default(), self.rules);
             if records && !has_all {
                 state.recorded_starts[node] = own.starts[node];
             }
@@ -151,7 +156,8 @@ impl Case {
         state.at(process).enter_term(term);
         if !own.has_joined() {
             // It abstains in this term.
-            state.at(process).vote = self.heir().map(|_| self.node(process) as u8);
+            let own = state.at(process);
+            own.vote = own.vote.or(self.heir().map(|_| self.node(process) as u8));
         }
         state.at(process).fence_at(fence);
         Some(())
@@ -175,12 +181,14 @@ impl Case {
         for &voter in voters {
             self.meet(state, candidate, voter)?;
             state.at(voter).would_vote_for(own.log).then_some(())?;
-            self.hear_of_term(state.at(voter), term);
+            state.at(voter).enter_term(term);
             self.vote(state.at(voter), node, own.starts[node]);
         }
         let winner = state.at(candidate);
         winner.enter_term(term);
         winner.vote = self.heir().map(|_| node as u8);
+        winner.backed = self.heir().map(|_| own.starts[node]);
+        winner.own_beyond = winner.own_beyond.or(self.heir().map(|_| own.log.len()));
         let name = (node as u8) + 3 * own.starts[node];
         winner.log.begin_term(term, if self.rules.names_leader { name } else { 0 });
         winner.role = Role::Leader(Leader { is_term_checked, ..Leader::default() });
@@ -195,7 +203,7 @@ impl Case {
         follower.marked = own.applied().and(own.marked).or(follower.marked);
         let is_rival = follower.term == term && follower.leader().is_some();
         (follower.has_joined() && follower.term <= term && !is_rival).then_some(())?;
-        self.hear_of_term(follower, term);
+        follower.enter_term(term);
         Some(())
     }
 
@@ -210,15 +218,16 @@ impl Case {
         let is_kept = self.rules.keeps_present_term && before.last().0 == term;
         (!is_kept || theirs.log.contains(before, true)).then_some(())?;
         (!self.rules.hashes_appends || theirs.log.contains(log, true)).then_some(())?;
+        self.note_append(theirs, before);
         if let Role::Fenced(fence) = theirs.role {
             theirs.fence_at(fence);
         }
         if theirs.log.contains(log.prefix(released), true) {
             theirs.released = theirs.released.max(released);
         }
-        let starts = theirs.starts;
+        let Process { starts, hearsay, .. } = *theirs;
         self.testify(state, leader, follower);
-        Some(Ack { leader, node: self.node(follower), term, log, starts })
+        Some(Ack { leader, node: self.node(follower), term, log, starts, hearsay })
     }
 
     fn take_ack(&self, state: &mut State, ack: Ack) -> Option<()> {
@@ -227,7 +236,10 @@ impl Case {
             [ack.node, self.node(ack.leader)].iter().all(|&it| own.starts[it] == ack.starts[it]);
         let is_own_log = own.log.contains(ack.log, self.rules.hashes_appends);
         (own.term == ack.term && is_same_start && is_own_log).then_some(())?;
-        own.learn_starts(ack.starts, self.rules.new_start);
+        own.learn_starts(ack.starts, ack.hearsay, self.rules);
+        own.leader()?;
+        own.own_beyond =
+            own.own_beyond.max(len.filter(|_| self.heir().is_some_and(|it| it.remembers_commit)));
         let leader = own.leader()?;
         (leader.matched[ack.node], leader.commit) =
             (leader.matched[ack.node].max(len), leader.commit.max(len));
@@ -273,13 +285,17 @@ impl Model for Case {
             role: Role::Follower,
             vote: self.heir().map(|_| A as u8),
             backed: None,
-            testimony: None,
-            resigned_at: None,
-            marked: self.heir().filter(|it| it.needs_marked_starts).map(|_| [0; 3]),
+            own_beyond: None,
+            hearsay: Hearsay::default(),
+            marked: self.heir().filter(|it| it.needs_marked_starts).map(|_| ([0; 3], 0)),
         };
         let leader = Leader { commit: Some(0), is_term_checked: true, ..Leader::default() };
-        let processes =
-            [Some(Process { role: Role::Leader(leader), ..follower }), Some(follower), Some(follower), None];
+        let processes = [
+            Some(Process { role: Role::Leader(leader), own_beyond: self.heir().map(|_| 0), ..follower }),
+            Some(follower),
+            Some(follower),
+            None,
+        ];
         vec![State {
             processes,
             images: [A, B, C].map(|node| self.faults[node].and(self.image(node, processes[node]))),
@@ -321,9 +337,6 @@ impl Model for Case {
                     steps.extend(others().map(|follower| Step::Send(process, follower)));
                     steps.push(Step::Resign(process));
                 }
-                if state.restarts < self.restarts {
-                    steps.extend(others().map(|follower| Step::TestifyAndCrash(process, follower)));
-                }
                 if own.log.payment().is_none() && state.payments < PAYMENTS {
                     steps.push(Step::Propose(process));
                 }
@@ -335,8 +348,12 @@ impl Model for Case {
                     steps.push(Step::BeginRead(process));
                 }
             }
+            if self.has_delays && self.heir().is_some() && own.is_settled() && own.term < self.last_term {
+                steps.push(Step::LoseElection(process));
+            }
             if state.restarts < self.restarts && own.has_joined() {
                 steps.push(Step::Restart(process));
+                steps.extend(self.heir().map(|_| Step::RestartInRun(process)));
             }
             if process != TWIN && state.images[process].is_some() {
                 steps.extend([Step::TakeImage(process), Step::UseImage(process)]);
@@ -367,16 +384,12 @@ impl Model for Case {
                 state.delayed = None;
                 self.take_ack(&mut state, before.delayed?)?;
             }
-            Step::TestifyAndCrash(leader, follower) => {
-                self.heir().filter(|it| !it.waits_for_sync)?;
-                self.send(&mut state, leader, follower)?;
-                state.restarts += 1;
-                self.start(&mut state, follower, before.processes[follower]?, true);
+            Step::LoseElection(process) => {
+                let own = state.at(process);
+                own.enter_term(own.term + 1);
+                own.vote = Some(self.node(process) as u8);
             }
-            Step::Resign(leader) => {
-                let own = state.at(leader);
-                (own.resigned_at, own.role) = (self.heir().and(own.leader()?.commit), Role::Follower);
-            }
+            Step::Resign(leader) => state.at(leader).role = Role::Follower,
             Step::CallArchive(leader, store) => self.call_archive(&mut state, leader, store)?,
             Step::BeginRead(leader) => state.at(leader).leader()?.read = Some([false; 3]),
             Step::Confirm(leader, follower) => self.confirm(&mut state, leader, follower)?,
@@ -384,6 +397,10 @@ impl Model for Case {
             Step::Restart(process) => {
                 state.restarts += 1;
                 self.start(&mut state, process, before.processes[process]?, true);
+            }
+            Step::RestartInRun(process) => {
+                state = self.next_state(before, Step::Restart(process))?;
+                state.at(process).hearsay = before.processes[process]?.hearsay;
             }
             Step::TakeImage(node) => state.images[node] = self.image(node, state.processes[node]),
             Step::UseImage(node) => {

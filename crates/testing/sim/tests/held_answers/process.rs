@@ -1,6 +1,6 @@
 //! One process of a voter: what it has on disk, and what it has in memory.
 
-use crate::case::NewStart;
+use crate::case::{NewStart, Rules};
 use crate::log::{EMPTY, Log, Position};
 
 /// How far a leader has got with a round in the archive. Each holds the length of the log that its mark covers.
@@ -25,7 +25,7 @@ pub struct Leader {
     pub rounds: [Option<Stage>; 2],
     /// The mark of the last round that passed in each store, while that is not yet enough.
     pub passed: [Option<u8>; 2],
-    /// The other nodes that have testified to it.
+    /// The other nodes whose present starts have testified to it.
     pub witnesses: [bool; 3],
     /// The other nodes that have confirmed the read that is under way.
     pub read: Option<[bool; 3]>,
@@ -61,19 +61,27 @@ pub struct Process {
     pub role: Role,
     /// The node that it has voted for in its term. This and the rest stay `None` unless a shortcut can be inherited.
     pub vote: Option<u8>,
-    /// The start of that node that asked. This and the rest are not on its disk.
+    /// The start of that node that asked, unless it has only abstained or lost an election.
     pub backed: Option<u8>,
-    /// Its log when a message brought it into its term, if it was settled.
-    pub testimony: Option<Log>,
-    /// How much it had committed, if it has led its term and stepped down.
-    pub resigned_at: Option<u8>,
-    /// The starts with which it has last heard that a leader had the shortcut.
-    pub marked: Option<[u8; 3]>,
+    /// It has made every entry beyond this length, and has committed none of them.
+    pub own_beyond: Option<u8>,
+    pub hearsay: Hearsay,
+    /// The runs and the count of breaks with which it has last heard that a leader had the shortcut.
+    pub marked: Option<([u8; 3], u8)>,
+}
+
+/// What every message carries beside the table of starts. It stays zero unless a shortcut can be inherited.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Hearsay {
+    /// For each start in the table, the first start of its run.
+    pub runs: [u8; 3],
+    pub breaks: u8,
+    pub overwritten: Position,
 }
 
 impl Process {
     pub fn disk(self) -> Self {
-        Self { role: Role::Follower, backed: None, testimony: None, resigned_at: None, marked: None, ..self }
+        Self { role: Role::Follower, ..self }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -104,8 +112,7 @@ impl Process {
             self.role = Role::Follower;
         }
         if term > self.term {
-            (self.term, self.vote, self.backed, self.testimony) = (term, None, None, None);
-            self.resigned_at = None;
+            (self.term, self.vote, self.backed) = (term, None, None);
         }
     }
 
@@ -128,15 +135,22 @@ impl Process {
     }
 
     /// A leader forgets the support of a start that has been replaced.
-    pub fn learn_starts(&mut self, starts: [u8; 3], rule: NewStart) {
-        if starts.iter().zip(self.starts).any(|(&theirs, ours)| theirs > ours) {
-            self.revoke_shortcut(rule);
+    pub fn learn_starts(&mut self, starts: [u8; 3], theirs: Hearsay, rules: Rules) {
+        let (ours, heir) = (self.hearsay, rules.heir());
+        let is_new_run = |node: usize| heir.is_none() || theirs.runs[node] != ours.runs[node];
+        let is_break = (0..3).any(|node| starts[node] > self.starts[node] && is_new_run(node));
+        if heir.is_some_and(|it| it.counts_breaks) {
+            self.hearsay.breaks = theirs.breaks.max(ours.breaks + u8::from(is_break));
         }
+        if is_break || self.hearsay.breaks > ours.breaks {
+            self.revoke_shortcut(rules.new_start);
+        }
+        self.hearsay.overwritten = ours.overwritten.max(theirs.overwritten);
         for (node, start) in starts.into_iter().enumerate() {
             if start > self.starts[node] {
-                self.starts[node] = start;
+                (self.starts[node], self.hearsay.runs[node]) = (start, theirs.runs[node]);
                 if let Some(leader) = self.leader() {
-                    leader.matched[node] = None;
+                    (leader.matched[node], leader.witnesses[node]) = (None, false);
                     leader.read.iter_mut().for_each(|confirmed| confirmed[node] = false);
                 }
             }

@@ -52,6 +52,7 @@ pub enum Input {
 pub struct Snapshot {
     node: NodeId,
     incarnation: u64,
+    pub run: u64,
     founders: u32,
     image: DiskImage,
     inputs: Vec<Input>,
@@ -72,7 +73,7 @@ impl Process {
     pub fn resume(snapshot: Snapshot) -> Self {
         let disk = SimDisk { drive: Default::default(), lane: 0, lanes: 1 };
         disk.drive.borrow_mut().restore(snapshot.image.clone());
-        disk.drive.borrow_mut().run = snapshot.incarnation;
+        disk.drive.borrow_mut().run = snapshot.run;
         let (membership, leader) =
             (Membership::founding((1..=snapshot.founders).map(NodeId)), Some(NodeId(1)));
         let route = Route { group: SHARD, range: IdRange::ALL, membership, term: 1, leader };
@@ -180,10 +181,15 @@ impl Cluster {
     }
 
     pub fn start(&mut self, name: Name, image: DiskImage) {
+        self.start_in_run(name, image, (self.last_start + 1) << 32);
+    }
+
+    pub fn start_in_run(&mut self, name: Name, image: DiskImage, run: u64) {
         self.last_start += 1;
         let snapshot = Snapshot {
             node: node(name),
             incarnation: self.last_start,
+            run,
             founders: self.founders,
             image,
             inputs: Vec::new(),
@@ -318,6 +324,13 @@ impl Cluster {
         self.processes[name].host.statuses().find(|it| it.group == SHARD).expect("the script needs a replica")
     }
 
+    /// The machine stays up, so the new process can prove that the last has ended, and that the disk has all its writes.
+    pub fn restart_process(&mut self, name: Name) {
+        let (disk, run) = (self.image(name), self.at(name).past.run);
+        self.start_in_run(name, disk, run);
+    }
+
+    /// The machine reboots.
     pub fn restart(&mut self, name: Name) {
         let disk = self.image(name);
         self.start(name, disk);

@@ -42,6 +42,29 @@ fn a_new_leader_inherits_no_shortcut_with_a_new_start() {
     twin_beside_an_old_disk(true);
 }
 
+/// `c` alone sees a twin of `b`, which then hangs. The first `b` restarts unheard until it outranks the twin, so it never hears
+/// of it, and `a` sees only starts of one run. The twin could still pass a round beside an old disk of `c`.
+#[test]
+fn a_twin_between_two_starts_of_one_run_takes_the_shortcut_away() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    let copy_of_b = cluster.image("b");
+    ["a", "b"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
+    cluster.start("b2", copy_of_b);
+    cluster.link_only(&[("b2", "c")]);
+    cluster.run(0.1);
+    cluster.processes.remove("b2");
+    for links in [&[][..], &[], &[("b", "c")]] {
+        cluster.link_only(links);
+        cluster.restart_process("b");
+        cluster.run(0.1);
+    }
+    (cluster.links, cluster.at("a").is_paused) = (None, false);
+    cluster.commit(SHARD, "apple");
+    assert!(cluster.holds("b", SHARD, "apple"), "the script needs every voter to have apple");
+    assert!(!cluster.is_released(SHARD, "apple"), "no mark stops the twin");
+}
+
 #[test]
 fn one_store_gives_the_shortcut_back_and_it_is_then_passed_on() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);

@@ -99,21 +99,79 @@ fn a_shard_goes_on_in_an_outage_once_its_deposed_leader_is_back() {
 
 #[test]
 fn a_shard_goes_on_in_an_outage_after_two_elections_in_a_row() {
-    known_bug("elections-in-an-outage", HELD, || {
-        let mut cluster = Cluster::form(&["a", "b", "c"]);
-        cluster.is_archive_down = true;
-        depose_a_busy_leader(&mut cluster);
-        let second = cluster.leader(SHARD).expect("the script needs a leader");
-        cluster.link_only(&[("a", if second == "b" { "c" } else { "b" })]);
-        cluster.run(3.0);
-        cluster.links = None;
-        assert_releases(&mut cluster, "apple");
-    });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    depose_a_busy_leader(&mut cluster);
+    let second = cluster.leader(SHARD).expect("the script needs a leader");
+    cluster.link_only(&[("a", if second == "b" { "c" } else { "b" })]);
+    cluster.run(3.0);
+    cluster.links = None;
+    assert_releases(&mut cluster, "apple");
+}
+
+/// The outage has lasted long enough for the leader to have noticed it.
+fn in_an_outage() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    (cluster.is_archive_down, cluster.do_reads_fail, cluster.at("c").is_paused) = (true, true, true);
+    cluster.commit(SHARD, "apple");
+    cluster.at("c").is_paused = false;
+    assert_releases(&mut cluster, "berry");
+    cluster
 }
 
 #[test]
-fn a_shard_goes_on_after_a_follower_has_restarted_in_an_outage() {
-    known_bug("restart-in-an-outage", HELD, || {
+fn a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage() {
+    let mut cluster = in_an_outage();
+    for (name, word) in [("b", "cherry"), ("a", "date"), ("c", "elder"), ("b", "fig")] {
+        cluster.at(name).is_paused = true;
+        cluster.run(3.0);
+        cluster.restart_process(name);
+        assert_releases(&mut cluster, word);
+    }
+    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.commit(UPPER, "pear");
+    assert!(cluster.is_released(UPPER, "pear"));
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has() {
+    let mut cluster = in_an_outage();
+    cluster.link_only(&[("b", "c")]);
+    cluster.at("a").take(Input::Write(SHARD, "lost".into()));
+    cluster.run(0.05);
+    cluster.restart_process("a");
+    cluster.run(3.0);
+    cluster.links = None;
+    assert_releases(&mut cluster, "cherry");
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed() {
+    let mut cluster = in_an_outage();
+    ["a", "b", "c"].into_iter().for_each(|name| cluster.restart_process(name));
+    assert_releases(&mut cluster, "cherry");
+}
+
+/// `a` sends an entry to `c`, and crashes before it has stored it. It then helps `b` to go on without the entry.
+#[test]
+fn a_shard_goes_on_in_an_outage_after_a_followers_entry_is_overwritten() {
+    let mut cluster = in_an_outage();
+    cluster.link_only(&[("a", "c")]);
+    cluster.at("a").take(Input::HangDisk);
+    cluster.at("a").take(Input::Write(SHARD, "lost".into()));
+    cluster.run(0.05);
+    cluster.restart_process("a");
+    cluster.at("a").take(Input::Vouch);
+    cluster.link_only(&[("a", "b")]);
+    cluster.run(3.0);
+    cluster.commit(SHARD, "cherry");
+    cluster.links = None;
+    known_bug("overwritten-in-an-outage", HELD, || assert_releases(&mut cluster, "date"));
+}
+
+#[test]
+fn a_shard_goes_on_after_a_follower_has_rebooted_in_an_outage() {
+    known_bug("one-reboot-in-an-outage", HELD, || {
         let mut cluster = Cluster::form(&["a", "b", "c"]);
         cluster.is_archive_down = true;
         cluster.restart("b");

@@ -130,7 +130,7 @@ fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
 }
 
-/// `c` never learns that `apple` is released. No start changes, so only its testimony shows what the next leader has replaced.
+/// `c` never learns that `apple` is released. No start changes, so only its record shows what the next leader has replaced.
 #[test]
 fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
@@ -149,6 +149,59 @@ fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
     cluster.at("c").is_paused = false;
     cluster.commit(SHARD, "avocado");
     assert!(cluster.holds("c", SHARD, "avocado"), "the script needs every voter to have the rival");
+    assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+}
+
+/// `a` hands over to `b`, and stores its first entry. It is then reverted, and hands the same term to `c`, whose first entry
+/// reaches nobody. `c` is reverted too, and votes for nobody, so only `a` knows that the term has a second leader.
+#[test]
+fn a_leader_inherits_no_shortcut_beside_a_rival_of_its_term() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_archive_down = true;
+    cluster.run(0.1);
+    let [old_a, old_c] = ["a", "c"].map(|name| cluster.at(name).past.clone());
+    let hand_over = |cluster: &mut Cluster, to: Name, absent: Name| {
+        (cluster.at(to).is_paused, cluster.at(absent).is_paused) = (false, true);
+        cluster.in_flight.clear();
+        cluster.send_order(SHARD, ChangeKind::Lead(node(to)));
+        cluster.run_until("an election", |it| it.status(to).route.unwrap().leader == Some(node(to)));
+    };
+    hand_over(&mut cluster, "b", "c");
+    cluster.run(0.05);
+    cluster.processes.insert("a", Process::resume(old_a));
+    hand_over(&mut cluster, "c", "b");
+    let terms = ["b", "c"].map(|name| cluster.status(name).route.unwrap().term);
+    assert_eq!(terms[0], terms[1], "the script needs two leaders of one term");
+
+    cluster.in_flight.clear();
+    cluster.processes.insert("c", Process::resume(old_c));
+    // The first `a` has testified to `b`, but this start has not.
+    cluster.restart_process("a");
+    cluster.at("b").is_paused = false;
+    cluster.commit(SHARD, "apple");
+    assert!(cluster.leader(SHARD) == Some("b") && cluster.holds("a", SHARD, "apple"));
+    assert!(!cluster.is_released(SHARD, "apple"), "no mark stops the other leader of the term");
+}
+
+/// `a` releases `apple` by a round, and crashes before its disk says that it is committed. `c` had the only other copy.
+#[test]
+fn a_leader_that_crashes_does_not_disown_what_it_has_released() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("c").past.clone();
+    cluster.link_only(&[("a", "c")]);
+    write(&mut cluster, "apple");
+    release_apple(&mut cluster);
+
+    (cluster.is_archive_down, cluster.do_reads_fail) = (true, true);
+    cluster.in_flight.clear();
+    cluster.restart_process("a");
+    assert!(!cluster.holds("a", SHARD, "apple"), "the script needs a to have lost its commit index");
+    resume(&mut cluster, "c", memory);
+    cluster.link_only(&[("b", "c")]);
+    cluster.run(3.0);
+    cluster.links = None;
+    cluster.commit(SHARD, "avocado");
+    assert!(cluster.holds("a", SHARD, "avocado"), "the script needs every voter to have the rival");
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
 }
 
