@@ -1,7 +1,8 @@
 # After a fork, the true replicas need an accepted loss to serve again
 
-- **Outcome:** Not reached.
-- **Test:** `true_replicas_that_have_stopped_serve_again_after_a_restart`, which is expected to fail. `true_replicas_that_have_stopped_serve_again_after_an_accepted_loss` shows the refusal and the way out.
+- **Outcome:** Shown impossible.
+- **Test:** `true_replicas_that_have_stopped_serve_again_after_a_restart`, which is expected to fail. `a_revived_side_may_have_answered_although_no_mark_says_so` is the run that looks the same,
+  and `true_replicas_that_have_stopped_serve_again_after_an_accepted_loss` shows the way out.
 - **Cost:** None beyond that of [held answers](held-answers.md#the-price).
 - **Still open:** If former members have revived a shard and both sides have stopped, restarting the true replicas is not enough, even if the other side accepted no payment. They wait for `vouch --accept-loss`. They keep their data, and no answer is wrong.
 
@@ -9,10 +10,14 @@
 
 That test passed until answers were held. Now the revived side's rounds leave marks that the true side lacks.
 
-## The cause
+## Why serving would be unsafe
 
-A mark has a position and a hash, and does not say whether any client was answered. If one was, the true side would spend the same coins again. So it waits for an operator in both cases.
+Take two runs in which the revived side has passed a round, and the archive then fails. In the first, that side accepts nothing. In the second, it acks a payment by the shortcut, as a shard with every voter must in an outage.
+Then its nodes are switched off, the archive returns, and the true replicas restart. Their disks and the archive are the same in both runs, so they must act alike. If they serve, the second run spends that payment's coins again.
 
-## A fix to try
+So it would not help if a mark said where its log's last payment lies: the payment comes after the last mark. Only a rule that never answers without the archive could use that.
 
-Let a mark say where its log's last payment or claim lies, so that a history with none since the fork can be passed over. The other side must then be unable to answer later, which needs a model.
+## What the proof leaves out
+
+It takes the revived nodes to be gone, as the runbook and the test have it. While they still run, a majority of them could promise to answer nothing more, and show that they had answered nothing.
+But those are the disks that have already gone back in time, and can forget that promise in the same way. We did not build on their word, and leave the choice to an operator.

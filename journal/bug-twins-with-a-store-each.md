@@ -1,7 +1,7 @@
 # Twins that each reach one store stop their shards for good
 
-- **Outcome:** Not reached.
-- **Test:** `a_shard_goes_on_after_twins_that_each_reached_one_store`, on bare Raft groups, which is expected to fail.
+- **Outcome:** Shown impossible.
+- **Test:** `a_shard_goes_on_after_twins_that_each_reached_one_store`, on bare Raft groups, which is expected to fail. `a_mark_that_is_in_only_one_store_may_stand_for_an_answer` is the run that looks the same.
 - **Cost:** None.
 - **Still open:** If a vouched clone and its original each go on with one other voter and a different store of the archive, their shards stay stopped after everything is back, until an operator chooses a side with `--accept-loss`. Neither side has acked anything, and no answer is wrong.
 
@@ -12,9 +12,16 @@ The independent checker made that split. Neither side answered, which is right. 
 ## The cause
 
 A [round](held-answers.md) writes its mark before it can know whether it will pass. Each side left a mark in its store, and each leader later meets a mark that it lacks.
-A mark does not say whether its round passed, so it may stand for an answer. [The runbook](../docs/runbook.md#held-answers) says how to choose a side.
+[The runbook](../docs/runbook.md#held-answers) says how to choose a side.
 
-## A fix to try
+## Why going on would be unsafe
 
-A mark that is in only one store was released only if every voter had its entry. So a leader could pass over a mark of an earlier term, if it has written its own to every store, finds that mark missing from one, and itself never held the entry.
-That needs proof that the store has lost nothing, and has not been modelled. The losing side's replicas would still have to drop what they have applied.
+A mark that reached only one store was not released unless every voter had its entry, so it seems that a leader could pass over it. But take two runs. In the first, A commits a payment with C, and its mark reaches only the second store.
+In the second, the mark reaches both, A acks the payment, and the first store is then restored from a moment before that write. In both, A is switched off before it tells C, and its clone goes on with B and the first store.
+
+The clone, B, C and both stores are the same in the two runs. If they go on with the clone's history, the second run spends the payment's coins again. They cannot take C's history instead, since the clone may be the one that answered and was then restarted.
+The second run now gives no wrong answer. So this wait can end only by opening a double spend, and we keep it.
+
+## What the proof leaves out
+
+If both twins are still running, each knows that it released nothing, and could say so. Neither can know that there was no third, and one of them exits as soon as they meet. We did not build on that.

@@ -180,13 +180,19 @@ pub fn meet_after_moves(moves: usize) -> Cluster {
     meet(revive(), moves)
 }
 
-fn meet(mut cluster: Cluster, moves: usize) -> Cluster {
+fn meet(cluster: Cluster, moves: usize) -> Cluster {
+    meet_after(cluster, moves, |_| {})
+}
+
+/// `last_step` is the last thing that the revived side does by itself.
+fn meet_after(mut cluster: Cluster, moves: usize, last_step: impl FnOnce(&mut Cluster)) -> Cluster {
     // Orders go to the first leader that is running.
     ["d", "e", "f"].into_iter().for_each(|name| cluster.at(name).is_paused = true);
     for [from, to] in [["c", "g"], ["g", "c"]].into_iter().cycle().take(moves) {
         cluster.order(SHARD, ChangeKind::Move { from: Some(node(from)), to: node(to) });
     }
     assert_eq!(cluster.status("a").route.unwrap().membership.version as usize, 3 * moves);
+    last_step(&mut cluster);
     cluster.processes.values_mut().for_each(|it| it.is_paused = false);
     // `d` is the first to hear of it. Its serial is the lowest, so even a low version takes it for removed.
     cluster.links.as_mut().unwrap().extend(["a", "b", "c"].into_iter().flat_map(|it| [(it, "d"), ("d", it)]));
@@ -228,6 +234,21 @@ fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
     let mut cluster = meet_after_moves(4);
     restart_true_replicas(&mut cluster);
     known_bug("restart-does-not-end-a-fork", "has no leader", || assert_serves_and_moves(cluster));
+}
+
+/// The revived side answers in an outage, which leaves the archive as it would be if it had not.
+#[test]
+fn a_revived_side_may_have_answered_although_no_mark_says_so() {
+    let mut cluster = meet_after(revive(), 4, |cluster| {
+        let marks = cluster.archive.clone();
+        cluster.is_archive_down = true;
+        cluster.commit(SHARD, "avocado");
+        cluster.run_until("the answer", |it| it.is_released(SHARD, "avocado"));
+        assert_eq!(cluster.archive, marks);
+    });
+    restart_true_replicas(&mut cluster);
+    cluster.is_archive_down = false;
+    cluster.assert_no_leader_lacks(SHARD, "avocado");
 }
 
 /// The marks show that the other side may have answered too, so the operator must give its history up.

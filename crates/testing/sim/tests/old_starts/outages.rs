@@ -212,6 +212,36 @@ fn a_shard_goes_on_after_twins_that_each_reached_one_store() {
     });
 }
 
+/// The survivors and the stores end as in the test above. But the first `a` had reached both stores and answered, and one of
+/// them then went back in time.
+#[test]
+fn a_mark_that_is_in_only_one_store_may_stand_for_an_answer() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let (clone, old_store) = (cluster.image("a"), cluster.archive.clone());
+    (cluster.is_archive_down, cluster.at("b").is_paused) = (true, true);
+    cluster.at("a").take(Input::Write(SHARD, "avocado".into()));
+    cluster.run_until("the commit", |it| it.holds("c", SHARD, "avocado"));
+    (cluster.is_archive_down, cluster.at("c").is_paused) = (false, true);
+    cluster.run_until("the answer", |it| it.is_released(SHARD, "avocado"));
+    cluster.processes.remove("a");
+    cluster.in_flight.clear();
+
+    let sound_store = std::mem::replace(&mut cluster.archive, old_store);
+    (cluster.is_one_store_down, cluster.at("b").is_paused) = (true, false);
+    cluster.start("a2", clone);
+    cluster.at("a2").take(Input::Vouch);
+    cluster.run(2.0);
+    cluster.commit(SHARD, "apple");
+    assert!(!cluster.is_released(SHARD, "apple") && !cluster.is_released(SHARD, "avocado"));
+
+    for (node, marks) in sound_store {
+        cluster.archive.entry(node).or_default().raise(marks.iter());
+    }
+    (cluster.is_one_store_down, cluster.at("c").is_paused) = (false, false);
+    cluster.assert_no_leader_lacks(SHARD, "avocado");
+    assert!(!cluster.is_released(SHARD, "apple"), "both histories are released");
+}
+
 /// Each turn of each node comes later than a round stays fresh.
 #[test]
 fn a_move_ends_among_starved_nodes() {
