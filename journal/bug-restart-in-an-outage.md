@@ -30,6 +30,8 @@ Three more things were needed.
 
 The model has restarts within a run, also of a machine that was reverted with its memory. [Its searches](bug-elections-in-an-outage.md#what-was-searched) found no wrong answer.
 
+The independent checker killed a zone in an outage, and later every node. Payments went on after each restart, with the archive still down. Claims still lasted for the 17 s in which [the zone and the archive were both down](bug-voter-and-store-down.md).
+
 Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](bug-shortcut-forgotten.md) can do in an outage with a restart what they could already do without one.
 
 ## Changed tests
