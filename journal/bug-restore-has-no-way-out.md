@@ -48,3 +48,5 @@ An independent reviewer read the replay, the resolving of claims from sealed fil
 - **Not tried:** backups with claims on real nodes, moves or joins since the backup, a store replaced during a restore, and one shard that goes back to before its own split (since tried: [it can spend a coin twice](bug-replayed-split-makes-a-twin.md)). The simulator still has no restore.
 - **Since tried, with nothing found:** `claims_that_are_open_in_a_backup_end_as_they_had_ended_since`, and `a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again`. Both pass at eac46144 too.
   But a claim that was granted *after* the backup [could still be used](bug-replay-trusts-clocks.md).
+- **The tests were since seen to fail** with each of these taken out: beginning the replay, the spends from other streams, ending their claims, unbacked coins, comparing a segment with the spool, the wait of a split's new shard, the search for a lost segment,
+  resolving claims from sealed files, and refusing an old cursor of the feed. None of the ledger's tests noticed a split that lost its archived watermark, or a ledger time that did not leap. Each now has a test that does.

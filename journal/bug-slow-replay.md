@@ -1,4 +1,4 @@
-# A replay refused statuses and held claims for half a minute, and after a long stop for hours
+# A replay waited for clocks, began again at each election, and refused more than it had to
 
 - **Outcome:** Fixed.
 - **Test:** `a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_with_the_clock`, on real nodes. In the ledger's tests, `a_new_leader_reads_on_from_where_the_last_one_stopped_unless_a_new_era_has_begun` and
@@ -23,5 +23,4 @@ After a stop of a day, a restored shard also waited until the other shards' ledg
 A [fence](bug-replay-trusts-clocks.md) tells the reader where each stream must end, and makes its shard upload at once. The pass logs its progress. It searches only streams that are older than the backup, looks for lost
 segments only before the fence, and has permits of its own. A shard gives statuses and ends claims as soon as its own stream is done.
 
-The checker's two schedules then refused no status and held no claim for too long. Those runs had about a third of their three cores. The first pass ended 4 s and 8 s after the vouch, and the second after 20 s and 25 s,
-so some valid spends still waited for more than 10 s.
+On a busy machine, the checker's restore then took between 7 s and 20 s, where it had taken 23 s, and refused no status and held no claim for too long. [A replay can still outlast the limits](bug-replay-outlasts-the-limits.md).

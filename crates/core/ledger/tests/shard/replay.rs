@@ -332,6 +332,30 @@ fn a_shard_gives_statuses_and_ends_claims_while_it_waits_for_other_streams_but_s
     assert!(matches!(leader.shard.poll_replay(NOW), Some(ReplayTask::Fence(..))));
 }
 
+/// The shard reads one segment a second, and its backup holds the payment that is asked about.
+#[test]
+fn a_status_is_given_within_ten_seconds_however_long_the_replay() {
+    let mut leader = TestLeader::new();
+    let acked = leader.mint(1).coin.payment;
+    let mut segment = first_segment(&records(&leader));
+    leader.shard.begin_era();
+    for second in 0..12 {
+        let now = Duration::from_secs(second);
+        let Some(ReplayTask::Read(asked, ReplayRead::Own(spool))) = leader.shard.poll_replay(now) else {
+            panic!("the shard does not read its stream")
+        };
+        let outcome = ReplayOutcome::of_segment(&segment, &spool.slice.records().unwrap()).unwrap();
+        leader.shard.finish_replay_read(now, asked, outcome);
+        leader.round();
+        leader.wait(1_000);
+        segment = Segment::cut(segment.header.end, &[later(&mint(second + 2), second + 2)], 0).unwrap();
+    }
+    let status = leader.call(Op::Read(Read::Status(acked)));
+    known_bug("replay-outlasts-the-limits", "is refused", || {
+        assert!(status == Some(ShardReply::Accepted), "the status is refused: {status:?}")
+    });
+}
+
 #[test]
 fn a_replayed_split_keeps_its_archived_watermark_although_the_shards_own_is_later() {
     let mut leader = TestLeader::new();
