@@ -340,6 +340,30 @@ async fn a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard()
     assert!(accepted < 2, "the coin was spent twice");
 }
 
+/// The restored side's range maps have heard of the second shard meanwhile, and its term would begin an era in the first.
+#[tokio::test]
+async fn a_new_shard_that_has_moved_away_goes_on_undisturbed_when_the_cut_heals() {
+    let (cluster, coins, moved, [_, restored]) = go_back_to_before_a_split(true).await;
+    let has_logged = |node: usize, words: &str| {
+        let group = format!("group={}", moved.group);
+        cluster.local.node(node).log_tail(10_000).lines().any(|it| it.contains(words) && it.contains(&group))
+    };
+    eventually("the second shard", async || has_logged(restored, "replaying the archive").then_some(()))
+        .await;
+    let mint = coins.last().unwrap().coin.payment;
+    for node in 0..3 {
+        _ = cluster.via(node).with_deadline(Duration::from_secs(2)).status(mint).await;
+    }
+    cluster.network.heal(&Vec::from_iter(cluster.local.nodes().iter().map(|it| it.peer_listen.ip())));
+    cluster.assert_spendable(&coins).await;
+    for node in (0..cluster.local.nodes().len()).filter(|&it| it != restored) {
+        assert!(
+            !has_logged(node, "replaying the archive") && !has_logged(node, "and stops"),
+            "it was disturbed"
+        );
+    }
+}
+
 /// The node that was added is gone, and the new shard with it. Every other goes back to the backup.
 #[tokio::test]
 async fn after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch_by_name() {

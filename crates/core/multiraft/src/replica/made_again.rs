@@ -8,7 +8,7 @@
 //! node that has some and is no member, has said that it knows of the shard on no other nodes. After a restore of the whole cluster
 //! they all do. A holder that is silent is waited for, unless an operator accepts the loss of this very shard.
 //!
-//! A provisional shard releases nothing. Its era would outrank the first one, so it also keeps its marks and the version of its
+//! A provisional shard releases nothing. Its era would outrank the first one, so it also keeps its marks, its term and the version of its
 //! membership to itself, and its [lineage](super::kin) stops nobody. It gives way to any replica of the first one that it meets.
 
 use std::collections::BTreeSet;
