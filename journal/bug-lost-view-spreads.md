@@ -24,3 +24,14 @@ recorded could learn of no revocation from its peers.
 
 So revocations no longer depend on the order of views. A view [has the hash of every revoked token](bug-revocation-never-archived.md), a node keeps those hashes whichever view it takes, and it refuses those tokens whatever
 the view's credentials say. A peer whose view does not supersede the asker's sends only its hashes, unless it lacks one of the asker's moves. `trust_saved_credentials` overrides these hashes, as it does the archive's.
+
+## Review
+
+An independent reviewer found two ways in which a node did not get a peer's revocations, and reproduced both by editing a saved view. Both are fixed.
+
+- A voter sent its hashes only if its credentials differed from the asker's. One that had taken a lost view, and refused the token by its hash alone, so confirmed that token to a node that had missed the revocation.
+  Every answer now has the hashes of the revoked tokens that the voter's credentials still list. The test is `a_voter_does_not_confirm_a_token_that_only_its_hashes_show_to_be_revoked`.
+- A node whose view had a move that the directory had lost heard of no revocation from anybody, until it next read the archive. Revocations now pass whatever the moves are. That gives a revived directory no new power, since its nodes
+  already write its revocations to the archive. The test is `a_node_that_knows_of_a_lost_move_of_the_directory_still_learns_of_revocations`.
+
+Both tests failed before these changes. The other facts of a lost view can still spread. If it has no further move, that ends when the directory answers and passes it. If it has one, it never ends, which is [an open bug](bug-view-with-a-lost-move.md).

@@ -23,3 +23,11 @@ revocation is enough, with no second command and no leader of the directory. A s
 The directory also keeps the last revoked hash of each name. A second `revoke` changes nothing, and waits for the revocation to be saved just as the first did. `not_found` now means that the name never had a credential.
 
 Writing the hash before the command would be wrong, since the directory may refuse to revoke the last admin.
+
+## Review
+
+An independent reviewer read it for a revocation that is false, and found none. A hash enters a view only from an applied entry or from a peer of the same ledger. Nodes choose tokens at random, so no hash stands for two credentials.
+Each hash had a credential, which was larger and counted towards the same 32 MiB, but hashes are never freed: about a million revocations leave room for none but admins' tokens.
+
+A directory that has lost a revocation still counts that admin when it protects the last one, so an operator can revoke the last that works. That was so before, through the archive's list, and `trust_saved_credentials` is the way out.
+They ran no case for either. What they found in the passing of hashes between nodes is in [the other entry](bug-lost-view-spreads.md#review).

@@ -86,10 +86,7 @@ impl Node {
     /// members of the directory made that.
     pub fn publish_view(&self, view: &View) {
         self.view.send_if_modified(|known| {
-            if !view.provenance.has_moves_of(&known.provenance) {
-                return false;
-            }
-            if view.version <= known.version {
+            if view.version <= known.version || !view.provenance.has_moves_of(&known.provenance) {
                 return add_revocations(known, &view.revoked);
             }
             let older = std::mem::replace(known, Arc::new(view.clone()));

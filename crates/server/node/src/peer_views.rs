@@ -47,7 +47,7 @@ pub struct ViewAnswer {
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
     view: Option<View>,
-    /// In place of a view that does not supersede the asker's. Whichever history is the true one, these tokens are revoked.
+    /// In place of a view that is not sent. Whichever history is the true one, these tokens are revoked.
     revoked: BTreeSet<[u8; 32]>,
 }
 
@@ -66,17 +66,21 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         Wanted::IfNewer => true,
     };
     let sends_view = is_wanted && label.supersedes(&query.label);
-    let sends_revoked = is_wanted
-        && !sends_view
-        && label.provenance.has_moves_of(&query.label.provenance)
-        && digest(&view.revoked) != query.revoked_digest;
+    let revoked = if sends_view || digest(&view.revoked) == query.revoked_digest {
+        BTreeSet::new()
+    } else if is_wanted {
+        view.revoked.clone()
+    } else {
+        // An asker with the same credentials counts this answer as confirming them. There are usually none of these.
+        view.credentials.iter().map(|it| it.token_sha256).filter(|it| view.revoked.contains(it)).collect()
+    };
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
         incarnation: node.incarnation,
         has_access_changed,
         saved_version,
         view: sends_view.then(|| View::clone(&view)),
-        revoked: if sends_revoked { view.revoked.clone() } else { BTreeSet::new() },
+        revoked,
     })
 }
 

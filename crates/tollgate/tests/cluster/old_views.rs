@@ -5,6 +5,7 @@ use std::{io, path::PathBuf, time::Duration};
 
 use tollgate_admin::{Admin, CredentialInfo, Scope, Vouch, VouchHere};
 use tollgate_client::{Client, Endpoint};
+use tollgate_directory::{Credential, View};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentLookup, RetryReason, Verdict};
@@ -261,24 +262,17 @@ async fn meet_a_lost_view(does_it_seem_newer: bool) {
     let mut view = lost.load().unwrap().unwrap().view;
     view.version += 1 << 24;
     view.provenance = if does_it_seem_newer { true_view.provenance.clone() } else { Default::default() };
-    view.credentials.push(tollgate_directory::Credential::new("lost", [Scope::Admin], "lost"));
+    view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
     assert_eq!(view.label().supersedes(&true_view.label()), does_it_seem_newer);
     lost.save_view(&view).unwrap();
     [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
 
-    let metrics = async |node, token: &str| {
-        let admin = Admin::new(door(&cluster, node, token)).unwrap();
-        first_answer(async || admin.metrics().await).await
-    };
-    let answers = async |node, token: &str, code: &str| {
-        eventually(code, async || (metrics(node, token).await == code).then_some(())).await
-    };
     if does_it_seem_newer {
-        answers(1, "lost", "ok").await;
-        assert_eq!(metrics(1, &leaked).await, "credential_revoked");
+        wait_for_answer(&cluster, 1, "lost", "ok").await;
+        assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
     }
-    answers(2, &leaked, "credential_revoked").await;
-    answers(2, &heir, "ok").await;
+    wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
+    wait_for_answer(&cluster, 2, &heir, "ok").await;
 }
 
 #[tokio::test]
@@ -289,6 +283,78 @@ async fn a_node_that_takes_a_lost_view_keeps_its_revocations() {
 #[tokio::test]
 async fn a_node_with_a_lost_view_learns_of_revocations_from_a_peer_whose_view_it_does_not_take() {
     meet_a_lost_view(false).await;
+}
+
+/// A directory of one node, a validator, and an admin's token that both know. No store takes revocations.
+async fn start_with_a_leaked_token() -> (TestCluster, String) {
+    let cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(1)).await;
+    cluster.local.archive_dirs().iter().for_each(|store| fs::write(store.join("revocations"), "").unwrap());
+    (cluster, leaked)
+}
+
+/// Restarts the node with a changed view.
+async fn change_view(cluster: &mut TestCluster, node: usize, change: impl FnOnce(&mut View)) {
+    cluster.local.node_mut(node).kill();
+    let disk = tollgate_node::DataDir(cluster.local.node(node).data_dir());
+    let mut view = disk.load().unwrap().unwrap().view;
+    change(&mut view);
+    disk.save_view(&view).unwrap();
+    cluster.local.node_mut(node).start().unwrap();
+}
+
+async fn ask_for_metrics(cluster: &TestCluster, node: usize, token: &str) -> String {
+    let admin = Admin::new(door(cluster, node, token)).unwrap();
+    first_answer(async || admin.metrics().await).await
+}
+
+async fn wait_for_answer(cluster: &TestCluster, node: usize, token: &str, code: &str) {
+    eventually(code, async || (ask_for_metrics(cluster, node, token).await == code).then_some(())).await
+}
+
+/// The voter has kept the hash from a history that is lost, and has the same credentials as the validator.
+#[tokio::test]
+async fn a_voter_does_not_confirm_a_token_that_only_its_hashes_show_to_be_revoked() {
+    let (mut cluster, leaked) = start_with_a_leaked_token().await;
+    cluster.local.node_mut(1).kill();
+    change_view(&mut cluster, 0, |view| _ = view.revoked.insert(Credential::hash(&leaked))).await;
+    eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
+    cluster.local.node_mut(1).start().unwrap();
+
+    eventually("the voter's confirmation", async || cluster.admin(1).credentials().await.ok()).await;
+    assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
+}
+
+/// The validator's view has a move of the directory and an admin's token, both of which the directory has lost. Returns once
+/// the validator has heard of a later revocation.
+async fn revoke_beside_a_lost_move() -> TestCluster {
+    let (mut cluster, leaked) = start_with_a_leaked_token().await;
+    change_view(&mut cluster, 1, |view| {
+        let mut provenance = serde_json::to_value(&view.provenance).unwrap();
+        provenance["moves"] = serde_json::json!([{ "term": 1, "index": 1 }]);
+        view.provenance = serde_json::from_value(provenance).unwrap();
+        view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
+    })
+    .await;
+    cluster.admin(0).revoke("leaked").await.unwrap();
+    wait_for_answer(&cluster, 1, &leaked, "credential_revoked").await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_node_that_knows_of_a_lost_move_of_the_directory_still_learns_of_revocations() {
+    revoke_beside_a_lost_move().await;
+}
+
+#[tokio::test]
+async fn a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked() {
+    let test = async {
+        let cluster = revoke_beside_a_lost_move().await;
+        let is_unknown = code(cluster.admin(0).revoke("lost").await) == "not_found";
+        let works = ask_for_metrics(&cluster, 1, "lost").await == "ok";
+        assert!(!(works && is_unknown), "the token works, and cannot be revoked");
+    };
+    known_bug_async("view-with-a-lost-move", "the token works, and cannot be revoked", test).await;
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
