@@ -1,8 +1,8 @@
 # A snapshot and the state beside it overwrote each other's spool pages
 
 - **Outcome:** Fixed.
-- **Test:** `a_snapshot_and_the_state_beside_it_do_not_overwrite_each_others_pages`.
-- **Cost:** While a snapshot is fetched, the disk holds the pages that it shares with the old state twice. Storage format 15.
+- **Test:** `a_snapshot_and_the_state_beside_it_do_not_overwrite_each_others_pages`, and `a_snapshot_takes_no_room_for_the_sound_pages_that_are_here_already`.
+- **Cost:** The receiver reads each of its own pages that a snapshot also has. On a file system without hard links, it holds those twice during the fetch. Storage format 15.
 
 ## How it showed
 
@@ -16,3 +16,11 @@ the other's records, and a page that the old state wrote during a fetch ended up
 ## The fix
 
 A snapshot's pages form a new set of files, which its checkpoint names. The rename that installs the checkpoint thus switches the pages too. The other set is deleted then, or when the fetch is abandoned, or at the next start.
+
+## Review
+
+An independent reviewer read the fix for crashes between its steps, snapshots without pages, splits and dropped replicas, and found no way to a wrong page.
+
+They found that it could stall a cluster that has no fork. In a long outage of the archive a spool may take most of its disk, and a replica that fell behind then needed room for nearly all of it again.
+If its shard needed that replica for a majority, it could not even trim the spool. The second test showed 13 files where 8 had been enough. The stall itself was found by reading, and not run.
+Now a fetched page that has the same bytes as the old state's becomes a hard link to it. A damaged or different one is written as before.

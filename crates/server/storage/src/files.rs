@@ -63,9 +63,11 @@ impl Files {
                         self.shared.stats.lock().checkpoint_written_bytes += bytes.len() as u64;
                     }
                     Piece::Page(number, bytes) => {
-                        let set = checkpoints.page_set(group).next();
-                        self.drafts.get_mut(&group).expect("a checkpoint was begun").set_page_set(set);
-                        self.write_page(set, number, &bytes)?;
+                        let own = checkpoints.page_set(group);
+                        self.drafts.get_mut(&group).expect("a checkpoint was begun").set_page_set(own.next());
+                        if !pages.share_with_next(own, number, &bytes)? {
+                            self.write_page(own.next(), number, &bytes)?;
+                        }
                     }
                     Piece::History(_) => unreachable!("rows have a job of their own"),
                 }

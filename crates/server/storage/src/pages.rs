@@ -4,12 +4,15 @@
 //! once the node runs.
 //!
 //! A snapshot may be of another history than the state that it is to replace, with other contents under the same numbers. So its
-//! pages form a new [`PageSet`], which takes over when its checkpoint is put in place.
+//! pages form a new [`PageSet`], which takes over when its checkpoint is put in place. Usually most of them are the same, and
+//! the two sets share those as hard links, since the disk may have no room for a spool twice.
 
 use std::{
+    collections::HashMap,
     fs,
     io::ErrorKind,
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -20,7 +23,7 @@ use tollgate_topology::GroupId;
 
 use crate::{
     FORMAT_VERSION, dir,
-    failure::{At, Failure, Result},
+    failure::{At, Failure, Result, unless_damaged},
     sealed::{SealedFile, Writer},
 };
 
@@ -77,8 +80,8 @@ impl PageBacklog {
     }
 }
 
-/// The set and number of a page, and where its one frame lies.
-type PageLabel = (PageSet, u64, Range<u64>);
+/// The group and number of a page, and where its one frame lies.
+type PageLabel = (GroupId, u64, Range<u64>);
 
 impl Pages {
     pub fn at(dir: &Path) -> Self {
@@ -111,8 +114,18 @@ impl Pages {
     pub fn write(&self, set: PageSet, number: u64, bytes: &[u8]) -> Result<()> {
         dir::create(&self.folder(set.group))?;
         let mut writer = Writer::create(&self.path(set, number), FORMAT_VERSION)?;
-        let label: PageLabel = (set, number, writer.append(bytes)?);
+        let label: PageLabel = (set.group, number, writer.append(bytes)?);
         writer.seal(&label).map(drop)
+    }
+
+    /// Durably adds a page of `set` to the next set, if it holds just these bytes. Returns whether it did so.
+    pub fn share_with_next(&self, set: PageSet, number: u64, bytes: &[u8]) -> Result<bool> {
+        let is_same = unless_damaged(self.read(set, number))?.ok().flatten().is_some_and(|own| own == bytes);
+        // Not every file system has hard links. A page that is written again gets a new file, so the other set keeps its own.
+        if !is_same || fs::hard_link(self.path(set, number), self.path(set.next(), number)).is_err() {
+            return Ok(false);
+        }
+        dir::sync(&self.folder(set.group)).map(|()| true)
     }
 
     /// `None` if it has been deleted.
@@ -122,8 +135,8 @@ impl Pages {
             return Ok(None);
         }
         let (file, label) = SealedFile::open::<PageLabel>(&path, FORMAT_VERSION)?;
-        if (label.0, label.1) != (set, number) {
-            return Err(file.damage(&format!("it is page {} of {:?}", label.1, label.0)));
+        if (label.0, label.1) != (set.group, number) {
+            return Err(file.damage(&format!("it is page {} of group {}", label.1, label.0)));
         }
         Ok(Some(file.read(label.2)?.into()))
     }
@@ -159,7 +172,9 @@ impl Pages {
 
     /// Lists every page, so it is slow during a long outage of the archive.
     pub fn size_bytes(&self) -> u64 {
-        dir::list(&self.dir).unwrap_or_default().iter().map(|folder| dir::size_bytes(folder)).sum()
+        let folders = dir::list(&self.dir).unwrap_or_default();
+        let files = folders.iter().flat_map(|folder| dir::list(folder)).flatten().flat_map(fs::metadata);
+        files.map(|file| (file.ino(), file.len())).collect::<HashMap<_, _>>().values().sum()
     }
 
     pub fn folder(&self, group: GroupId) -> PathBuf {

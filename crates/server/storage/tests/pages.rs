@@ -3,6 +3,9 @@
 mod harness;
 
 use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::MetadataExt,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     thread,
     time::Duration,
@@ -133,4 +136,37 @@ fn a_snapshot_and_the_state_beside_it_do_not_overwrite_each_others_pages() {
     checkpoint(&node, 10, 2..5);
     drop(node);
     assert_eq!(held(&TestStorage::open(dir.path()).unwrap()), [2, 3, 4]);
+}
+
+/// In a long outage of the archive, a spool may take most of its disk. A replica that falls behind then has no room for a second copy.
+#[test]
+fn a_snapshot_takes_no_room_for_the_sound_pages_that_are_here_already() {
+    let (dir, group) = (TempDir::new().unwrap(), shard(0));
+    let spool = || files(&dir.path().join("spool"));
+    let copies = || BTreeSet::from_iter(spool().iter().map(|it| it.metadata().unwrap().ino())).len();
+    let fetch = |node: &TestStorage| {
+        let header = CheckpointHeader { pages: 1..8, ..header(9, IdRange::ALL) };
+        node.disk.submit(DiskJob::BeginCheckpoint(group, header));
+        for piece in [state(1, 10)].into_iter().chain((1..8).map(|it| Piece::Page(it, page(it)))) {
+            node.run(DiskJob::WritePiece { group, piece, token: 0 }).unwrap();
+        }
+    };
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(group);
+    write_pages(&node, 0..6);
+    checkpoint(&node, 5, 0..6);
+    let page_bytes = node.storage.stats().spool_disk_bytes / 6;
+    fetch(&node);
+    assert_eq!((copies(), node.storage.stats().spool_disk_bytes), (8, 8 * page_bytes));
+    node.disk.submit(DiskJob::AbandonCheckpoint(group));
+    assert_eq!(held(&node), [0, 1, 2, 3, 4, 5]);
+
+    // Neither a damaged page nor one that the old state writes again may reach the snapshot's.
+    fs::write(&spool()[2], [0; 100]).unwrap();
+    fetch(&node);
+    node.disk.submit(DiskJob::WritePage { group, number: 5, bytes: "of another history".into() });
+    node.run(DiskJob::FinishCheckpoint { group, token: 0 }).unwrap();
+    drop(node);
+    assert_eq!(held(&TestStorage::open(dir.path()).unwrap()), [1, 2, 3, 4, 5, 6, 7]);
+    assert_eq!(spool().len(), 7);
 }
