@@ -43,4 +43,16 @@ We considered three other ways, and built none of them:
   no second spender, no `accepted` for a lost payment, also after a restart, and the same audit as the leader's once those payments are sent again.
 - Every script of `old_starts` now has that state beside its words. Only three new words touch it, and `pear` became one of them, `peach`, in the two scripts on split shards.
 - The storage tests name an author for their rows, and one expects 48 bytes a row. The ledger's helper for restarts passes the list of authors on, as a replica does.
-- The simulator's step `ledger: history ahead of the coins ignored` is now `history: a row of another state ignored`.
+- The simulator's step `ledger: history ahead of the coins ignored` is now `history: a look-up found only rows of other states`.
+
+## Review
+
+An independent reviewer looked above all for a true row that no longer counts. They read the paths of a restart, a crash before a checkpoint, both sides of a split, a move, a snapshot, the merging of runs, the horizon,
+a replay, and the salvage of a damaged or lost history, and found none. They ran no real processes for it.
+
+- An author comes from a random number of each start and from no file, so a lost or older file cannot bring one back.
+- A start lengthens the saved list of authors only if it finishes a checkpoint, so a crash loop adds little or nothing. Each start does write the rows of its log again, and those stay until the horizon passes them.
+- The authors that a lane gives to a seal need no test of their own: the simulator checks that each sealed file lists exactly the accepted IDs.
+
+The two successors of the known-bug tests make the same faults, and check answers where the old ones checked the disk. `PayingWords` passes every method of `Words` on, and the helpers of the storage and ledger tests check what they did before.
+The simulator's step had become weaker, since any scan that passed over a second copy of a row reached it. It now needs a look-up whose answer the list of authors decides, as the old step did.

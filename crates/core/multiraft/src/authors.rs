@@ -11,7 +11,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::{Expiry, PaymentId};
-use tollgate_probe::{Bug, planted, reached};
+use tollgate_probe::{Bug, planted};
 
 use crate::disk::HistoryRecord;
 
@@ -36,11 +36,7 @@ impl Authors {
     /// Whether a row that is stored under `author` is part of the state.
     pub fn count(&self, author: Author, record: HistoryRecord) -> bool {
         let mut own = self.0.iter().rev().filter(|it| it.author == author || planted(Bug::CountAnyAuthor));
-        let counts = own.any(|it| record.serial <= it.last_serial) || planted(Bug::HistoryAhead);
-        if !counts {
-            reached("history: a row of another state ignored");
-        }
-        counts
+        own.any(|it| record.serial <= it.last_serial) || planted(Bug::HistoryAhead)
     }
 
     /// Takes note of the state's next row.

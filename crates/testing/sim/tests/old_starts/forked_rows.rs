@@ -3,6 +3,7 @@
 //! The [payments](crate::paying) of `peach` are lost in each script.
 
 use tollgate_ledger::{Read, ShardReply};
+use tollgate_multiraft::{Phase, disk::Disk};
 use tollgate_sim::{DiskImage, SimRng};
 use tollgate_topology::ChangeKind;
 
@@ -223,6 +224,45 @@ fn a_snapshot_does_not_replace_entries_that_were_applied_during_its_fetch() {
     (cluster.at("a").is_paused, cluster.links) = (false, None);
     cluster.run(10.0);
     assert!(cluster.holds("c", SHARD, "melon"), "a snapshot has replaced a released entry");
+    cluster.assert_serves("olive");
+}
+
+/// The offer is delayed until `c` has stored the new era's first entry, and has yet to hear that it is committed.
+#[test]
+fn a_snapshot_does_not_replace_entries_that_were_stored_before_its_offer_and_applied_since() {
+    let is_fetching = |it: &Cluster| matches!(it.status("c").phase, Phase::Receiving { .. });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let backup = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "peach");
+    truncate_the_log(&mut cluster);
+    cluster.links = None;
+    let mut steps = (0..2_000).filter_map(|_| {
+        let before = (cluster.at("c").past.clone(), cluster.in_flight.clone());
+        cluster.run(0.006);
+        is_fetching(&cluster).then_some(before)
+    });
+    let (unoffered, mut offer) = steps.next().expect("the script needs an offer");
+    offer.retain(|&(from, to, _)| (from, to) == ("a", node("c")));
+    cluster.processes.insert("c", Process::resume(unoffered));
+
+    cluster.at("a").is_paused = true;
+    cluster.in_flight.clear();
+    cluster.link_only(&[("b", "c"), ("a", "c")]);
+    cluster.start("b", backup);
+    cluster.run(0.2);
+    cluster.at("b").take(Input::AcceptLoss);
+    let old_term = cluster.status("c").applied_term;
+    let stored_terms = |it: &Cluster| it.processes["c"].disk.stored().unwrap().remove(0).terms;
+    cluster.run_until("an entry of the new era", |it| stored_terms(it).iter().any(|it| it.term > old_term));
+    cluster.in_flight.extend(offer);
+    cluster.run_until("the new era", |it| it.status("c").applied_term > old_term);
+    cluster.run(0.1);
+    assert!(is_fetching(&cluster), "the script needs a fetch that no new entry has ended");
+
+    cluster.at("a").is_paused = false;
+    cluster.run(10.0);
+    assert!(!cluster.holds("c", SHARD, "peach"), "a snapshot has replaced the new era");
     cluster.assert_serves("olive");
 }
 
