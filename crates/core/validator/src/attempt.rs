@@ -320,9 +320,12 @@ impl Attempt {
         self.is_slowed && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
     }
 
-    /// The messages that keep such a ticket's claims from being resolved early.
+    /// The messages that keep such a ticket's claims from being resolved early. A claim that is only asked for may have
+    /// been made long ago, since its reply waits for a round in the archive.
     pub(crate) fn renewals(&self) -> impl Iterator<Item = Op> {
-        let claims = self.needs_more_time().then(|| self.inputs_that_are(Hold::Granted));
+        let claims = self
+            .needs_more_time()
+            .then(|| self.inputs_that_are(Hold::Granted).chain(self.inputs_that_are(Hold::Asked)));
         let renew = |input| Op::Renew { coin: self.payment.input(input).coin, ticket: self.ticket };
         claims.into_iter().flatten().map(renew)
     }
