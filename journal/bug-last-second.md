@@ -11,4 +11,4 @@ A payment was acked before any [mark](bug-old-majority.md) covered it. If its on
 ## The fix
 
 [Hold the answer](held-answers.md), and not the commit. An entry that some voter lacks is marked in the archive before anybody is told of it, so the old disks are refused when they rejoin.
-An entry that every voter has is found on the third disk. [If that one is silent, and the others are vouched for](bug-shortcut-forgotten.md), it can still be lost.
+An entry that every voter has is found on the third disk. It now [waits for a mark too](bug-shortcut-forgotten.md), unless [the archive is out](bug-outage-forgotten.md).

@@ -1,22 +1,48 @@
-# Two voters that forget an answer which every voter had can spend a coin twice
+# Two voters that forgot an answer which every voter had could spend a coin twice
 
-- **Outcome:** Tried and failed.
-- **Test:** `two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed` and `a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry`, which are expected to fail.
-- **Cost:** None.
-- **Still open:** A payment that every voter has stored is acked up to a second before the archive has a mark for it, or longer in an outage. If two voters go back to a moment in that time and are vouched for while the third is silent, or if all three go back, it is lost unnoticed. So it can be if a reverted machine meets an old disk. Machines that are reverted together with their memory can lose a payment of any age, if no voter is left that has it.
+- **Outcome:** Fixed.
+- **Test:** `two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed`, `a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry`, the tests of `old_starts/shortcut.rs` and of the archive's `prompt_marks.rs`,
+  the model's `marks_first.rs`, and the planted bug `shortcut-without-outage`.
+- **Cost:** Every answer [waits for a round in the archive](bug-answers-wait-for-the-archive.md), reads included. The first answers of an outage wait up to half a second. No format has changed.
+
+This fixes every answer that is given while a store works. What is answered [while the archive is out](bug-outage-forgotten.md) can still be forgotten.
 
 ## The cause
 
-[Held answers](held-answers.md) take a shortcut when every voter has the entry, and leave no mark. That is safe while one voter remembers and is asked. A vouch is the operator's word that the silent voter need not be asked.
+[Held answers](held-answers.md) took a shortcut whenever every voter had the entry, and the mark followed up to a second later. That is safe while one voter remembers and is asked. It was not if all three went back,
+or if two did and were vouched for, or if a reverted machine met an old disk.
 
-A leader that has the shortcut reads no marks either. If the machines are reverted with their memory, nobody rejoins, and so even a payment that the marks have long covered gets a rival.
-They see just what they would if the archive had failed at the moment of the snapshot, so no rule that answers in an outage can tell.
+A leader that had the shortcut read no marks either. If the machines were reverted with their memory, nobody rejoined, and so even a payment that the marks had long covered got a rival.
+
+## The fix
+
+Marks come first. A leader has the right to the shortcut as before, but uses it only while the archive is [out](../docs/replication.md#when-the-archive-is-out) for its lane. These edges shaped that rule.
+
+| edge | what the code does |
+| --- | --- |
+| A machine resumes from a snapshot with dead connections, or with a clock that has jumped. | One failure does not open the shortcut, and lateness is counted in the ticks that the lane has taken. |
+| It resumes with a probe that its later life has replaced, so it distrusts a directory for up to a second and all its rounds fail. | After a failed exchange, a node reads the marks in any store that can be read. They only stop a leader. That covers a full archive too. |
+| It resumes with the verdict that the archive is out. | The verdict ends with the first prompt exchange, or after 300 ms without any. [Until then it stands.](bug-reverted-into-an-outage.md) |
+| One of two stores is down, or hangs. | The other's round counts once every voter has the entry. A store that hangs delays one exchange by 350 ms, and is then left out. |
+| One store is slower than the other. | A round used to wait 50 ms for it. It now waits until 350 ms have passed, so that both have the mark. |
+| The archive is slow. | Half a second is about the most that the claim protocol bears. With rounds of 500 ms, the longest contest of 12 seeds took 8.4 s of its 10 s. |
+| A shard has one replica. | It follows the same rule, so its only disk is now noticed however little it goes back. |
+| The directory | Its answers are not held, as before. |
+
+The fix exposed two faults. With rounds of 400 ms and every voter up, rivals had no winner for 30 s, which [renewals now prevent](bug-claims-on-a-slow-archive.md). And a shard stopped for marks that former members had left in the folder of the node that it had last removed,
+where it used to go on. A round now reads that folder only until a round has covered the removal, which is all that the model of moves needs.
 
 ## Attempts that failed
 
 In the model, we tried asking for a partner that has itself rejoined, and recording each start in the archive. Both failed. What the restarted voters and the archive see is the same as after a power cut just before the payment.
+Without any shortcut the model finds no wrong answer, but no payment would go on in an outage.
 
-## A fix to try
+## Changed tests
 
-Without the shortcut, the model finds no wrong answer. Every batch would then wait for the archive, and no payment would go on in any outage of it.
-A cheaper rule has closed [the twin beside an old disk](bug-twin-beside-an-old-disk.md).
+- `a_new_shard_does_not_begin_in_a_history_that_cannot_release_its_split` stopped the archive once the split was applied, and counted on the 50 ms for which a leader waited before a round. It now stops the archive before it orders the split.
+- The attacks `crowded-crash`, `crowded-step-down`, `crowded-split` and `slow-log` must bring their payments to a certain step before an election can interfere. They failed in that preparation when a seed drew a slow archive, which no payment
+  used to wait for. Their rounds now take no time, and their checks are the same.
+- In `twin-as-new-member` the planner undid the script's second move, in 4 seeds of 100. Its rounds now take at most 150 ms.
+- Five attacks [miss their limits on time](bug-answers-wait-for-the-archive.md). Their old forms are kept, and are expected to fail.
+- Three tests of a reverted leader's acknowledgements and reads now also run in an outage. The marks would otherwise make up for the rules that they test, and two planted bugs went unnoticed.
+- In the model of moves, a round reads the removed node's file only until a round has covered the removal, as the code does.

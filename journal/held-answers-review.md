@@ -60,7 +60,7 @@ The file that covers it must have a higher name, and a listing must be in the or
 
 - **Every voter** means those of the applied membership, and of both halves if it is joint. A learner is not one.
 - **A change of members is proposed only after a round has covered the one before.** The shortcut does not do for this, since it leaves no mark.
-- **A round reads the files of all members, the learner too, and of the node that the last change removed.**
+- **A round reads the files of all members, the learner too, and of the node that the last change removed.** That last is needed only until a round has covered the change.
 - **A change of voters suspends the shortcut until a round covers it.** After a voter is dropped with no successor, the round must cover one more entry, which tells its holders that the change is committed.
   Otherwise the dropped voter and one old disk could elect a leader under the old membership.
 

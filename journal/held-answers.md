@@ -2,7 +2,7 @@
 
 - **Decision:** Hold the answer, and not the commit. A leader answers once every voter has the entry, or once it has written its mark to the archive and
   then read everybody's. A new leader makes one such round before it answers at all.
-- **Status:** Built. [A review](held-answers-review.md) added the rules for two stores, moves, splits and old marks.
+- **Status:** Built. [A review](held-answers-review.md) added the rules for two stores, moves, splits and old marks. The shortcut is [now taken only while the archive is out](bug-shortcut-forgotten.md), which changes the price below.
 - **Key figure:** The model finds the double spend of five open bugs under today's rules, and none of them under this rule, in 21 million states.
   As first proposed, the rule closed only two of the five.
 - **What lost:** Trusting a unanimous election; answering while a voter and the archive are both down; using either of two stores; rejoining with one partner and no vouch.

@@ -47,6 +47,7 @@ const MUST_BE_REACHED: &[&str] = &[
     "held: a leader met a mark that it lacks",
     "held: a request refused",
     "held: a round failed",
+    "held: an entry took the shortcut",
     "held: every voter made up for a store",
     "history: a look-up found only rows of other states",
     "horizon: accepted IDs sealed",

@@ -7,14 +7,14 @@ use tollgate_topology::{GroupId, Marks, NodeId, Now};
 use super::MultiRaft;
 use crate::StateMachine;
 use crate::disk::Disk;
-use crate::timeouts::{ROUND_GAP, SHORTCUT_PATIENCE};
+use crate::timeouts::{JOIN_ROUND_WITHIN, LEAST_ROUND_GAP, ROUND_GAP};
 
 /// The caller must durably add `marks` to its node's, and *then* read the marks of `nodes`. It does so in each store.
 #[derive(Debug, Clone, Default)]
 pub struct RoundRequest {
     pub marks: Marks,
     pub nodes: Vec<NodeId>,
-    /// If not, the first store that finishes is likely to be enough.
+    /// If not, the stores that answer promptly are likely to be enough.
     pub needs_every_store: bool,
     /// The exchange is to show whether the stores take writes, so it must write even if they have all of `marks`.
     pub is_trial: bool,
@@ -52,8 +52,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let mut request =
             RoundRequest { needs_every_store: self.io.archive.is_asked(), is_trial, ..Default::default() };
         for replica in self.replicas.values_mut() {
-            // One that would soon want a round of its own takes part in this one.
-            if replica.round_due().is_some_and(|due| due <= now + SHORTCUT_PATIENCE) {
+            if replica.round_due().is_some_and(|due| due <= now + JOIN_ROUND_WITHIN) {
                 let (mark, nodes, is_lacked) = replica.begin_round(&mut self.io);
                 request.marks.raise(mark.map(|mark| (replica.group, mark)));
                 request.nodes.extend(nodes);
@@ -65,14 +64,24 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         request.nodes.dedup();
         (self.next_round, self.round_began) = (None, now);
         self.io.archive.begin_round(now, !request.writes());
+        self.io.outage.begin_exchange(request.writes());
         Some(request)
+    }
+
+    /// Call it just before [`Self::finish_round`] if no store has finished, with the marks that could be read all the same.
+    /// They release nothing. But they stop a leader that lacks one, which might otherwise go on to take the shortcut.
+    pub fn notice_marks(&mut self, now: Now, marks: &Marks) {
+        self.io.now = now;
+        self.replicas.values_mut().for_each(|replica| replica.notice_marks(&mut self.io, marks));
     }
 
     /// `None` if no store has finished.
     pub fn finish_round(&mut self, now: Now, outcome: Option<RoundOutcome>) {
         self.io.now = now;
         self.io.archive.note_round(self.round_began, now, outcome.as_ref());
-        assert!(self.next_round.replace(self.round_began + ROUND_GAP).is_none(), "a round ends once");
+        self.io.outage.end_exchange(outcome.is_none());
+        let gap = (4 * (now - self.round_began)).clamp(LEAST_ROUND_GAP, ROUND_GAP);
+        assert!(self.next_round.replace(self.round_began + gap).is_none(), "a round ends once");
         self.replicas.values_mut().for_each(|replica| replica.finish_round(&self.io, outcome.as_ref()));
     }
 }

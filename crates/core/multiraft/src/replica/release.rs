@@ -7,12 +7,13 @@
 //!   log contains them all. Of two leaders with different histories, the one that reads last sees the other's mark.
 //! - By the **shortcut**, every voter has acknowledged the entry. That alone does not show that an earlier term's released
 //!   entries are still there, so it counts only after a round in this term and with these voters, unless the leader
-//!   [inherits](super::inherit) the right.
+//!   [inherits](super::inherit) the right. Nor does it help if several voters forget, so a leader uses that right only while
+//!   the archive is [out](crate::archive_outage), and goes on trying rounds meanwhile.
 //!
 //! Two rounds must meet. So one that only some of the archive's stores have answered counts only once every voter has the
 //! marked entry, and not at all for the entry that drops a voter. And a group changes its members only after a round has covered the last change.
 //!
-//! A read needs every voter's confirmation and the right to the shortcut, or else a reading of the marks that began after it.
+//! A read needs a reading of the marks that began after it, or else every voter's confirmation while the shortcut is open.
 //!
 //! A leader that meets a mark which it lacks stops serving, and so does one that finds [marks missing](super::missing_marks). It stays Raft's leader, since an election would only put new marks
 //! above those of the true history.
@@ -22,7 +23,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Mark, Membership, NodeId, Now, Position, ReplicaId};
+use tollgate_topology::{Mark, Marks, Membership, NodeId, Now, Position, ReplicaId};
 
 use super::{HashedPosition, MarkCheck, Replica};
 use crate::disk::{Disk, Entry};
@@ -30,7 +31,7 @@ use crate::hashes::Stamp;
 use crate::io::HostContext;
 use crate::timeouts::{
     ALIVE_FOR, READ_MARKS_AGAIN_AFTER, REPORT_REFUSAL_AFTER, RETRY_MARKS_AFTER, ROUND_IS_FRESH_FOR,
-    SHORTCUT_PATIENCE, STALLED_AFTER, VOTER_MISSING_AFTER,
+    STALLED_AFTER, VOTER_MISSING_AFTER,
 };
 use crate::{Release, RoundOutcome, StateMachine};
 
@@ -132,6 +133,11 @@ impl Releaser {
             || self.inherits == Inherits::Yes
             || planted(Bug::ShortcutWithoutRound)
     }
+}
+
+/// Whether a leader that has the right to the shortcut uses it now.
+fn is_shortcut_open<D>(io: &HostContext<D>) -> bool {
+    io.outage.is_out() || planted(Bug::ShortcutWithoutOutage)
 }
 
 /// Keeps the oldest applied index that is beyond `reached`, with the time at which it was first seen to be.
@@ -236,7 +242,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 releaser.has_failed = false;
                 (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
             }
-            let by_shortcut = if releaser.may_take_shortcut() { everywhere } else { 0 };
+            let by_shortcut =
+                if releaser.may_take_shortcut() && is_shortcut_open(io) { everywhere } else { 0 };
+            if by_shortcut > released.max(releaser.checked) {
+                reached("held: an entry took the shortcut");
+            }
             released = released.max(releaser.checked).max(by_shortcut);
             track(&mut releaser.unreleased, released, applied, io.now);
             track(&mut releaser.lacked, everywhere, applied, io.now);
@@ -293,19 +303,24 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Whether a batch of reads that a majority has confirmed may be answered.
-    pub(super) fn may_answer_reads(&self, token: u64, confirmed_by: &[ReplicaId]) -> bool {
+    pub(super) fn may_answer_reads(
+        &self,
+        io: &HostContext<D>,
+        token: u64,
+        confirmed_by: &[ReplicaId],
+    ) -> bool {
         let Some(releaser) = &self.releaser else { return true };
         let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
-        (is_unanimous && releaser.may_take_shortcut())
+        (is_unanimous && releaser.may_take_shortcut() && is_shortcut_open(io))
             || releaser.last_clear > token
             || planted(Bug::ReadWithoutRound)
     }
 
-    /// When this leader stops waiting for its slowest voter, unless it hears from it first.
+    /// When this leader stops counting on its slowest voter to make up for a store, unless it hears from it first.
     fn voter_missing_from(&self) -> Option<Now> {
         let serving = self.lifecycle.serving()?;
         let silent = self.other_voters().map(|id| serving.last_heard(id) + VOTER_MISSING_AFTER);
-        silent.chain(self.releaser()?.lacked.map(|(_, since)| since + SHORTCUT_PATIENCE)).min()
+        silent.chain(self.releaser()?.lacked.map(|(_, since)| since + VOTER_MISSING_AFTER)).min()
     }
 
     /// When this leader wants a round, if it does and has none under way.
@@ -315,15 +330,17 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return Some(releaser.last_ended + READ_MARKS_AGAIN_AFTER);
         };
         let heard = self.other_voters().map(|id| serving.last_heard(id)).min();
-        let late = self.voter_missing_from().filter(|_| releaser.may_take_shortcut()).unwrap_or(Now::ZERO);
+        let (applied, again) = (self.raft.applied_index(), releaser.last_ended + READ_MARKS_AGAIN_AFTER);
         let read = serving.read_asked().filter(|&(token, _)| token > releaser.last_clear);
-        let is_unchecked = releaser.checked < releaser.shortcut_from.min(self.raft.applied_index());
+        let is_unchecked = releaser.checked < releaser.shortcut_from.min(applied);
+        let is_awaited = releaser.unreleased.is_some() || read.is_some() || releaser.is_round_wanted;
+        let is_untried = releaser.last_mark.is_none_or(|last| last.position.index < applied);
         let due = [
-            (is_unchecked || releaser.is_round_wanted).then_some(Now::ZERO),
-            releaser.unreleased.map(|_| late),
-            read.map(|(_, asked)| late.min(asked + SHORTCUT_PATIENCE)),
+            (is_unchecked || is_awaited || is_untried).then_some(Now::ZERO),
+            // What has taken the shortcut gets its round once the archive is back.
+            (releaser.checked < applied).then_some(again),
             // An idle leader should notice too that the missing voter has gone on with a twin.
-            heard.map(|heard| (heard + ALIVE_FOR).max(releaser.last_ended + READ_MARKS_AGAIN_AFTER)),
+            heard.map(|heard| (heard + ALIVE_FOR).max(again)),
         ];
         let due = due.into_iter().flatten().min()?;
         Some(if releaser.has_failed { due.max(releaser.last_ended + RETRY_MARKS_AFTER) } else { due })
@@ -335,8 +352,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_lacked =
             self.voter_missing_from().is_some_and(|from| from <= io.now) || self.is_dropping_voter();
         let (state, released) = (self.state().expect("it leads"), self.released());
-        // A fork that began before the last change may have its marks with the node that left.
-        let nodes = state.membership.nodes().chain(state.last_removed).collect();
+        // A fork that began before the last change may have its marks with the node that left. Once a round has covered the
+        // change, that fork meets its mark instead.
+        let nodes = state
+            .membership
+            .nodes()
+            .chain(state.last_removed.filter(|_| !self.is_change_checked()))
+            .collect();
         // A term's first entry may have been committed under the members from before a change. A mark would bind the group to
         // an entry that too few of the present ones hold.
         let has_it = |id| id == self.id || self.raft.matched(id) >= state.applied.index;
@@ -374,6 +396,29 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// Stops a leader that lacks one of these marks, however they were read.
+    pub fn notice_marks(&mut self, io: &mut HostContext<D>, marks: &Marks) {
+        if self.releaser().is_some()
+            && let (Some(mark), _) = self.compare_marks(marks.all_of(self.group))
+        {
+            self.refuse(io, Some(mark), Vec::new());
+        }
+    }
+
+    /// The highest mark that this log lacks, and whether any names an entry that is yet to be applied here.
+    fn compare_marks(&self, marks: impl Iterator<Item = Mark>) -> (Option<Mark>, bool) {
+        let (mut lacked, mut is_pending) = (None, false);
+        for mark in marks {
+            match self.check_mark(&mark) {
+                MarkCheck::Contains | MarkCheck::TooOld => {}
+                // A follower may apply an entry before its leader has synced it.
+                MarkCheck::Behind if self.raft.has_entry(mark.position) => is_pending = true,
+                MarkCheck::Behind | MarkCheck::Contradicts => lacked = lacked.max(Some(mark)),
+            }
+        }
+        (lacked, is_pending)
+    }
+
     fn judge_round(&mut self, io: &mut HostContext<D>) {
         let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
         let Some(&Round {
@@ -386,15 +431,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         else {
             return;
         };
-        let (mut lacked, mut is_pending) = (None, false);
-        for mark in marks {
-            match self.check_mark(mark) {
-                MarkCheck::Contains | MarkCheck::TooOld => {}
-                // A follower may apply an entry before its leader has synced it.
-                MarkCheck::Behind if self.raft.has_entry(mark.position) => is_pending = true,
-                MarkCheck::Behind | MarkCheck::Contradicts => lacked = lacked.max(Some(*mark)),
-            }
-        }
+        let (lacked, mut is_pending) = self.compare_marks(marks.iter().copied());
         is_pending |= written.is_some() && !self.may_release_by_round(io);
         if is_pending && lacked.is_none() {
             return;
@@ -476,8 +513,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         is_fresh
     }
 
+    /// Whether a round that a change of members needs is under way, or about to be.
     pub(super) fn is_in_round(&self) -> bool {
-        self.releaser().is_some_and(|it| it.round.is_some() || (it.is_round_wanted && !it.has_failed))
+        let unchecked = self.releaser().filter(|_| !self.is_change_checked());
+        unchecked.is_some_and(|it| it.round.is_some() || (it.is_round_wanted && !it.has_failed))
+    }
+
+    /// Whether a round of this term has covered the last change of members.
+    fn is_change_checked(&self) -> bool {
+        let changed_at = self.membership().map_or(0, |members| members.made_by.index);
+        self.releaser().is_some_and(|it| it.last_passed.is_some() && it.checked >= changed_at)
     }
 
     pub(super) fn is_stalled(&self, io: &HostContext<D>) -> bool {

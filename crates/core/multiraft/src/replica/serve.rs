@@ -89,7 +89,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         let is_answerable = |batch: &ReadBatch| {
             batch.index.is_some_and(|index| index.max(batch.followers_last) <= self.raft.applied_index())
-                && self.may_answer_reads(batch.token, &batch.confirmed_by)
+                && self.may_answer_reads(io, batch.token, &batch.confirmed_by)
         };
         let may_answer = self.lifecycle.serving().and_then(|it| it.read.as_ref()).is_some_and(is_answerable);
         let may_propose =

@@ -5,6 +5,7 @@
 //! [missing](Marks::missing) only if every store has answered and none has them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,10 @@ use crate::{Error, Result};
 
 /// How long a read waits for a store to be opened, and for the other stores once one has answered.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// An exchange that can do without some stores waits this long for them all, and a little longer if the first only then
+/// finishes. It must end before a leader takes the whole archive to be out, which is after half a second.
+const PROMPT_WITHIN: Duration = Duration::from_millis(350);
+const SPARE_STORES_WITHIN: Duration = Duration::from_millis(50);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// What the stores that have answered say together.
@@ -54,12 +59,15 @@ impl Mirror {
     /// It fails as [`Error::MarksMissing`] while this store has lost the marks of earlier starts, and no other has given them.
     pub async fn raise_marks(&self, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
         self.marks.add(marks);
+        let began = Instant::now();
         self.check_unchanged().await?;
         self.call(|store| async move {
             self.marks.prepare(store, own.0, !self.is_write_only()).await?;
             self.marks.write_and_tidy(store, own).await
         })
-        .await
+        .await?;
+        self.is_late.fetch_and(began.elapsed() > PROMPT_WITHIN, Relaxed);
+        Ok(())
     }
 
     async fn exchange_marks(
@@ -68,7 +76,6 @@ impl Mirror {
         marks: &Marks,
         of: &[NodeId],
     ) -> Result<BTreeMap<NodeId, Marks>> {
-        self.marks.add(marks);
         self.check_unchanged().await?;
         self.call(|store| async move {
             if self.marks.has_to_write(marks) {
@@ -107,26 +114,67 @@ impl Mirrors {
         of: &[NodeId],
         patience: Duration,
     ) -> Result<(Marks, bool)> {
-        let exchanges = self
+        self.exchange(own, marks, of, |_| false, || Instant::now() + patience).await
+    }
+
+    /// The same, for a caller that can do without some stores. It still uses every store that answers promptly. One that has
+    /// been late is tried only if no other answers, so a store that hangs does not delay every exchange.
+    pub async fn exchange_marks_promptly(
+        &self,
+        own: (NodeId, Incarnation),
+        marks: &Marks,
+        of: &[NodeId],
+    ) -> Result<(Marks, bool)> {
+        let has_prompt = self
             .stores
             .iter()
-            .map(|store| async move { (store, store.exchange_marks(own, marks, of).await) });
-        let mut exchanges = FuturesUnordered::from_iter(exchanges);
+            .any(|it| !it.is_late.load(Relaxed) && it.is_confirmed() && !it.is_write_only());
+        let is_spare = |store: &Mirror| has_prompt && store.is_late.load(Relaxed);
+        let prompt_until = Instant::now() + PROMPT_WITHIN;
+        self.exchange(own, marks, of, is_spare, || prompt_until.max(Instant::now() + SPARE_STORES_WITHIN))
+            .await
+    }
+
+    /// `deadline` is asked when the first store has finished. Nobody waits for a spare one.
+    async fn exchange(
+        &self,
+        own: (NodeId, Incarnation),
+        marks: &Marks,
+        of: &[NodeId],
+        is_spare: impl Fn(&Mirror) -> bool,
+        deadline: impl Fn() -> Instant,
+    ) -> Result<(Marks, bool)> {
+        let mut awaited = Vec::from_iter(self.stores.iter().filter(|store| !is_spare(store)));
+        let mut exchanges = FuturesUnordered::new();
+        for store in &self.stores {
+            store.marks.add(marks);
+            let waits = !awaited.iter().any(|it| it.number == store.number);
+            exchanges.push(async move {
+                if waits {
+                    sleep(PROMPT_WITHIN).await;
+                }
+                (store, store.exchange_marks(own, marks, of).await)
+            });
+        }
         let (mut all, mut finished, mut give_up_at, mut failure) =
             (Reading::default(), 0, None, Error::Untrusted);
         while let Some((store, read)) = match give_up_at {
+            Some(_) if awaited.is_empty() => None,
             Some(at) => timeout_at(at, exchanges.next()).await.unwrap_or(None),
             None => exchanges.next().await,
         } {
+            awaited.retain(|it| it.number != store.number);
             match read {
                 Ok(read) => {
+                    store.is_late.store(false, Relaxed);
                     read.iter().for_each(|(&node, marks)| all.add(store, node, marks));
                     finished += 1;
-                    give_up_at = all.is_enough().then(|| give_up_at.unwrap_or(Instant::now() + patience));
+                    give_up_at = all.is_enough().then(|| give_up_at.unwrap_or_else(&deadline));
                 }
                 Err(error) => failure = error,
             }
         }
+        awaited.iter().for_each(|store| store.is_late.store(true, Relaxed));
         let is_from_every_store = finished == self.stores.len();
         let is_final = all.is_enough() || (all.has_believed_store && is_from_every_store);
         is_final.then_some((all.marks, is_from_every_store)).ok_or(failure)
@@ -135,6 +183,20 @@ impl Mirrors {
     /// Makes the next exchange write a file in each store even if it has no new mark, unless another write succeeds first.
     pub fn demand_write_of_marks(&self) {
         self.stores.iter().for_each(|store| store.marks.demand_write());
+    }
+
+    /// Whatever marks of these nodes can be read promptly, for a caller whose exchange has failed. A store may be full, or
+    /// not confirmed. So it is for a while when a machine is reverted with its memory, since its probe has been replaced.
+    pub async fn readable_marks(&self, of: &[NodeId]) -> Marks {
+        let mut reads = FuturesUnordered::new();
+        for (store, archive) in self.stores.iter().filter_map(|store| Some((store, store.opened()?))) {
+            reads.extend(of.iter().map(|&node| store.marks.read(archive, node)));
+        }
+        let (mut all, give_up_at) = (Marks::default(), Instant::now() + PATIENCE);
+        while let Ok(Some(read)) = timeout_at(give_up_at, reads.next()).await {
+            all.raise(read.unwrap_or_default().iter());
+        }
+        all
     }
 
     /// Lets this start write again although its node's earlier marks are missing. The caller answers for it that `marks` make

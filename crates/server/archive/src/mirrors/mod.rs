@@ -16,7 +16,7 @@ mod scrub;
 mod writes;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub struct Mirror {
     confirmed: Mutex<Option<Arc<LeftProbe>>>,
     doubted: Notify,
     marks: MarkFiles,
+    /// An exchange of marks has gone on without it, and it has not taken marks promptly since.
+    is_late: AtomicBool,
 }
 
 /// A probe that this node has left in a store.

@@ -7,6 +7,7 @@ mod ids;
 mod marks;
 mod mirrors;
 mod programs;
+mod prompt_marks;
 mod scrub;
 mod slow_stores;
 mod streams;

@@ -10,9 +10,9 @@ use crate::mirrors::{Sites, flip_a_bit};
 use crate::support::*;
 
 const GROUP: GroupId = GroupId::DIRECTORY;
-const WRITER: NodeId = NodeId(1);
+pub const WRITER: NodeId = NodeId(1);
 
-fn marks(index: u64, hash: u64, released: u64) -> Marks {
+pub fn marks(index: u64, hash: u64, released: u64) -> Marks {
     let [position, released] = [index, released].map(|index| Position { term: 1, index });
     let (mut marks, replica) = (Marks::default(), ReplicaId { serial: 0, node: WRITER });
     marks.raise([(GROUP, Mark { position, hash: LogHash(hash), released, replica })]);

@@ -21,7 +21,7 @@ pub fn writer(node: u32) -> Writer {
 }
 
 /// A node whose stores have all been confirmed.
-async fn node_on(node: u32, stores: &[Store]) -> Mirrors {
+pub async fn node_on(node: u32, stores: &[Store]) -> Mirrors {
     node_in_epoch(node, stores, 0).await
 }
 

@@ -91,6 +91,8 @@ pub enum Rejoin {
 pub struct Rules {
     pub round: Round,
     pub shortcut: Shortcut,
+    /// A leader uses its right to the shortcut only while the archive is down.
+    pub is_marks_first: bool,
     pub files: Files,
     pub hashes_marks: bool,
     pub hashes_appends: bool,
@@ -113,6 +115,7 @@ pub struct Rules {
 pub const HELD: Rules = Rules {
     round: Round::WriteThenRead,
     shortcut: Shortcut::AfterRoundOrHandover,
+    is_marks_first: false,
     files: Files::NeverReplaced,
     hashes_marks: true,
     hashes_appends: true,

@@ -88,7 +88,7 @@ const HEIR: Heir = Heir {
 const INHERITED: Rules = with(HEIR);
 const BUILT_HEIR: Heir = Heir { needs_marked_starts: true, counts_breaks: true, ..HEIR };
 /// The rules of the code. A voter's new run takes the shortcut away.
-const AS_BUILT: Rules = built_with(BUILT_HEIR);
+pub const AS_BUILT: Rules = built_with(BUILT_HEIR);
 
 const fn built_with(heir: Heir) -> Rules {
     Rules { new_start: NewStart::NeedsRoundOverNewEntry, ..with(heir) }

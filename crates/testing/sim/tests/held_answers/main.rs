@@ -8,6 +8,7 @@
 mod case;
 mod inherit;
 mod log;
+mod marks_first;
 mod model;
 mod moves;
 mod outputs;

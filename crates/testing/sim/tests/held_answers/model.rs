@@ -264,7 +264,7 @@ impl Case {
         let confirmations = leader.read?.into_iter().filter(|&it| it).count();
         let passes_marks =
             !state.is_archive_down && self.has_marks(&own, state.marks.iter().filter(|it| it.store == store));
-        let takes_shortcut = confirmations == 2 && self.allows_shortcut(&leader);
+        let takes_shortcut = confirmations == 2 && self.allows_shortcut(&leader, state.is_archive_down);
         state.was_read_stale =
             confirmations > 0 && (!self.rules.holds_reads || passes_marks || takes_shortcut);
         Some(())

@@ -18,6 +18,7 @@ struct Moves {
     /// A change is proposed only once a round has covered the one before.
     waits_for_round: bool,
     reads_learner: bool,
+    /// Until a round has covered the removal.
     reads_last_removed: bool,
 }
 
@@ -68,7 +69,9 @@ impl Moves {
 
     fn read_by_round(&self, members: Members) -> Nodes {
         let learner = if self.reads_learner { members.learner } else { 0 };
-        members.voters | learner | if self.reads_last_removed { members.removed } else { 0 }
+        members.voters
+            | learner
+            | if self.reads_last_removed && !members.is_covered { members.removed } else { 0 }
     }
 }
 

@@ -20,8 +20,10 @@ impl Case {
         0..if self.rules.stores == Stores::TheOnlyOne { 1 } else { 2 }
     }
 
-    pub fn allows_shortcut(&self, leader: &Leader) -> bool {
-        leader.is_term_checked && self.rules.shortcut != Shortcut::Never
+    pub fn allows_shortcut(&self, leader: &Leader, is_archive_down: bool) -> bool {
+        leader.is_term_checked
+            && self.rules.shortcut != Shortcut::Never
+            && (is_archive_down || !self.rules.is_marks_first)
     }
 
     pub fn has_marks<'a>(&self, own: &Process, mut marks: impl Iterator<Item = &'a Mark>) -> bool {
@@ -88,9 +90,9 @@ impl Case {
             (leader.is_term_checked, leader.must_cover) = (true, 0);
         }
         self.inherit(state, process);
-        let leader = state.at(process).leader()?;
+        let (is_archive_down, leader) = (state.is_archive_down, state.at(process).leader()?);
         let binding = if is_unheld { leader.commit } else { round };
-        let shortcut = leader.everywhere().filter(|_| self.allows_shortcut(leader));
+        let shortcut = leader.everywhere().filter(|_| self.allows_shortcut(leader, is_archive_down));
         for (len, is_binding) in [(binding, true), (shortcut, !self.excuses_shortcut)] {
             let Some(len) = len else { continue };
             state.accept(log.prefix(len), is_binding);

@@ -45,6 +45,7 @@ pub enum Input {
     NonMembers(Vec<NodeId>),
     Marks(NodeId, Option<Marks>),
     RoundOver(Option<RoundOutcome>),
+    NoticeMarks(Marks),
 }
 
 /// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
@@ -118,6 +119,7 @@ impl Process {
             }
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
+            Input::NoticeMarks(marks) => self.host.notice_marks(self.now, &marks),
             Input::HangDisk => self.is_disk_hung = true,
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {

@@ -13,6 +13,7 @@ mod paying;
 mod releasing;
 mod reverted;
 mod revived_routes;
+mod shortcut;
 mod stalls;
 mod twins;
 mod two_histories;

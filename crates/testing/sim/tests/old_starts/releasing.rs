@@ -3,11 +3,9 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::Hold;
 use tollgate_topology::ChangeKind;
 
-use crate::LOST;
 use crate::cluster::*;
 use crate::words::prefix;
 
@@ -181,9 +179,9 @@ fn a_leader_that_the_marks_have_stopped_goes_on_once_the_loss_is_accepted() {
 fn a_new_shard_does_not_begin_in_a_history_that_cannot_release_its_split() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     cluster.link_only(&[("a", "b")]);
+    cluster.is_archive_down = true;
     cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
     cluster.run_until("the split", |it| it.processes["a"].host.machine(UPPER).is_some());
-    cluster.is_archive_down = true;
     cluster.run(5.0);
     assert_eq!(cluster.leader(UPPER), None, "a new shard has begun before its split was released");
     cluster.is_archive_down = false;
@@ -191,23 +189,21 @@ fn a_new_shard_does_not_begin_in_a_history_that_cannot_release_its_split() {
     assert!(cluster.is_released(UPPER, "pear"));
 }
 
-/// `apple` takes the shortcut. Before the next regular marks, `c` falls silent, and `a` and `b` go back to just before it.
+/// Every voter has `apple`. Before the next regular marks, `c` falls silent, and `a` and `b` go back to just before it.
 #[test]
 fn two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed() {
-    known_bug("shortcut-forgotten", LOST, || {
-        let mut cluster = Cluster::form(&["a", "b", "c"]);
-        cluster.run(0.1);
-        let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
-        cluster.at("a").take(Input::Write(SHARD, "apple".into()));
-        cluster.run(0.3);
-        assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
-        cluster.processes.remove("c");
-        for (name, backup) in backups {
-            cluster.start(name, backup);
-            cluster.at(name).take(Input::Vouch);
-        }
-        cluster.assert_no_leader_lacks(SHARD, "apple");
-    });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.run(0.1);
+    let backups = ["a", "b"].map(|name| (name, cluster.image(name)));
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    cluster.run(0.3);
+    assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
+    cluster.processes.remove("c");
+    for (name, backup) in backups {
+        cluster.start(name, backup);
+        cluster.at(name).take(Input::Vouch);
+    }
+    cluster.assert_no_leader_lacks(SHARD, "apple");
 }
 
 /// Cuts links, stops the archive and writes at random. Meanwhile either two disks go back by any time, or one node gets a

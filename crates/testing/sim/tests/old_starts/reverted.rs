@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -79,22 +78,20 @@ fn a_leader_that_is_reverted_to_before_a_drop_answers_no_stale_read_from_the_oth
     assert!(!(is_released && cluster.reads("a")), "a has answered a read without `apple`");
 }
 
-/// The marks have long covered `apple`. But a leader that has the shortcut and every voter never reads them.
+/// The marks have long covered `apple`. A leader that took the shortcut would never read them.
 #[test]
 fn a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry() {
-    known_bug("shortcut-forgotten", "both histories are released", || {
-        let mut cluster = Cluster::form(&["a", "b", "c"]);
-        let memories = ["a", "b", "c"].map(|name| (name, cluster.at(name).past.clone()));
-        cluster.commit(SHARD, "apple");
-        cluster.run(5.0);
-        assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
-        cluster.in_flight.clear();
-        // Their monotonic clocks go back with them.
-        cluster.processes.extend(memories.map(|(name, memory)| (name, Process::resume(memory))));
-        write(&mut cluster, "avocado");
-        cluster.run(5.0);
-        assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
-    });
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memories = ["a", "b", "c"].map(|name| (name, cluster.at(name).past.clone()));
+    cluster.commit(SHARD, "apple");
+    cluster.run(5.0);
+    assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
+    cluster.in_flight.clear();
+    // Their monotonic clocks go back with them.
+    cluster.processes.extend(memories.map(|(name, memory)| (name, Process::resume(memory))));
+    write(&mut cluster, "avocado");
+    cluster.run(5.0);
+    assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
 }
 
 #[test]
@@ -111,8 +108,7 @@ fn a_follower_does_not_build_on_an_entry_that_its_leader_has_forgotten() {
     assert!(cluster.status("b").has_forked && !cluster.holds("b", SHARD, "berry"));
 }
 
-#[test]
-fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
+fn replay_acknowledgements(is_archive_down: bool) {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let (memory, mut replies) = (cluster.at("a").past.clone(), Vec::new());
     write(&mut cluster, "apple");
@@ -121,6 +117,7 @@ fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
         cluster.run(0.006);
     }
     cluster.link_only(&[]);
+    cluster.is_archive_down = is_archive_down;
     resume(&mut cluster, "a", memory);
     write(&mut cluster, "avocado");
     for (from, _, reply) in replies {
@@ -128,6 +125,13 @@ fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
     }
     cluster.run(1.0);
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+}
+
+/// While the archive works, the marks would make up for the rule under test.
+#[test]
+fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
+    replay_acknowledgements(false);
+    replay_acknowledgements(true);
 }
 
 /// `c` never learns that `apple` is released. No start changes, so only its record shows what the next leader has replaced.
@@ -205,9 +209,15 @@ fn a_leader_that_crashes_does_not_disown_what_it_has_released() {
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
 }
 
-/// `apple` takes the shortcut, and `a` goes back to just before or after it proposed that.
-fn read_after_a_revert(is_proposed: bool) -> u32 {
+/// Every voter has `apple`, and `a` goes back to just before or after it proposed that. In an outage, `apple` and the read take
+/// the shortcut.
+fn read_after_a_revert(is_proposed: bool, is_archive_down: bool) -> u32 {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
+    if is_archive_down {
+        cluster.is_archive_down = true;
+        write(&mut cluster, "almond");
+        cluster.run_until("the shortcut", |it| it.is_released(SHARD, "almond"));
+    }
     let before = cluster.at("a").past.clone();
     write(&mut cluster, "apple");
     let after = cluster.at("a").past.clone();
@@ -220,6 +230,7 @@ fn read_after_a_revert(is_proposed: bool) -> u32 {
         cluster.run(0.006);
         assert!(answered(&cluster) == 0 || cluster.holds("a", SHARD, "apple"), "a read has missed `apple`");
     }
+    cluster.is_archive_down = false;
     cluster.assert_no_leader_lacks(SHARD, "apple");
     cluster.assert_serves("berry");
     answered(&cluster)
@@ -227,12 +238,12 @@ fn read_after_a_revert(is_proposed: bool) -> u32 {
 
 #[test]
 fn a_reverted_leader_answers_no_read_without_an_entry_that_it_has_forgotten() {
-    assert_eq!(read_after_a_revert(false), 0);
+    assert_eq!([false, true].map(|is_archive_down| read_after_a_revert(false, is_archive_down)), [0, 0]);
 }
 
 #[test]
 fn a_reverted_leader_answers_no_read_without_a_commit_that_it_has_forgotten() {
-    assert_eq!(read_after_a_revert(true), 1);
+    assert_eq!([false, true].map(|is_archive_down| read_after_a_revert(true, is_archive_down)), [1, 1]);
 }
 
 #[test]

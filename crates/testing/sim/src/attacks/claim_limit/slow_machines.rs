@@ -46,6 +46,8 @@ enum Case {
     SlowSurvivor(u64),
     /// Every round in the archive takes this long.
     SlowArchive(u64),
+    /// The same, and no node dies.
+    SlowArchiveAlone(u64),
 }
 
 fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
@@ -74,7 +76,7 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
     let (sync_ms, stall_ms, starved) = match case {
         Case::SlowDisks(sync_ms) => (sync_ms, 0, Vec::new()),
         Case::Starved(stall_ms) => (0, stall_ms, script.world.nodes()),
-        Case::SlowArchive(round_ms) => {
+        Case::SlowArchive(round_ms) | Case::SlowArchiveAlone(round_ms) => {
             script.world.archive.round_time = Some(Duration::from_millis(round_ms));
             (0, 0, Vec::new())
         }
@@ -96,7 +98,9 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
         if !is_dead && time >= death {
             let shard = script.world.rng.pick(&shards);
             if let Some(node) = leader(script, shard) {
-                script.world.crash(script.server(node));
+                if !matches!(case, Case::SlowArchiveAlone(_)) {
+                    script.world.crash(script.server(node));
+                }
                 is_dead = true;
             }
         }
@@ -156,9 +160,7 @@ fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -
 
 #[test]
 fn claims_end_when_a_majority_includes_one_very_slow_follower() {
-    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowSurvivor(1500), 8, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowSurvivor(1500), 8, "a claim", |it| it.longest_claim);
 }
 
 #[test]
@@ -260,4 +262,14 @@ fn a_dead_validators_claim_ends_quickly_beside_any_archive() {
             rivals::dead_validator(&mut AttackScript::set(&mut world));
         }
     });
+}
+
+/// The shards that keep every voter wait for rounds too, unless those are so slow that they take the shortcut.
+#[test]
+fn claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up() {
+    for round_ms in [150, 400, 480, 700, 2500] {
+        expect_within_limit(Case::SlowArchiveAlone(round_ms), 3, "a claim or a contest", |it| {
+            it.longest_claim.max(it.longest_contest)
+        });
+    }
 }

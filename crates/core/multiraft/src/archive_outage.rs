@@ -1,0 +1,58 @@
+//! Whether the archive is *out* for this host. Only then may its leaders take the [shortcut](crate::replica).
+//!
+//! An answer that takes the shortcut has no mark yet and has met none, so voters that forget it together go unnoticed. The
+//! verdict is therefore slow to be reached and quick to lapse. Only exchanges that go on failing or being late keep it up.
+//!
+//! Time is counted in the ticks that the host has taken. A process that was paused, or resumed from a snapshot, has not
+//! given the archive a chance meanwhile, however far its clock has moved.
+
+use crate::timeouts::{FAILING_TICKS, FORGET_FAILURE_TICKS, LATE_ROUND_TICKS, OUTAGE_LAPSES_TICKS};
+
+#[derive(Default)]
+pub(crate) struct ArchiveOutage {
+    is_out: bool,
+    ticks: u64,
+    /// The tick at which the last exchange began, or at which it ended if it is over.
+    since: u64,
+    /// Whether the exchange that is under way writes a mark.
+    under_way: Option<bool>,
+    /// The ticks of the first and the last of a run of failures.
+    failures: Option<(u64, u64)>,
+}
+
+impl ArchiveOutage {
+    pub fn is_out(&self) -> bool {
+        self.is_out
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+        match self.under_way {
+            Some(_) => self.is_out |= self.is_late(),
+            None => self.is_out &= self.ticks - self.since <= OUTAGE_LAPSES_TICKS,
+        }
+        self.failures.take_if(|(_, last)| self.ticks - *last > FORGET_FAILURE_TICKS);
+    }
+
+    pub fn begin_exchange(&mut self, writes: bool) {
+        (self.under_way, self.since) = (Some(writes), self.ticks);
+    }
+
+    pub fn end_exchange(&mut self, has_failed: bool) {
+        let has_written = self.under_way.take() == Some(true);
+        if has_failed {
+            let first = self.failures.map_or(self.ticks, |(first, _)| first);
+            self.failures = Some((first, self.ticks));
+            self.is_out |= self.ticks - first >= FAILING_TICKS;
+        } else {
+            // A full archive can still be read, and that must not keep its failures from adding up.
+            self.failures.take_if(|_| has_written);
+            self.is_out = self.is_late();
+        }
+        self.since = self.ticks;
+    }
+
+    fn is_late(&self) -> bool {
+        self.ticks - self.since > LATE_ROUND_TICKS
+    }
+}

@@ -1,0 +1,66 @@
+//! Exchanges of marks that can do without some stores, as those of a leader with every voter can.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tokio::time::Instant;
+use tollgate_archive::*;
+use tollgate_topology::{IdRange, Incarnation, Marks, NodeId};
+
+use crate::marks::{WRITER, marks};
+use crate::mirrors::{Sites, node_on};
+use crate::support::*;
+
+const OWN: (NodeId, Incarnation) = (WRITER, Incarnation(1));
+
+/// How many milliseconds it took, and whether every store took part.
+async fn exchange(node: &Mirrors, index: u64) -> (u128, bool) {
+    let began = Instant::now();
+    let (_, is_from_every_store) =
+        node.exchange_marks_promptly(OWN, &marks(index, index, 0), &[]).await.unwrap();
+    (began.elapsed().as_millis(), is_from_every_store)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slower_store_is_waited_for_and_one_that_hangs_only_once() {
+    let links = [(); 2].map(|()| Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())));
+    let stores = links.clone().map(|link| Store::new(link));
+    for store in &stores {
+        let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
+        Archive::create(store, manifest, &[IdRange::ALL]).await.unwrap();
+    }
+    let node = node_on(1, &stores).await;
+    let delay =
+        |store: usize, ms| links[store].config_mut(|it| it.wait_put_per_call = Duration::from_millis(ms));
+
+    // The first write also registers the node.
+    exchange(&node, 0).await;
+    delay(1, 200);
+    assert_eq!(exchange(&node, 1).await, (200, true));
+    delay(1, 20_000);
+    assert_eq!([exchange(&node, 2).await, exchange(&node, 3).await], [(350, false), (0, false)]);
+
+    delay(1, 0);
+    node.stores()[1].raise_marks(OWN, &Marks::default()).await.unwrap();
+    assert_eq!(exchange(&node, 4).await, (0, true));
+
+    // The store that was late is tried when the other hangs in turn.
+    delay(1, 20_000);
+    exchange(&node, 5).await;
+    delay(0, 20_000);
+    delay(1, 0);
+    assert_eq!([exchange(&node, 6).await, exchange(&node, 7).await], [(400, false), (0, false)]);
+}
+
+/// The later life of the machine has replaced the probes that its memory names.
+#[tokio::test]
+async fn a_reverted_machine_can_read_its_lost_marks_before_it_has_confirmed_a_store_again() {
+    let sites = Sites::new().await;
+    let (reverted, later) = (sites.node(1).await, sites.node(1).await);
+    exchange(&later, 5).await;
+    reverted.stores().iter().for_each(Mirror::distrust);
+    assert!(reverted.exchange_marks_promptly(OWN, &marks(5, 6, 0), &[]).await.is_err());
+    assert_eq!(reverted.readable_marks(&[WRITER]).await, marks(5, 5, 0));
+}

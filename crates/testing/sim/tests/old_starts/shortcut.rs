@@ -1,0 +1,233 @@
+//! The shortcut is open only while the archive is out, so any number of voters may forget while it works.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tollgate_known_bug::known_bug;
+
+use crate::LOST;
+use crate::cluster::*;
+
+const ALL: [Name; 3] = ["a", "b", "c"];
+const RIVALS: &str = "both histories are released";
+
+type Memories = [(Name, Snapshot); 3];
+
+fn memories(cluster: &mut Cluster) -> Memories {
+    ALL.map(|name| (name, cluster.at(name).past.clone()))
+}
+
+/// Returns how many milliseconds that took.
+fn release(cluster: &mut Cluster, word: &str) -> u32 {
+    cluster.at("a").take(Input::Write(SHARD, word.into()));
+    let mut steps = (1..=1_000).map(|step| {
+        cluster.run(0.006);
+        (5 * step, cluster.is_released(SHARD, word))
+    });
+    steps.find(|it| it.1).unwrap_or_else(|| panic!("{word} is not released")).0
+}
+
+/// Releases `apple` beside a working archive, and then reverts every machine.
+fn forget_apple(cluster: &mut Cluster, memories: Memories) {
+    (cluster.is_archive_down, cluster.with_hung_archive) = (false, Vec::new());
+    cluster.run(2.0);
+    release(cluster, "apple");
+    cluster.in_flight.clear();
+    cluster.processes.extend(memories.map(|(name, memory)| (name, Process::resume(memory))));
+}
+
+fn propose_rival(cluster: &mut Cluster, seconds: f32) {
+    cluster.at("a").take(Input::Write(SHARD, "avocado".into()));
+    cluster.run(seconds);
+}
+
+fn assert_no_rival(mut cluster: Cluster) {
+    cluster.run(5.0);
+    assert!(cluster.holds("a", SHARD, "avocado"), "the script needs a second history");
+    assert!(!cluster.is_released(SHARD, "avocado"), "{RIVALS}");
+}
+
+fn all_reverted() -> Cluster {
+    let mut cluster = Cluster::form(&ALL);
+    let memories = memories(&mut cluster);
+    forget_apple(&mut cluster, memories);
+    cluster
+}
+
+/// Every disk goes back to just before `apple`, as soon as it is released.
+fn forget_on_every_disk(mut cluster: Cluster) {
+    let names = Vec::from_iter(cluster.processes.keys().copied());
+    let backups = Vec::from_iter(names.into_iter().map(|name| (name, cluster.image(name))));
+    release(&mut cluster, "apple");
+    backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    (cluster.is_archive_down, cluster.is_one_store_down) = (false, false);
+    cluster.assert_no_leader_lacks(SHARD, "apple");
+}
+
+#[test]
+fn three_disks_that_go_back_by_a_moment_are_noticed() {
+    forget_on_every_disk(Cluster::form(&ALL));
+}
+
+#[test]
+fn the_only_disk_of_a_shard_that_goes_back_by_a_moment_is_noticed() {
+    forget_on_every_disk(Cluster::form_with(1, &["a"]));
+}
+
+#[test]
+fn the_store_that_works_has_the_mark_of_each_answer() {
+    let mut cluster = Cluster::form(&ALL);
+    cluster.is_one_store_down = true;
+    forget_on_every_disk(cluster);
+}
+
+#[test]
+fn machines_that_are_all_reverted_answer_no_stale_read() {
+    assert!(!all_reverted().reads("a"), "a has answered a read without `apple`");
+}
+
+#[test]
+fn one_failed_round_does_not_open_the_shortcut() {
+    let mut cluster = all_reverted();
+    cluster.is_archive_down = true;
+    propose_rival(&mut cluster, 0.1);
+    cluster.is_archive_down = false;
+    assert_no_rival(cluster);
+}
+
+#[test]
+fn a_round_that_a_pause_has_made_late_does_not_open_the_shortcut() {
+    let mut cluster = all_reverted();
+    cluster.with_hung_archive = ALL.into();
+    propose_rival(&mut cluster, 0.1);
+    cluster.processes.values_mut().for_each(|it| drop(it.take(Input::Wake(Duration::from_secs(60)))));
+    cluster.run(0.2);
+    cluster.with_hung_archive.clear();
+    assert_no_rival(cluster);
+}
+
+/// A reverted machine takes a directory for another store, until it has left a new probe there.
+#[test]
+fn marks_that_can_be_read_stop_a_leader_whose_rounds_fail() {
+    let mut cluster = all_reverted();
+    cluster.is_archive_down = true;
+    propose_rival(&mut cluster, 0.1);
+    let marks = cluster.archive[&node("a")].clone();
+    cluster.at("a").take(Input::NoticeMarks(marks));
+    assert_no_rival(cluster);
+}
+
+#[test]
+fn machines_that_are_reverted_to_an_outage_try_the_archive_afresh() {
+    for moment in 0..10 {
+        let mut cluster = Cluster::form(&ALL);
+        cluster.is_archive_down = true;
+        release(&mut cluster, "berry");
+        cluster.run(0.13 * moment as f32);
+        let memories = memories(&mut cluster);
+        forget_apple(&mut cluster, memories);
+        cluster.run(0.3);
+        if cluster.leader(SHARD).is_some() {
+            propose_rival(&mut cluster, 5.0);
+        }
+        assert!(!cluster.is_released(SHARD, "avocado"), "{RIVALS}");
+    }
+}
+
+#[test]
+fn only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark() {
+    let faults: [fn(&mut Cluster); 3] = [
+        |it| it.is_archive_down = true,
+        |it| it.is_archive_full = true,
+        |it| it.with_hung_archive = ALL.into(),
+    ];
+    for fault in faults {
+        let mut cluster = Cluster::form(&ALL);
+        fault(&mut cluster);
+        assert!((150..=650).contains(&release(&mut cluster, "first")));
+        assert!((0..200).all(|word| release(&mut cluster, &word.to_string()) <= 50));
+        assert!(cluster.reads("a"));
+        (cluster.is_archive_full, cluster.is_archive_down) = (false, false);
+        cluster.with_hung_archive.clear();
+        cluster.run(0.35);
+        forget_on_every_disk(cluster);
+    }
+}
+
+/// Writes, reads and cuts links at random. Meanwhile any of the machines go back to one moment, each with its disk alone or
+/// with its memory too, and every start is vouched for.
+fn storm(seed: u64) -> usize {
+    let (mut random, mut cluster) = (StdRng::seed_from_u64(seed), Cluster::form(&ALL));
+    let (mut images, mut longest) = (Vec::new(), BTreeSet::new());
+    for step in 0..40 {
+        match random.random_range(0..12) {
+            0..3 => cluster.links = None,
+            3 => cluster.link_only(&[*[("a", "b"), ("a", "c"), ("b", "c")].choose(&mut random).unwrap()]),
+            4..8 => {
+                let running = cluster.processes.iter();
+                images = running
+                    .map(|(&name, it)| (name, it.past.clone(), it.disk.drive.borrow().backup()))
+                    .collect();
+            }
+            8 if step > 5 => {
+                cluster.in_flight.clear();
+                for (name, memory, disk) in images.clone() {
+                    match random.random_range(0..7) {
+                        0 => {}
+                        1..4 => drop(cluster.processes.insert(name, Process::resume(memory))),
+                        _ => {
+                            cluster.start(name, disk);
+                            cluster.at(name).take(Input::Vouch);
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+        for (name, process) in cluster.processes.iter_mut().filter(|(_, it)| it.host.leads(SHARD)) {
+            process.take(Input::Write(SHARD, format!("{name} at {step}")));
+        }
+        cluster.run(*[0.01, 0.05, 0.1, 0.4, 1.5].choose(&mut random).unwrap());
+        cluster.extend_released(&mut longest, seed);
+    }
+    longest.len()
+}
+
+#[test]
+fn no_two_histories_are_released_beside_a_working_archive_however_many_voters_forget() {
+    let words: usize = (0..300).map(storm).sum();
+    assert!(words > 3_000, "the storms released only {words} words");
+}
+
+#[test]
+fn voters_that_forget_an_answer_of_an_outage_are_noticed() {
+    known_bug("outage-forgotten", LOST, || {
+        let mut cluster = Cluster::form(&ALL);
+        cluster.is_archive_down = true;
+        forget_on_every_disk(cluster);
+    });
+}
+
+#[test]
+fn machines_that_are_all_reverted_release_no_rival_in_an_outage() {
+    known_bug("outage-forgotten", RIVALS, || {
+        let mut cluster = all_reverted();
+        (cluster.is_archive_down, cluster.do_reads_fail) = (true, true);
+        propose_rival(&mut cluster, 0.1);
+        assert_no_rival(cluster);
+    });
+}
+
+#[test]
+fn machines_that_are_reverted_to_an_outage_release_no_rival_at_once() {
+    known_bug("reverted-into-an-outage", RIVALS, || {
+        let mut cluster = Cluster::form(&ALL);
+        cluster.is_archive_down = true;
+        release(&mut cluster, "berry");
+        let memories = memories(&mut cluster);
+        forget_apple(&mut cluster, memories);
+        propose_rival(&mut cluster, 0.1);
+        assert_no_rival(cluster);
+    });
+}
