@@ -2,7 +2,7 @@
 
 - **Decision:** A reader who wrote none of the documents checks them before a release, and each open bug is linked from [the promise that it breaks](../docs/guarantees.md#the-open-bugs-by-promise).
 - **Status:** Done once, from 0667ea43 on. It was a reading: no step of the runbook was run for it.
-- **Key figure:** 25 of the 37 bugs that were then open had no link from any page in `docs/`.
+- **Key figure:** 24 of the 36 bugs that were then open had no link from any page in `docs/`.
 - **What lost:** Leaving the README's list as the only way to find them.
 
 ## What was checked
