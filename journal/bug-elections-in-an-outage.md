@@ -33,10 +33,10 @@ These searches of the code's rule ended with no wrong answer. A restart may be a
 | faults | also searched with | most states |
 | --- | --- | --- |
 | A vouched twin, an old disk with a vouch, or a reverted leader or follower | Three terms, or a restart | 77 million |
-| Two old disks | Three terms | 106 million |
+| Two old disks | Three terms, or a restart | 169 million |
 | A twin beside an old disk, in three placements | Nothing more | 11 million |
 
-Without the round after a new start, which only refuses more, the first two rows were also searched with delays and lost elections, and with two stores. Two faults together with a restart had not finished after twenty minutes, and had found nothing.
+Without the round after a new start, which only refuses more, the first two rows were also searched with delays and lost elections, and with two stores. A twin beside an old disk, together with a restart, had not finished when we stopped the searches after 35 minutes, and had found nothing.
 The model has no snapshots, moves or splits.
 
 The independent checker's schedule of pauses, cuts and a kill in an outage now keeps every promise.
