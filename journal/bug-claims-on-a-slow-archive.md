@@ -1,7 +1,7 @@
 # Claims outlast 10 s when a voter is down and the archive is slow
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive` and `claims_end_when_a_node_dies_among_starved_ones` in the simulator, both expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` and `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` pass.
+- **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive`, `claims_end_when_a_node_dies_among_starved_ones` and `claims_end_when_a_majority_includes_one_very_slow_follower` in the simulator, all expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` and `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` pass.
   `a_dead_validators_claim_ends_quickly_beside_any_archive` is expected to fail too.
 - **Cost:** None.
 - **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 800 ms or more together, claims can last over 10 s and many payments are told `overloaded`. No answer is wrong.
@@ -33,7 +33,12 @@ The jump between 300 and 600 ms came from the 700 ms after which a claim that a 
 for up to two rounds. So from rounds of 350 ms on, each holder in turn was aborted. It now also renews the claims that it has asked for.
 
 With every voter up and rounds of 400 ms, the longest contest of 12 seeds fell from over 30 s to 4.4 s. With a voter dead, the longest claim is now 5.9 s at 600 ms, 10.4 s at 800 ms and 20.4 s at 2 s.
-Shards that keep every voter take the shortcut in those three cases. `claims_end_when_a_majority_includes_one_very_slow_follower` passes again, and is no longer marked. It has only eight seeds, so that shows little.
+Shards that keep every voter take the shortcut in those three cases.
+
+## Changed tests
+
+The tests among starved nodes and with one very slow follower now try up to 200 seeds, in place of the first 24 and 8, and stop at the first that shows the bug. The second passed its eight seeds just after this fix,
+and failed seed 5 with 10.8 s after an unrelated change.
 
 ## A fix to try
 

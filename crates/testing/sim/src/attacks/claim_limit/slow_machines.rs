@@ -160,13 +160,15 @@ fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -
 
 #[test]
 fn claims_end_when_a_majority_includes_one_very_slow_follower() {
-    expect_within_limit(Case::SlowSurvivor(1500), 8, "a claim", |it| it.longest_claim);
+    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowSurvivor(1500), MANY, "a claim", |it| it.longest_claim)
+    });
 }
 
 #[test]
 fn claims_end_when_a_node_dies_among_starved_ones() {
     known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
-        expect_within_limit(Case::Starved(800), 24, "a claim", |it| it.longest_claim)
+        expect_within_limit(Case::Starved(800), MANY, "a claim", |it| it.longest_claim)
     });
 }
 
