@@ -3,7 +3,8 @@
 - **Outcome:** Fixed.
 - **Test:** `two_voters_that_forget_an_answer_which_took_the_shortcut_are_noticed`, `a_shard_whose_machines_are_all_reverted_releases_no_rival_of_a_marked_entry`, the tests of `old_starts/shortcut.rs` and of the archive's `prompt_marks.rs`,
   the model's `marks_first.rs`, and the planted bug `shortcut-without-outage`.
-- **Cost:** Every answer [waits for a round in the archive](bug-answers-wait-for-the-archive.md), reads included. The first answers of an outage wait up to half a second. No format has changed.
+- **Cost:** Every answer [waits for a round in the archive](bug-answers-wait-for-the-archive.md), reads included. The first answers of an outage wait up to half a second. An idle shard makes one round every 5 s, for the entry that logs the time,
+  since `expired` and the feed's watermark rest on it. No format has changed.
 
 This fixes every answer that is given while a store works. What is answered [while the archive is out](bug-outage-forgotten.md) can still be forgotten.
 
@@ -36,6 +37,11 @@ where it used to go on. A round now reads that folder only until a round has cov
 
 In the model, we tried asking for a partner that has itself rejoined, and recording each start in the archive. Both failed. What the restarted voters and the archive see is the same as after a power cut just before the payment.
 Without any shortcut the model finds no wrong answer, but no payment would go on in an outage.
+
+## What was checked
+
+The independent checker took every node back by under a second, beside a working archive. On an early form of the fix the shards refused, and no answer was wrong.
+The model's ignored test `marks_first_holds_in_wider_searches` has not been run.
 
 ## Changed tests
 
