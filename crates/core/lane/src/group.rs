@@ -40,6 +40,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.begin_era())
     }
 
+    fn doubts_split(&self) -> bool {
+        either!(self, machine => machine.doubts_split())
+    }
+
     fn is_made_again(&self) -> bool {
         either!(self, machine => machine.is_made_again())
     }

@@ -18,6 +18,7 @@ const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
 const FENCE: u64 = 13;
+const NOTE_RELEASED: u64 = 14;
 const REPLAY_ACCEPT: u64 = 20;
 const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
@@ -25,6 +26,7 @@ const REPLAY_SPEND: u64 = 23;
 const REPLAY_END: u64 = 24;
 const REPLAY_RESUME: u64 = 25;
 const REPLAY_READ_ON: u64 = 26;
+const REPLAY_UNDO: u64 = 27;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -83,6 +85,10 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(ADVANCE_TIME);
                 to.number(time.0);
             }
+            Write::NoteReleased(watermark) => {
+                to.number(NOTE_RELEASED);
+                to.number(watermark.0);
+            }
             Write::Replay(step) => step.pack(&mut to),
         }
     }
@@ -120,12 +126,18 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
+        NOTE_RELEASED => Write::NoteReleased(Timestamp(from.number())),
         CUT_SPOOL => Write::CutSpool(SpoolCut {
             end: SpoolPlace { position: from.number(), serial: from.number() },
             watermark: from.number(),
         }),
         TRIM_SPOOL => Write::TrimSpool(unpack_cursor(from)),
         REPLAY_ACCEPT => Write::Replay(ReplayStep::Accept {
+            payment: from.payment(),
+            serial: from.number(),
+            timestamp: Timestamp(from.number()),
+        }),
+        REPLAY_UNDO => Write::Replay(ReplayStep::Undo {
             payment: from.payment(),
             serial: from.number(),
             timestamp: Timestamp(from.number()),
@@ -178,6 +190,11 @@ impl ReplayStep {
         let numbers: &[u64] = match self {
             Self::Accept { payment, serial, timestamp } => {
                 to.number(REPLAY_ACCEPT);
+                to.payment(payment);
+                &[*serial, timestamp.0]
+            }
+            Self::Undo { payment, serial, timestamp } => {
+                to.number(REPLAY_UNDO);
                 to.payment(payment);
                 &[*serial, timestamp.0]
             }
@@ -259,7 +276,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..16, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..18, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -295,6 +312,12 @@ mod tests {
                     };
                     Write::Replay(ReplayStep::ReadOnFrom(claimed.iter().map(stream).collect()))
                 }
+                15 => Write::NoteReleased(Timestamp(time_us)),
+                16 => Write::Replay(ReplayStep::Undo {
+                    payment,
+                    serial: validator,
+                    timestamp: Timestamp(time_us),
+                }),
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

@@ -55,7 +55,12 @@ impl Default for Held {
     /// Nothing counts as released until the replica has said how far it is.
     fn default() -> Self {
         Self {
-            progress: Release { applied: u64::MAX, released: 0, is_stalled: false },
+            progress: Release {
+                applied: u64::MAX,
+                released: 0,
+                is_stalled: false,
+                is_old_tail_contested: true,
+            },
             now: Now::ZERO,
             milestones: VecDeque::new(),
             released: None,
@@ -93,6 +98,17 @@ impl Held {
 
     pub fn is_all_released(&self) -> bool {
         self.progress.applied <= self.progress.released
+    }
+
+    /// See [`Release::is_old_tail_contested`]. `None` until that is settled.
+    pub fn is_old_tail_contested(&self) -> Option<bool> {
+        self.is_all_released().then_some(self.progress.is_old_tail_contested)
+    }
+
+    /// Forgets how far the state had come, since a replay may undo some of that.
+    pub fn forget_milestones(&mut self) {
+        self.released = None;
+        self.milestones.clear();
     }
 
     pub fn is_stalled(&self) -> bool {

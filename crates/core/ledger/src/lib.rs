@@ -23,7 +23,7 @@ mod tuning;
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
-pub use replay::{ReplayOutcome, ReplayRead, ReplayTask, StreamRead, spent_from_elsewhere};
+pub use replay::{Keep, ReplayOutcome, ReplayRead, ReplayTask, StreamRead, spent_from_elsewhere};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{

@@ -47,6 +47,8 @@ pub enum Write {
     TrimSpool(StreamCursor),
     /// Made by the leader itself: the ledger time is now at least this.
     AdvanceTime(Timestamp),
+    /// Made by the leader itself: an entry with this watermark is released, so no history that goes on lacks the payments up to it.
+    NoteReleased(Timestamp),
     /// Made by the leader itself: the archive lists the accepted IDs that expire below this, so the history can drop
     /// them.
     RaiseHorizon(Expiry),
@@ -120,6 +122,7 @@ impl Write {
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::AdvanceTime(_)
+            | Self::NoteReleased(_)
             | Self::Replay(_)
             | Self::CutSpool(_)
             | Self::TrimSpool(_) => None,
@@ -138,9 +141,10 @@ impl Write {
     #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Commit { payment, .. } | Self::Replay(crate::ReplayStep::Accept { payment, .. }) => {
-                64 + payment.submission().len()
-            }
+            Self::Commit { payment, .. }
+            | Self::Replay(
+                crate::ReplayStep::Accept { payment, .. } | crate::ReplayStep::Undo { payment, .. },
+            ) => 64 + payment.submission().len(),
             Self::Replay(crate::ReplayStep::ReadOnFrom(streams)) => 64 * streams.len(),
             Self::Claim { .. } | Self::Replay(_) => 128,
             _ => 48,

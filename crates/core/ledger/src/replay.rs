@@ -4,7 +4,9 @@
 //! read them back. Each shard does that by itself, in two passes:
 //!
 //! 1. **Its own stream,** a segment at a time. The payments and splits enter the spool just as they are archived, and are
-//!    trimmed, so the stream goes on where it ended. Records that the spool already has must agree with the segment.
+//!    trimmed, so the stream goes on where it ended. Where the spool has other records than the segment, it is undone from its
+//!    end. Payments that it has beyond the stream stay if the log says that they were released, or if no other history can have
+//!    replaced them. The rest are undone too: their claims may have been released, and their coins spent by others.
 //! 2. **Every stream,** for the payments that spent its coins from another home. Those whose claims it still has are
 //!    settled in the usual way.
 //!
@@ -26,7 +28,7 @@ use tollgate_payment::{Input, Payment};
 use tollgate_topology::timeouts::MOST_CLOCK_DOUBT;
 use tollgate_topology::{IdRange, Now, Timestamp};
 
-use crate::{ReplayStep, ShardState, SpoolStart, Upload, Write};
+use crate::{ReplayStep, ShardState, SpoolSlice, SpoolStart, Upload, Write};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking again for a fence that was refused, or for a segment that its shard has yet to upload.
@@ -35,6 +37,9 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 const FENCE_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A group ignores an order while it is changing, so a split is ordered again this often.
 const ORDER_EVERY: Duration = Duration::from_millis(100);
+
+/// So many of the spool's last records are undone at a time.
+const UNDONE_AT_ONCE: u64 = 1024;
 
 pub enum ReplayTask {
     /// The Raft group must split at this prefix.
@@ -50,9 +55,19 @@ pub enum ReplayTask {
 pub enum ReplayRead {
     /// Read the segment at the front of this spool, and [compare](ReplayOutcome::of_segment) the two.
     Own(Upload),
+    /// Decode the end of the spool, and [undo](ReplayOutcome::of_spool_end) what is not to be kept.
+    SpoolEnd(SpoolSlice, Keep),
     /// Find the [coins of `range`](spent_from_elsewhere) that payments later than `since` have spent. A stream stays
     /// `unread` until it is read to its end, and at least to its fence. `None` asks for the archive's roots.
     Spends { range: IdRange, since: Timestamp, unread: Option<Vec<StreamRead>> },
+}
+
+/// Which payments of the spool stay.
+#[derive(Debug, Clone, Copy)]
+pub enum Keep {
+    /// Those before the position at which the archive has another record.
+    Before(u64),
+    Until(Timestamp),
 }
 
 /// How far a stream has been read.
@@ -75,6 +90,10 @@ impl StreamRead {
 pub enum ReplayOutcome {
     /// What brings the shard to the end of the next segment.
     Writes(Vec<Write>),
+    /// The next segment has another record at this position than the spool.
+    Contradicts(u64),
+    /// Nothing more is to be undone.
+    Kept,
     /// There is no next segment. This is the stream's watermark while idle, or zero.
     StreamEnded(Timestamp),
     /// Some of the spent coins, and where the reading must go on.
@@ -84,10 +103,10 @@ pub enum ReplayOutcome {
 }
 
 impl ReplayOutcome {
-    /// `None` if the segment contradicts the records that are `spooled` from its start on.
-    pub fn of_segment(segment: &Segment, spooled: &[Record]) -> Option<Self> {
-        if segment.records().zip(spooled).any(|(stored, ours)| stored != *ours) {
-            return None;
+    /// Compares the segment with the records that are `spooled` from its start on.
+    pub fn of_segment(segment: &Segment, spooled: &[Record]) -> Self {
+        if let Some(agreeing) = segment.records().zip(spooled).position(|(stored, ours)| stored != *ours) {
+            return Self::Contradicts(segment.header.start.position + agreeing as u64);
         }
         let step = |record| match record {
             Record::Payment(Accepted { serial, timestamp, signed, .. }) => {
@@ -102,7 +121,25 @@ impl ReplayOutcome {
             writes.push(Write::Replay(ReplayStep::RaiseWatermark(Timestamp(segment.header.watermark))));
             writes.push(Write::TrimSpool(segment.header.end));
         }
-        Some(Self::Writes(writes))
+        Self::Writes(writes)
+    }
+
+    /// `last` are the records before the position `end`. `None` if a split is in the way, since that cannot be undone.
+    pub fn of_spool_end(last: Vec<Record>, end: u64, keep: Keep) -> Option<Self> {
+        let (mut writes, mut is_behind_split) = (Vec::new(), false);
+        for (record, position) in last.into_iter().rev().zip((0..end).rev()) {
+            match (record, keep) {
+                (_, Keep::Before(first)) if position < first => break,
+                (Record::Payment(it), Keep::Until(time)) if it.timestamp <= time.0 => break,
+                (Record::Split(_), Keep::Until(_)) => is_behind_split = true,
+                (Record::Payment(Accepted { serial, timestamp, signed, .. }), _) if !is_behind_split => {
+                    let (payment, timestamp) = (Payment::of_valid_bytes(signed), Timestamp(timestamp));
+                    writes.push(Write::Replay(ReplayStep::Undo { payment, serial, timestamp }));
+                }
+                _ => return None,
+            }
+        }
+        Some(if writes.is_empty() { Self::Kept } else { Self::Writes(writes) })
     }
 }
 
@@ -116,6 +153,12 @@ pub fn spent_from_elsewhere(segment: &Segment, range: IdRange, since: Timestamp)
     spent
 }
 
+fn end_of_spool<H: History>(state: &ShardState<H>) -> SpoolSlice {
+    let (front, end) = (state.spool().front().place().position, state.spool().end().position);
+    let from = SpoolStart::Position(front.max(end.saturating_sub(UNDONE_AT_ONCE)));
+    state.read_spool(from, u64::MAX).expect("that is in the spool")
+}
+
 /// It lasts for one leadership.
 #[derive(Default)]
 pub(crate) struct Replayer {
@@ -123,6 +166,10 @@ pub(crate) struct Replayer {
     asked: Option<Now>,
     pause_until: Now,
     has_read_own_stream: bool,
+    /// Where the archive contradicts the spool, until that is undone.
+    contradicted_at: Option<u64>,
+    /// Whether all that the spool has beyond its stream is to stay.
+    has_checked_spool: bool,
     /// The fences that this leader has asked for, by shard.
     fences: BTreeMap<u32, Fence>,
     /// The time that a majority of the voters' clocks have reached, or zero.
@@ -138,7 +185,13 @@ enum Fence {
 
 impl Replayer {
     /// Call it only when every write that it has given is applied. That bounds what a replay keeps in memory.
-    pub fn poll<H: History>(&mut self, now: Now, state: &ShardState<H>) -> Option<ReplayTask> {
+    /// `is_contested` is [of the old tail](tollgate_multiraft::Release::is_old_tail_contested).
+    pub fn poll<H: History>(
+        &mut self,
+        now: Now,
+        state: &ShardState<H>,
+        is_contested: Option<bool>,
+    ) -> Option<ReplayTask> {
         let unread = state.unread_streams();
         let is_due = |stream: &&StreamRead| match self.fences.get(&stream.cursor.shard()) {
             None => stream.fenced_at.is_none(),
@@ -160,8 +213,15 @@ impl Replayer {
                 return None;
             }
             ReplayRead::Spends { range: state.range(), since: progress.since, unread }
+        } else if let Some(position) = self.contradicted_at {
+            ReplayRead::SpoolEnd(end_of_spool(state), Keep::Before(position))
         } else if self.has_read_own_stream {
-            return None;
+            self.has_checked_spool |=
+                state.spool().stats().records == 0 || !(is_contested? || progress.is_begun_again);
+            if self.has_checked_spool {
+                return None;
+            }
+            ReplayRead::SpoolEnd(end_of_spool(state), Keep::Until(state.released_watermark()))
         } else {
             let from = state.spool().front();
             // That reaches the end of any segment, or else of the spool.
@@ -199,6 +259,14 @@ impl Replayer {
         }
         match outcome {
             ReplayOutcome::Writes(writes) => writes,
+            ReplayOutcome::Contradicts(position) => {
+                self.contradicted_at = Some(position);
+                Vec::new()
+            }
+            ReplayOutcome::Kept => {
+                self.has_checked_spool = self.contradicted_at.take().is_none();
+                Vec::new()
+            }
             ReplayOutcome::StreamEnded(watermark) => {
                 self.has_read_own_stream = true;
                 vec![Write::Replay(ReplayStep::RaiseWatermark(watermark))]
@@ -239,6 +307,6 @@ impl Replayer {
             watermark => self.clock.clamp(watermark, watermark + MOST_CLOCK_DOUBT),
         };
         let may_resume = state.is_replaying_own_stream() && self.clock > Timestamp::ZERO;
-        (self.has_read_own_stream && may_resume).then_some(Write::Replay(ReplayStep::Resume(time)))
+        (self.has_checked_spool && may_resume).then_some(Write::Replay(ReplayStep::Resume(time)))
     }
 }

@@ -8,7 +8,7 @@ use tollgate_multiraft::{Release, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
-use tollgate_topology::{ClientId, IdRange, Now};
+use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
 use crate::Divergence;
 use crate::held::{Held, Milestone};
@@ -190,6 +190,9 @@ impl<H: History> Shard<H> {
         self.replayer.clock = clocks.earliest;
         if let Some(proposer) = self.proposer.as_mut().filter(|_| !self.state.is_replaying_own_stream()) {
             let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
+            if let Some(released) = self.held.released {
+                proposer.timekeeper.note_released(now, released.watermark, released.spool_end.serial);
+            }
             proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
         }
     }
@@ -290,7 +293,7 @@ impl<H: History> Shard<H> {
             .end_of_pass(&self.state)
             .into_iter()
             .for_each(|end| proposer.write(now, &self.state, end));
-        self.replayer.poll(now, &self.state)
+        self.replayer.poll(now, &self.state, self.held.is_old_tail_contested())
     }
 
     pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
@@ -446,7 +449,12 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn begin_era(&mut self) {
         self.state.begin_replay();
+        self.held.forget_milestones();
         self.uploader.diverged_at = None;
+    }
+
+    fn doubts_split(&self) -> bool {
+        self.state.doubts_split()
     }
 
     fn is_made_again(&self) -> bool {
@@ -483,11 +491,12 @@ impl<H: History> StateMachine for Shard<H> {
     }
 
     fn release(&mut self, now: Now, progress: Release) {
-        let milestone = Milestone {
-            spool_end: self.state.spool().end(),
-            watermark: self.state.watermark(),
-            first_open_expiry: self.state.first_open_expiry(),
+        // A replay may undo all that is in the spool, and put earlier payments in its place.
+        let (spool_end, watermark) = match self.state.is_replaying_own_stream() {
+            true => (self.state.spool().front().place(), Timestamp::ZERO),
+            false => (self.state.spool().end(), self.state.watermark()),
         };
+        let milestone = Milestone { spool_end, watermark, first_open_expiry: self.state.first_open_expiry() };
         self.held.advance(now, progress, milestone);
     }
 

@@ -15,6 +15,8 @@ mod spool;
 mod support;
 #[path = "shard/time.rs"]
 mod time;
+#[path = "shard/undo.rs"]
+mod undo;
 #[path = "shard/work.rs"]
 mod work;
 

@@ -10,6 +10,7 @@
 //! range, or by the horizon.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_payment::{Expiry, PaymentId};
 use tollgate_probe::{Bug, planted};
 
@@ -19,6 +20,14 @@ use crate::disk::HistoryRecord;
 /// means nothing on another node. The two sides of a split share theirs, since their ranges are apart.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Author(pub u64);
+
+impl Author {
+    /// The author under which a state goes on once it has [taken back](Authors::forget_after) some rows. It is as far from
+    /// every other as those of two starts are.
+    pub fn successor(self) -> Self {
+        Self(StdRng::seed_from_u64(self.0).random())
+    }
+}
 
 /// The rows that are part of one state. It lists one author for each start or snapshot whose rows are not all below the horizon.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,6 +58,11 @@ impl Authors {
     /// Leaves out the authors whose rows all expire below `horizon`.
     pub fn forget_below(&mut self, horizon: Expiry) {
         self.0.retain(|it| it.latest_expiry >= horizon);
+    }
+
+    /// Leaves out the rows beyond this serial. None of the authors may add another.
+    pub fn forget_after(&mut self, serial: u64) {
+        self.0.iter_mut().for_each(|it| it.last_serial = it.last_serial.min(serial));
     }
 
     /// The same rows, once they have all been copied under one author.

@@ -71,10 +71,7 @@ impl<D> RaftLog<D> {
     pub fn append(&mut self, entries: &[Entry]) {
         for entry in entries {
             assert!(self.base.index < entry.index && entry.index <= self.last_index + 1, "a gap in the log");
-            while let Some(replaced) = self.cache.pop_back_if(|last| last.index >= entry.index) {
-                self.cache_bytes -= replaced.data.len();
-            }
-            while self.terms.pop_if(|first| first.index >= entry.index).is_some() {}
+            self.drop_from(entry.index);
             if self.terms.last().unwrap_or(&self.base).term != entry.term {
                 self.terms.push(Position { term: entry.term, index: entry.index });
             }
@@ -82,6 +79,15 @@ impl<D> RaftLog<D> {
             self.cache.push_back(entry.clone());
             self.last_index = entry.index;
         }
+    }
+
+    /// The disk keeps the entries until others replace them.
+    pub fn drop_from(&mut self, index: u64) {
+        while let Some(dropped) = self.cache.pop_back_if(|last| last.index >= index) {
+            self.cache_bytes -= dropped.data.len();
+        }
+        while self.terms.pop_if(|first| first.index >= index).is_some() {}
+        self.last_index = index - 1;
     }
 
     /// Frees entries that are on disk and applied (up to `settled`), but keeps up to `max_bytes` of those

@@ -16,6 +16,9 @@ pub struct Release {
     pub released: u64,
     /// This replica leads, and can release nothing more until a voter or the archive is back.
     pub is_stalled: bool,
+    /// This replica leads, and cannot rule out that a lost history had replaced the entries at the end of the last era. It is
+    /// settled once an entry of its term is released.
+    pub is_old_tail_contested: bool,
 }
 
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
@@ -32,6 +35,11 @@ pub trait StateMachine: Sized {
     /// The entry that is applied next is the first of an [era](tollgate_topology::era): the group may have forgotten
     /// entries that it had committed.
     fn begin_era(&mut self) {}
+
+    /// Whether its last split is from before an era, and may not be part of the history that goes on. The new shard waits meanwhile.
+    fn doubts_split(&self) -> bool {
+        false
+    }
 
     /// Whether the split that made this machine repeated one that its source had forgotten. The group that the first one made
     /// may still exist.

@@ -325,6 +325,21 @@ impl<D: Disk> RaftNode<D> {
         self.0.raft.raft_log.maybe_commit(committed.index, committed.term)
     }
 
+    /// Drops the entries from `index` on, unless one is known to be committed or has yet to be handed to the disk. Returns whether
+    /// it did.
+    ///
+    /// They may be committed all the same, so this is safe only once an operator has accepted their loss, and before this replica has
+    /// taken part in a later term.
+    pub fn drop_uncommitted_from(&mut self, index: u64) -> bool {
+        let log = &mut self.0.raft.raft_log;
+        let may_drop = index > log.committed && log.unstable.entries.is_empty();
+        if may_drop {
+            log.store.drop_from(index);
+            (log.unstable.offset, log.persisted) = (index, log.persisted.min(index - 1));
+        }
+        may_drop
+    }
+
     /// Forgets what `node` has acknowledged, and drops the messages that are queued for it.
     ///
     /// Safe because a new leader also starts with no knowledge of its followers' logs, the commit index never falls,

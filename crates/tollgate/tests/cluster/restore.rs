@@ -49,7 +49,7 @@ impl TestCluster {
         self.start_and_accept_loss().await;
     }
 
-    fn reader(&self, cursor: FeedCursor) -> FeedReader {
+    pub fn reader(&self, cursor: FeedCursor) -> FeedReader {
         FeedReader::new(self.endpoints.clone(), cursor, OwnerFilter::default()).unwrap()
     }
 

@@ -34,7 +34,7 @@ impl TestCluster {
         self.accept_loss(&self.local.node(number).endpoint()).await;
     }
 
-    fn spend_at(&self, home: &ShardStatus, coin: Input) -> SignedPayment {
+    pub fn spend_at(&self, home: &ShardStatus, coin: Input) -> SignedPayment {
         self.sign(&with_home(home, self.draft(&[coin])))
     }
 }

@@ -27,7 +27,7 @@ use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
+use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
 use self::backlog::Backlog;
 use self::capacity::Capacity;
@@ -40,8 +40,8 @@ use self::offered::Offerer;
 use self::pace::LogPace;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
-use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
+use self::timekeeper::{EntryTime, Timekeeper};
 use self::turn::ScreeningProgress;
 use crate::state::WriteTags;
 use crate::table::Table;
@@ -134,7 +134,7 @@ pub(crate) struct Proposer {
     /// Writes in log order: those in entries, then those that wait for one.
     queue: VecDeque<PendingWrite>,
     /// For each unapplied entry, the time that it begins with and how many queued writes it holds.
-    entries: VecDeque<(Option<Timestamp>, usize)>,
+    entries: VecDeque<(Option<EntryTime>, usize)>,
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
@@ -484,10 +484,11 @@ impl Proposer {
         }
         let count = writes.len();
         self.proposed += count;
-        let time = self.timekeeper.take_time();
+        let time = self.timekeeper.take_time(count > 0);
         self.entries.push_back((time, count));
-        let entry = entry::encode(time.map(Write::AdvanceTime).iter().chain(writes), bytes);
-        entry::assert_decodable(&entry, usize::from(time.is_some()) + count);
+        let first = time.map(EntryTime::writes).unwrap_or_default();
+        let entry = entry::encode(first.iter().flatten().chain(writes), bytes);
+        entry::assert_decodable(&entry, first.iter().flatten().count() + count);
         (entry, count)
     }
 
@@ -505,7 +506,7 @@ impl Proposer {
         self.proposed -= count;
         self.pace.note_applied();
         if let Some(time) = time {
-            state.apply(&Write::AdvanceTime(time));
+            time.writes().iter().flatten().for_each(|write| _ = state.apply(write));
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
                 self.take_read(state, caller, read);
             }

@@ -6,7 +6,8 @@
 //!
 //! Invariants:
 //! 1. The pages are consecutive, and hold every record from the last trim on.
-//! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica.
+//! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica. If payments are
+//!    [taken back](Spool::pop_payment), a full page keeps its contents, and only its summary ends earlier.
 //! 3. The spool is trimmed only to the end of a segment that the archive holds.
 //! 4. While the front stays where it is, at most one [cut](SpoolCut) is made, so every upload from there is the same.
 
@@ -249,6 +250,23 @@ impl Spool {
         }
     }
 
+    /// Takes back the last record, which is this payment and lies beyond the front.
+    pub(crate) fn pop_payment(&mut self, payment: &Payment) {
+        let end = SpoolPlace { position: self.end().position - 1, serial: self.end().serial - 1 };
+        if self.open.summary.start.position < end.position {
+            self.open.pop_payment(payment.submission());
+            self.open.summary.shorten_to(end);
+        } else {
+            self.open = OpenPage::empty_at(end);
+        }
+        let longer = self.pages.iter_mut().rev().take_while(|page| page.end.position > end.position);
+        longer.for_each(|page| page.shorten_to(end));
+        self.cut.take_if(|cut| cut.end.position > end.position);
+        if end == self.front.place() {
+            self.drop_pages_before(end.position);
+        }
+    }
+
     pub(crate) fn push_split(&mut self, split: Split) {
         self.open.push_split(split);
     }
@@ -279,7 +297,11 @@ impl Spool {
         }
         self.front = SpoolFront::Trimmed(to);
         self.cut.take_if(|cut| cut.end.position <= to.position);
-        while let Some(&page) = self.pages.front().filter(|page| page.end.position <= to.position) {
+        self.drop_pages_before(to.position);
+    }
+
+    fn drop_pages_before(&mut self, position: u64) {
+        while let Some(&page) = self.pages.front().filter(|page| page.end.position <= position) {
             if self.written_pages() > 0 {
                 self.obsolete_bytes += page.size_bytes;
             } else {
@@ -289,10 +311,10 @@ impl Spool {
             self.pages.pop_front();
             (self.first_page, self.full_bytes) = (self.first_page + 1, self.full_bytes - page.size_bytes);
         }
-        if to.position == self.end().position {
+        if position == self.end().position {
             self.open = OpenPage::empty_at(self.end());
         }
-        self.open.note_trim(to.position);
+        self.open.note_trim(position);
     }
 
     /// The numbers of the full pages.

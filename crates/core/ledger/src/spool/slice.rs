@@ -62,16 +62,16 @@ impl SpoolSlice {
     pub fn records(&self) -> Option<Vec<Record>> {
         let mut records = Vec::new();
         for (number, page) in self.pages.iter().enumerate() {
+            let end = self.pages.get(number + 1).map_or(self.end, |next| next.start);
             let mut place = page.start;
             for (record, after) in page::records(page.bytes.as_ref()?, page.start) {
-                // The last page may have grown since its end was chosen.
-                if after.position > self.end.position {
+                // The last page may have grown since its end was chosen, and any may hold payments that were taken back.
+                if after.position > end.position {
                     break;
                 }
                 records.extend(self.from.is_before(after).then_some(record));
                 place = after;
             }
-            let end = self.pages.get(number + 1).map_or(self.end, |next| next.start);
             assert_eq!(place, end, "page {} is not the one that the spool wrote", page.number);
         }
         Some(records)

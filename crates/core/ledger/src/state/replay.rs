@@ -19,12 +19,14 @@ use crate::StreamRead;
 /// A replay that is under way. The new shard of a split inherits it.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReplayProgress {
-    /// The watermark before the replay. A payment whose claim this shard has forgotten has a later timestamp.
+    /// The last watermark before the replay that is known to be released. A payment whose claim this shard has forgotten has a later timestamp.
     pub since: Timestamp,
     /// The stream's next record, if that is a split. Only the Raft group can carry it out.
     pub split: Option<Split>,
     /// Set once its own stream is replayed. The shard then keeps time and uploads again.
     pub has_resumed: bool,
+    /// An era began before the last one's replay had resumed, so the marks no longer show what was lost then.
+    pub is_begun_again: bool,
 }
 
 /// Where a shard's stream went on after its last replay.
@@ -46,6 +48,8 @@ impl Resumption {
 pub enum ReplayStep {
     /// The next payment of the shard's own stream.
     Accept { payment: Payment, serial: u64, timestamp: Timestamp },
+    /// The last payment of the spool is not part of the history that goes on.
+    Undo { payment: Payment, serial: u64, timestamp: Timestamp },
     /// The next record of the shard's own stream is this split.
     ExpectSplit(Split),
     /// The archive has promised this watermark for the records so far.
@@ -63,9 +67,10 @@ pub enum ReplayStep {
 
 impl<H> ShardState<H> {
     pub fn begin_replay(&mut self) {
-        let since = self.watermark();
-        let first = ReplayProgress { since, split: None, has_resumed: false };
-        self.totals.replay.get_or_insert(first).has_resumed = false;
+        let (since, is_begun_again) = (self.released_watermark(), self.is_replaying_own_stream());
+        let first = ReplayProgress { since, split: None, has_resumed: false, is_begun_again };
+        let progress = self.totals.replay.get_or_insert(first);
+        (progress.has_resumed, progress.is_begun_again) = (false, is_begun_again);
         self.unread = None;
     }
 
@@ -114,6 +119,7 @@ impl<H: History> ShardState<H> {
                     self.record_accepted(payment, timestamp);
                 }
             }
+            ReplayStep::Undo { ref payment, serial, timestamp } => self.undo(payment, serial, timestamp),
             ReplayStep::ExpectSplit(split) => {
                 if self.range.split(split.at).is_some() {
                     progress.split = Some(split);

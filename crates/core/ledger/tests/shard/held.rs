@@ -51,7 +51,10 @@ fn a_deposed_leader_sends_those_who_wait_to_the_next() {
 fn a_stalled_leader_refuses_all_but_the_statuses_of_released_payments() {
     let mut leader = holding();
     assert_eq!(leader.call(commit(&mint(2), 2)), None);
-    leader.shard.release(Duration::ZERO, Release { applied: 2, released: 1, is_stalled: true });
+    leader.shard.release(
+        Duration::ZERO,
+        Release { applied: 2, released: 1, is_stalled: true, is_old_tail_contested: false },
+    );
     let refused = Some(ShardReply::Busy(RetryReason::ArchiveUnavailable));
     assert_eq!(leader.call(commit(&mint(3), 3)), refused);
     assert_eq!(leader.call(Op::Read(Read::Status(mint(2).id()))), refused);

@@ -18,31 +18,35 @@ use crate::support::*;
 const NOW: Duration = Duration::ZERO;
 const CLOCK_S: u64 = 100;
 
-fn records(leader: &TestLeader) -> Vec<Record> {
+pub fn records(leader: &TestLeader) -> Vec<Record> {
     let from = SpoolStart::Position(leader.shard.state().spool().front().place().position);
     leader.shard.state().read_spool(from, u64::MAX).unwrap().records().unwrap()
 }
 
-fn first_segment(records: &[Record]) -> Segment {
+pub fn first_segment(records: &[Record]) -> Segment {
     Segment::cut(StreamCursor::origin(LedgerId([1; 16]), 0, IdRange::ALL, 0), records, 0).unwrap()
 }
 
-fn later(payment: &Payment, serial: u64) -> Record {
+pub fn later(payment: &Payment, serial: u64) -> Record {
     let signed = payment.submission().clone();
     Record::Payment(Accepted { id: payment.id(), serial, timestamp: 1_000 + serial, signed })
 }
 
 /// Does what the lane and the node would, for one turn. Other shards' payments have spent the coins `spent`.
-fn step(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
+pub fn step(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
     leader.read_clocks(CLOCK_S);
     match leader.shard.poll_replay(NOW) {
         Some(ReplayTask::Split(at)) => _ = leader.shard.split(at),
         Some(ReplayTask::Read(asked, read)) => {
             let outcome = match (read, segment) {
                 (ReplayRead::Own(spool), Some(segment)) if spool.from.place().position == 0 => {
-                    ReplayOutcome::of_segment(segment, &spool.slice.records().unwrap()).unwrap()
+                    ReplayOutcome::of_segment(segment, &spool.slice.records().unwrap())
                 }
                 (ReplayRead::Own(_), _) => ReplayOutcome::StreamEnded(Timestamp::ZERO),
+                (ReplayRead::SpoolEnd(slice, keep), _) => {
+                    ReplayOutcome::of_spool_end(slice.records().unwrap(), slice.end.position, keep)
+                        .unwrap_or(ReplayOutcome::Failed)
+                }
                 (ReplayRead::Spends { .. }, _) => {
                     ReplayOutcome::Spends { spent: spent.to_vec(), unread: Vec::new() }
                 }
@@ -55,13 +59,13 @@ fn step(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
     leader.round();
 }
 
-fn replay(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
+pub fn replay(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input]) {
     (0..20).for_each(|_| step(leader, segment, spent));
     assert!(!leader.shard.has_diverged(), "the replay has not ended");
 }
 
 /// A restart from a checkpoint, after which the replica leads again.
-fn restart(leader: &mut TestLeader) {
+pub fn restart(leader: &mut TestLeader) {
     let range = leader.shard.state().range();
     let mut shard = Shard::new(range, TAG_KEY, leader.history.clone(), LedgerTuning::default());
     shard.open_history(leader.shard.authors(), Author(leader.log.len() as u64));
@@ -70,11 +74,11 @@ fn restart(leader: &mut TestLeader) {
         shard.restore_piece(&piece);
     }
     shard.lead(NOW, true);
-    release_all(&mut shard, leader.log.len() as u64);
     leader.shard = shard;
+    leader.announce();
 }
 
-fn coin(leader: &mut TestLeader, input: Input) -> ShardReply {
+pub fn coin(leader: &mut TestLeader, input: Input) -> ShardReply {
     leader.call(Op::Read(Read::Coin(input))).unwrap()
 }
 
@@ -157,9 +161,11 @@ fn a_coin_that_is_spent_in_the_archive_stays_spent_when_its_lost_parent_is_sent_
 #[test]
 fn a_segment_that_contradicts_the_spool_is_not_replayed() {
     let segment = first_segment(&[later(&mint(1), 1)]);
-    assert!(ReplayOutcome::of_segment(&segment, &[later(&mint(2), 1)]).is_none());
-    let Some(ReplayOutcome::Writes(writes)) = ReplayOutcome::of_segment(&segment, &[later(&mint(1), 1)])
-    else {
+    assert!(matches!(
+        ReplayOutcome::of_segment(&segment, &[later(&mint(2), 1)]),
+        ReplayOutcome::Contradicts(0)
+    ));
+    let ReplayOutcome::Writes(writes) = ReplayOutcome::of_segment(&segment, &[later(&mint(1), 1)]) else {
         panic!("it agrees")
     };
     assert_eq!(writes.last(), Some(&Write::TrimSpool(segment.header.end)));
@@ -187,6 +193,7 @@ fn spends_after_a_late_commit(ticket_us: u64) -> usize {
             Some(ReplayTask::Read(asked, read)) => {
                 let outcome = match read {
                     ReplayRead::Own(_) => ReplayOutcome::StreamEnded(Timestamp::ZERO),
+                    ReplayRead::SpoolEnd(..) => ReplayOutcome::Kept,
                     ReplayRead::Spends { unread, .. } => {
                         let root = unread.is_none().then(|| StreamRead::new(origin, false));
                         ReplayOutcome::Spends { spent: Vec::new(), unread: Vec::from_iter(root) }
@@ -344,7 +351,7 @@ fn a_status_is_given_within_ten_seconds_however_long_the_replay() {
         let Some(ReplayTask::Read(asked, ReplayRead::Own(spool))) = leader.shard.poll_replay(now) else {
             panic!("the shard does not read its stream")
         };
-        let outcome = ReplayOutcome::of_segment(&segment, &spool.slice.records().unwrap()).unwrap();
+        let outcome = ReplayOutcome::of_segment(&segment, &spool.slice.records().unwrap());
         leader.shard.finish_replay_read(now, asked, outcome);
         leader.round();
         leader.wait(1_000);

@@ -53,6 +53,7 @@ pub struct TestLeader {
     pub is_full: bool,
     /// While this is set, new entries are not released.
     pub holds: bool,
+    pub is_old_tail_contested: bool,
     released: u64,
     now: Duration,
     replies: Vec<Option<ShardReply>>,
@@ -60,7 +61,10 @@ pub struct TestLeader {
 
 /// Tells a shard that it has applied its log up to this index, and that all of it is released.
 pub fn release_all(shard: &mut Shard<MemoryHistory>, applied: u64) {
-    shard.release(Duration::ZERO, Release { applied, released: applied, is_stalled: false });
+    shard.release(
+        Duration::ZERO,
+        Release { applied, released: applied, is_stalled: false, is_old_tail_contested: false },
+    );
 }
 
 impl TestLeader {
@@ -80,6 +84,7 @@ impl TestLeader {
             client: ClientId(1),
             is_full: false,
             holds: false,
+            is_old_tail_contested: false,
             released: 0,
             now: Duration::ZERO,
             replies: Vec::new(),
@@ -120,13 +125,19 @@ impl TestLeader {
         if self.shard.has_proposal() {
             self.log.push(self.shard.take_proposal());
             self.shard.apply(self.now, self.log.last().unwrap(), true);
-            let applied = self.log.len() as u64;
-            self.released = if self.holds { self.released } else { applied };
-            self.shard.release(self.now, Release { applied, released: self.released, is_stalled: false });
+            self.announce();
         }
         if self.shard.close_reads() {
             self.shard.answer_reads(self.now);
         }
+    }
+
+    /// Tells the shard how far its log is released.
+    pub fn announce(&mut self) {
+        let (applied, is_old_tail_contested) = (self.log.len() as u64, self.is_old_tail_contested);
+        self.released = if self.holds { self.released } else { applied };
+        let progress = Release { applied, released: self.released, is_stalled: false, is_old_tail_contested };
+        self.shard.release(self.now, progress);
     }
 
     pub fn call(&mut self, op: Op) -> Option<ShardReply> {

@@ -73,13 +73,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.excused = highest;
             self.save(io);
         }
+        let is_deposed = self.raft.term() < highest.term && self.raft.role() == StateRole::Leader;
         if self.raft.term() < highest.term {
-            let was_leader = self.raft.role() == StateRole::Leader;
             self.raft.step_down(highest.term);
             self.stop_serving(io);
-            if was_leader {
-                self.campaign_eagerly(io);
-            }
+        }
+        self.drop_uncommitted_split();
+        if is_deposed {
+            self.campaign_eagerly(io);
         }
     }
 

@@ -23,8 +23,9 @@ use std::time::Duration;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Mark, Marks, Membership, NodeId, Now, Position, ReplicaId};
+use tollgate_topology::{Mark, Marks, Membership, NodeId, Now, Position, ReplicaId, era};
 
+use super::old_tail::OldTail;
 use super::{HashedPosition, MarkCheck, Replica};
 use crate::disk::{Disk, Entry};
 use crate::hashes::Stamp;
@@ -81,6 +82,7 @@ pub(super) struct Releaser {
     /// Why the marks keep it from serving, and since when they have.
     refusal: Option<(Hold, Now)>,
     awaited_holders: Vec<NodeId>,
+    old_tail: OldTail,
 }
 
 #[derive(PartialEq, Eq)]
@@ -125,6 +127,7 @@ impl Releaser {
             lacked: None,
             refusal: None,
             awaited_holders: Vec::new(),
+            old_tail: OldTail::Unknown,
         }
     }
 
@@ -275,8 +278,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.note_released(u64::MAX);
         }
         let (released, is_stalled) = (self.released().index, self.is_stalled(io));
+        let is_old_tail_contested = self.releaser().is_none_or(|it| it.old_tail != OldTail::Uncontested);
         if let Some(state) = self.state_mut() {
-            state.machine.release(io.now, Release { applied: state.applied.index, released, is_stalled });
+            let applied = state.applied.index;
+            state.machine.release(io.now, Release { applied, released, is_stalled, is_old_tail_contested });
         }
     }
 
@@ -285,6 +290,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn released_to_announce(&self, last_sent: Option<&Entry>) -> Option<HashedPosition> {
         let released = self.releaser().map(|_| self.released())?;
         match last_sent.filter(|entry| entry.index < released.index) {
+            Some(entry) if era(entry.term) < era(released.term) => None,
             Some(entry) => Some((Position { term: entry.term, index: entry.index }, Stamp::of(entry)?.hash)),
             None => Some((released, self.hash_at(released.index)?)),
         }
@@ -436,6 +442,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if is_pending && lacked.is_none() {
             return;
         }
+        let old_tail = self.judge_old_tail(marks, is_from_every_store && missing.is_empty());
         let missing = self.needed_of(missing);
         // `None` if the search has failed.
         let awaited = match self.is_provisional() {
@@ -448,7 +455,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if lacked.is_some() || !missing.is_empty() {
             return self.refuse(io, lacked, missing);
         }
-        releaser.refusal = None;
+        (releaser.refusal, releaser.old_tail) = (None, releaser.old_tail.max(old_tail));
         releaser.has_failed = awaited.as_ref().is_none_or(|awaited| !awaited.is_empty());
         releaser.awaited_holders = awaited.unwrap_or_default();
         if releaser.has_failed {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Error, Mirrors, Writer, names};
-use tollgate_lane::{ReplayOutcome, ReplayRead, StreamRead, Upload, spent_from_elsewhere};
+use tollgate_archive::{Error, Mirrors, Writer};
+use tollgate_lane::{Keep, ReplayOutcome, ReplayRead, SpoolSlice, StreamRead, Upload, spent_from_elsewhere};
 use tollgate_topology::{GroupId, IdRange, Now, Timestamp};
 
 use super::health::Work;
@@ -22,6 +22,7 @@ pub fn start_replay_read(node: &Arc<Node>, group: GroupId, asked: Now, read: Rep
         let node = task_node;
         let outcome = match read {
             ReplayRead::Own(spool) => read_own(&node, group, spool).await,
+            ReplayRead::SpoolEnd(slice, keep) => read_spool_end(&node, group, slice, keep).await,
             ReplayRead::Spends { range, since, unread } => {
                 let _permit = node.archive.replay_reads.acquire().await.expect("it is never closed");
                 read_spends(&node.archive.stores, range, since, unread).await
@@ -68,7 +69,24 @@ async fn read_own(node: &Node, group: GroupId, spool: Upload) -> Result<ReplayOu
     let (writer, records) = (Writer { node: node.id, group }, segment.records().collect());
     _ = stores.append(writer, (from, spool.horizon), records, segment.header.watermark).await?;
     let outcome = spawn_blocking(move || ReplayOutcome::of_segment(&segment, &spooled)).await;
-    outcome.expect("it does not panic").ok_or(Error::Mismatch { name: names::segment(&from) })
+    Ok(outcome.expect("it does not panic"))
+}
+
+async fn read_spool_end(
+    node: &Node,
+    group: GroupId,
+    slice: SpoolSlice,
+    keep: Keep,
+) -> Result<ReplayOutcome, Error> {
+    let end = slice.end.position;
+    let Some(last) = load_records(node, group, slice).await else { return Ok(ReplayOutcome::Failed) };
+    let outcome = spawn_blocking(move || ReplayOutcome::of_spool_end(last, end, keep)).await;
+    let mismatch = || Error::Mismatch { name: format!("the stream of shard {group}") };
+    let outcome = outcome.expect("it does not panic").ok_or_else(mismatch)?;
+    if let ReplayOutcome::Writes(undone) = &outcome {
+        tracing::warn!(%group, payments = undone.len(), ?keep, "replaying the archive: undoing payments from before the loss");
+    }
+    Ok(outcome)
 }
 
 async fn read_spends(

@@ -8,6 +8,7 @@ mod forked_rows;
 mod four_voters;
 mod new_starts;
 mod old_disks;
+mod old_tails;
 mod outages;
 mod paying;
 mod releasing;

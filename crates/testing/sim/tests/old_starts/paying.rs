@@ -35,11 +35,16 @@ pub fn payments_of(word: &str) -> Vec<Payment> {
 pub struct PayingWords {
     words: Words,
     pub ledger: ShardState<SimDisk>,
+    pub is_old_tail_contested: bool,
 }
 
 impl PayingWords {
     pub fn new(range: IdRange, disk: SimDisk) -> Self {
-        Self { words: Words::default(), ledger: ShardState::new(range, TagKey([7; 16]), disk) }
+        Self {
+            words: Words::default(),
+            ledger: ShardState::new(range, TagKey([7; 16]), disk),
+            is_old_tail_contested: true,
+        }
     }
 }
 
@@ -81,7 +86,7 @@ impl StateMachine for PayingWords {
     }
 
     fn split(&mut self, at: u32) -> Self {
-        Self { words: self.words.split(at), ledger: self.ledger.split(at) }
+        Self { words: self.words.split(at), ledger: self.ledger.split(at), is_old_tail_contested: true }
     }
 
     fn begin_capture(&mut self) {
@@ -108,6 +113,7 @@ impl StateMachine for PayingWords {
     }
 
     fn release(&mut self, now: Now, progress: Release) {
+        self.is_old_tail_contested = progress.is_old_tail_contested;
         self.words.release(now, progress);
     }
 

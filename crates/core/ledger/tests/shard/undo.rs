@@ -1,0 +1,220 @@
+//! A replay on a shard whose log from before the loss ends in entries that the lost history never had.
+
+use std::time::Duration;
+
+use tollgate_archive_rules::{Record, Segment};
+use tollgate_known_bug::known_bug;
+use tollgate_ledger::{
+    LedgerTuning, Op, Read, ReplayOutcome, ReplayRead, ReplayTask, ShardReply, SpoolStart, Write,
+};
+use tollgate_multiraft::StateMachine;
+use tollgate_payment::{Input, Payment};
+use tollgate_topology::Timestamp;
+
+use crate::replay::{coin, first_segment, later, records, replay, restart, step};
+use crate::support::*;
+
+/// Has the log note that all of it is released.
+fn note_release(leader: &mut TestLeader) {
+    for _ in 0..3 {
+        leader.read_clocks(50);
+        leader.round();
+        leader.wait(200);
+    }
+    elect(leader);
+}
+
+/// A leader that has read the clocks would refuse the expiries of these payments.
+fn elect(leader: &mut TestLeader) {
+    [false, true].into_iter().for_each(|leads| leader.shard.lead(Duration::ZERO, leads));
+}
+
+fn accept(leader: &mut TestLeader, payment: &Payment) {
+    leader.send(commit(payment, 1), true);
+    leader.round();
+    assert!(leader.shard.state().serial_of(&payment.id()).is_some());
+}
+
+/// The era's first entry is released, and with it all that came before.
+fn begin_era(leader: &mut TestLeader, is_contested: bool) {
+    leader.shard.begin_era();
+    leader.log.push(Vec::new());
+    elect(leader);
+    (leader.holds, leader.is_old_tail_contested) = (false, is_contested);
+    leader.announce();
+}
+
+fn status(leader: &mut TestLeader, payment: &Payment) -> ShardReply {
+    leader.call(Op::Read(Read::Status(payment.id()))).unwrap()
+}
+
+/// Two mints are released. A payment of the first and its child are not.
+fn with_tail() -> (TestLeader, [Input; 2], [Payment; 2]) {
+    let mut leader = TestLeader::new();
+    let coins = [1, 2].map(|nonce| leader.mint(nonce));
+    note_release(&mut leader);
+    leader.holds = true;
+    let stale = pay(coins[0], 0);
+    let tail = [stale.clone(), pay(stale.spend(0), 0)];
+    tail.iter().for_each(|payment| accept(&mut leader, payment));
+    (leader, coins, tail)
+}
+
+fn segment_with(leader: &TestLeader, rival: &Payment) -> Segment {
+    first_segment(&[&records(leader)[..2], &[later(rival, 3)]].concat())
+}
+
+fn assert_hidden(leader: &TestLeader, tail: &[Payment]) {
+    let front = leader.shard.state().spool().front().place().position;
+    let fed = leader.shard.read_released_spool(front, u64::MAX).0.unwrap().records().unwrap();
+    for payment in tail {
+        assert_eq!(leader.shard.released_status(payment.id()), None);
+        assert!(!fed.iter().any(|it| matches!(it, Record::Payment(it) if it.id == payment.id())));
+    }
+}
+
+#[test]
+fn the_archive_wins_over_a_tail_that_nobody_is_shown_wherever_the_replay_is_interrupted() {
+    for (is_contested, restart_after) in [false, true].into_iter().flat_map(|it| (0..9).map(move |n| (it, n)))
+    {
+        let (mut leader, coins, tail) = with_tail();
+        let rival = pay(coins[0], 1);
+        let segment = segment_with(&leader, &rival);
+        begin_era(&mut leader, is_contested);
+        for steps in 0..20 {
+            if steps == restart_after {
+                restart(&mut leader);
+            }
+            assert_hidden(&leader, &tail);
+            step(&mut leader, Some(&segment), &[]);
+        }
+        assert_eq!(leader.shard.stats().spool.archived, Some(segment.header.end));
+        assert_eq!(status(&mut leader, &rival), ShardReply::Accepted);
+        // Both serials of the tail are in use again.
+        elect(&mut leader);
+        leader.mint(3);
+        tail.iter().for_each(|it| assert_eq!(status(&mut leader, it), ShardReply::NotFound));
+
+        let mut faithful = TestLeader::new();
+        [mint(1), mint(2), rival, mint(3)].iter().for_each(|it| accept(&mut faithful, it));
+        assert_eq!(leader.shard.state().audit(), faithful.shard.state().audit());
+    }
+}
+
+#[test]
+fn a_contested_tail_beyond_the_archive_is_undone_and_what_was_released_before_it_stays() {
+    let (mut leader, coins, tail) = with_tail();
+    begin_era(&mut leader, true);
+    replay(&mut leader, None, &[coins[0]]);
+    tail.iter().for_each(|it| assert_eq!(status(&mut leader, it), ShardReply::NotFound));
+    assert_eq!(coin(&mut leader, coins[0]), ShardReply::Spent);
+    assert!(matches!(coin(&mut leader, coins[1]), ShardReply::Present { .. }));
+    assert_eq!((records(&leader).len(), leader.shard.state().audit().unspent), (2, 10));
+}
+
+#[test]
+fn an_uncontested_tail_stays_unless_a_second_era_has_hidden_the_marks_of_the_first() {
+    for (eras, expected) in [(1, ShardReply::Accepted), (2, ShardReply::NotFound)] {
+        let (mut leader, _, tail) = with_tail();
+        (0..eras).for_each(|_| begin_era(&mut leader, false));
+        replay(&mut leader, None, &[]);
+        tail.iter().for_each(|it| assert_eq!(status(&mut leader, it), expected));
+    }
+}
+
+#[test]
+fn a_tail_that_has_moved_the_watermark_hides_no_spend_from_the_replay() {
+    let (mut leader, ..) = with_tail();
+    for second in 50..57 {
+        leader.read_clocks(second);
+        leader.round();
+        leader.wait(1_000);
+    }
+    assert!(leader.shard.state().watermark().seconds() > 50);
+    begin_era(&mut leader, false);
+    while leader.shard.state().resumption().is_none() {
+        leader.read_clocks(60);
+        if let Some(ReplayTask::Read(asked, _)) = leader.shard.poll_replay(Duration::ZERO) {
+            leader.shard.finish_replay_read(asked, asked, ReplayOutcome::StreamEnded(Timestamp::ZERO));
+        }
+        leader.round();
+    }
+    let Some(ReplayTask::Read(_, ReplayRead::Spends { since, .. })) =
+        leader.shard.poll_replay(Duration::ZERO)
+    else {
+        panic!("the shard reads no other stream")
+    };
+    assert!(since.seconds() <= 50);
+}
+
+#[test]
+fn an_undone_output_that_another_shard_has_spent_does_not_come_back_with_its_payment() {
+    let (mut leader, _, [stale, child]) = with_tail();
+    leader.send(claim(&pay(child.spend(0), 0), 2), true);
+    leader.round();
+    leader.send(Op::Write(Write::Settle { coin: child.spend(0).coin }), true);
+    leader.round();
+    begin_era(&mut leader, true);
+    replay(&mut leader, None, &[]);
+    elect(&mut leader);
+    [&stale, &child].into_iter().for_each(|it| accept(&mut leader, it));
+    assert_eq!(coin(&mut leader, child.spend(0)), ShardReply::Spent);
+    assert_eq!((leader.shard.state().audit().unspent, leader.shard.state().audit().unbacked), (10, 0));
+}
+
+#[test]
+fn a_tail_is_undone_from_any_place_in_a_page_and_the_spool_goes_on_from_there() {
+    for kept in 0..12 {
+        let mut tuning = LedgerTuning::default();
+        tuning.spool.page_bytes = 500;
+        let mut leader = TestLeader::with(tuning);
+        (0..kept).for_each(|nonce| _ = leader.mint(nonce));
+        note_release(&mut leader);
+        leader.holds = true;
+        (100..1_200).for_each(|nonce| accept(&mut leader, &mint(nonce)));
+        begin_era(&mut leader, true);
+        replay(&mut leader, None, &[]);
+        elect(&mut leader);
+        (kept..20).for_each(|nonce| _ = leader.mint(nonce));
+
+        let id = |record: &Record| if let Record::Payment(it) = record { it.id } else { panic!("a split") };
+        assert!(records(&leader).iter().map(id).eq((0..20).map(|nonce| mint(nonce).id())));
+        for position in 0..20 {
+            let slice = leader.shard.state().read_spool(SpoolStart::Position(position), 1).unwrap();
+            assert_eq!(id(&slice.records().unwrap()[0]), mint(position).id());
+        }
+    }
+}
+
+/// The tail ends in a split that is applied.
+fn with_split() -> TestLeader {
+    let mut leader = TestLeader::new();
+    (1..3).for_each(|nonce| _ = leader.mint(nonce));
+    note_release(&mut leader);
+    _ = leader.shard.split(1 << 31);
+    begin_era(&mut leader, true);
+    assert!(leader.shard.doubts_split());
+    leader
+}
+
+#[test]
+fn a_split_is_in_doubt_until_the_archive_has_confirmed_it_or_has_ended() {
+    for is_archived in [true, false] {
+        let mut leader = with_split();
+        let segment = is_archived.then(|| first_segment(&records(&leader)));
+        replay(&mut leader, segment.as_ref(), &[]);
+        assert!(!leader.shard.doubts_split());
+    }
+}
+
+#[test]
+fn a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied() {
+    let mut leader = with_split();
+    let segment = segment_with(&leader, &mint(3));
+    (0..20).for_each(|_| step(&mut leader, Some(&segment), &[]));
+    let has_stopped = leader.shard.has_diverged();
+    assert!(!has_stopped || leader.shard.doubts_split(), "the new shard would serve");
+    known_bug("applied-split-stops-the-replay", "the replay has stopped", || {
+        assert!(!has_stopped, "the replay has stopped")
+    });
+}

@@ -1,0 +1,79 @@
+//! The end of a log from before an accepted loss.
+//!
+//! Raft lets a new leader commit whatever its log ends in, since a majority would remember any other entries at those indexes.
+//! After a loss that no longer holds. The winner may be a deposed leader, whose last entries the lost history had replaced. They
+//! are applied all the same, and released with the first entry of the [era](tollgate_topology::era). So:
+//!
+//! - The machine is told whether the marks show any history that could have replaced them. It must then undo what it cannot confirm.
+//! - A follower hears that they are released only once it is sent the era's first entry too.
+//! - A split cannot be undone, so a replica drops one that it does not know to be committed. If it has applied one, the new shard waits
+//!   until the machine has confirmed it, and then begins an era of its own.
+
+use tollgate_probe::reached;
+use tollgate_topology::{Mark, Position, era, last_term_of_era};
+
+use super::Replica;
+use super::apply::GroupEntry;
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+
+/// What the rounds of a leader have shown of the entries before its era, until it has released one of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum OldTail {
+    Unknown,
+    /// Every mark in every store is in this log, or continues its last term.
+    Uncontested,
+    Contested,
+}
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// `are_all` says that no store and no member's marks are missing.
+    pub(super) fn judge_old_tail(&self, marks: &[Mark], are_all: bool) -> OldTail {
+        let (term, released) = (self.raft.term(), self.released());
+        if released.term == term {
+            return OldTail::Unknown;
+        }
+        let position = |index| Some(Position { term: self.raft.term_at(index)?, index });
+        let before = (0..=self.raft.last_index()).rev().map_while(position).find(|it| it.term != term);
+        // An earlier leader of this era may have released an entry, and its marks then hide the lost ones.
+        let Some(last) = before.filter(|it| era(it.term) < era(term)) else { return OldTail::Contested };
+        let agrees = |mark: &Mark| {
+            mark.position <= released
+                || self.hash_at(mark.position.index) == Some(mark.hash)
+                || (mark.position.term == last.term && mark.position.index > last.index)
+        };
+        match (marks.iter().all(agrees), are_all) {
+            (false, _) => OldTail::Contested,
+            (true, true) => OldTail::Uncontested,
+            (true, false) => OldTail::Unknown,
+        }
+    }
+
+    /// A leader proposes nothing after a split until that is committed, so no write is dropped with it. If the split was
+    /// committed after all, a replay makes it again. A restart brings the entry back, until another has replaced it.
+    pub(super) fn drop_uncommitted_split(&mut self) {
+        let is_between_eras = self.raft.term() == self.excused.term && self.state().is_some();
+        if !is_between_eras || self.raft.last_index() == self.raft.commit_index() {
+            return;
+        }
+        let entries = self.raft.unapplied_entries();
+        let last = entries.iter().rfind(|it| !it.data.is_empty() || GroupEntry::of(it).is_some());
+        if let Some(entry) = last.filter(|it| matches!(GroupEntry::of(it), Some(GroupEntry::Split { .. })))
+            && self.raft.drop_uncommitted_from(entry.index)
+        {
+            reached("old tail: a split dropped");
+            tracing::warn!(group = %self.group, "dropping a split from before the accepted loss, which is not known to be committed");
+        }
+    }
+
+    /// For a new shard whose split was first known to be released in the term `of_source`. If that is of a later era, the lost
+    /// history may have lacked the split. It has then left no marks of this shard, whatever it did with its range.
+    pub(super) fn follow_era_of_source(&mut self, io: &mut HostContext<D>, of_source: u64) {
+        if era(of_source) > era(self.raft.term()) && self.raft.term() < last_term_of_era(self.raft.term()) {
+            reached("old tail: a new shard followed its source into an era");
+            self.raft.step_down(last_term_of_era(self.raft.term()));
+            self.save(io);
+        }
+    }
+}

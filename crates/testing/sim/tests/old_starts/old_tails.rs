@@ -1,0 +1,128 @@
+//! An accepted loss, after which some log ends in entries that the lost history never had.
+
+use tollgate_sim::DiskImage;
+use tollgate_topology::{ChangeKind, era};
+
+use crate::cluster::*;
+use crate::words::prefix;
+
+/// `a` is cut off while it leads. Returns the disk that `b` had then.
+fn cut_off_the_leader() -> (Cluster, DiskImage) {
+    let mut cluster = Cluster::form(&["a", "b", "c", "d"]);
+    cluster.commit(SHARD, "apple");
+    cluster.run(3.0);
+    let disk = cluster.image("b");
+    cluster.link_only(&[("b", "c")]);
+    (cluster, disk)
+}
+
+/// `c` is lost, and `b` goes back to this disk.
+fn accept_loss(cluster: &mut Cluster, disk: DiskImage) {
+    cluster.processes.remove("c");
+    cluster.start("b", disk);
+    cluster.links = None;
+    ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+}
+
+fn go_on_and_lose_it(cluster: &mut Cluster, disk: DiskImage) {
+    cluster.run(5.0);
+    cluster.commit(SHARD, "berry");
+    accept_loss(cluster, disk);
+}
+
+fn is_contested(cluster: &Cluster) -> bool {
+    let leader = cluster.leader(SHARD).unwrap();
+    cluster.processes[leader].host.machine(SHARD).unwrap().is_old_tail_contested
+}
+
+#[test]
+fn the_tail_of_a_deposed_leader_is_contested() {
+    let (mut cluster, disk) = cut_off_the_leader();
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    go_on_and_lose_it(&mut cluster, disk);
+    assert!(cluster.holds("b", SHARD, "stale") && is_contested(&cluster));
+}
+
+#[test]
+fn a_tail_is_uncontested_if_only_its_own_leader_has_gone_on() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    let disks = ["a", "b"].map(|name| cluster.image(name));
+    cluster.commit(SHARD, "berry");
+    cluster.run(3.0);
+    let [of_a, of_b] = disks;
+    cluster.start("a", of_a);
+    accept_loss(&mut cluster, of_b);
+    assert!(cluster.holds("a", SHARD, "apple") && !is_contested(&cluster));
+}
+
+#[test]
+fn the_tail_of_a_replica_that_loses_the_election_is_overwritten() {
+    let (mut cluster, _) = cut_off_the_leader();
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(5.0);
+    cluster.commit(SHARD, "avocado");
+    let disk = cluster.image("b");
+    go_on_and_lose_it(&mut cluster, disk);
+    assert!(cluster.holds("a", SHARD, "cherry") && !cluster.holds("a", SHARD, "stale"));
+}
+
+#[test]
+fn a_follower_that_catches_up_takes_no_tail_for_released_before_it_has_the_eras_first_entry() {
+    let (mut cluster, disk) = cut_off_the_leader();
+    let disk_of_c = cluster.image("c");
+    // Each fills a message of its own.
+    let tail = ["stale", "stalled"].map(|word| word.repeat(60_000));
+    for word in &tail {
+        cluster.at("a").take(Input::Write(SHARD, word.clone()));
+        cluster.run(0.05);
+    }
+    go_on_and_lose_it(&mut cluster, disk);
+    cluster.start("c", disk_of_c);
+    let may_tell =
+        |it: &Cluster| it.processes["c"].host.machine(SHARD).unwrap().released().contains(&tail[0]);
+    cluster.run_until("c to catch up", may_tell);
+    assert_eq!(era(cluster.status("c").mark.unwrap().position.term), 1);
+}
+
+#[test]
+fn a_split_that_was_never_committed_is_dropped() {
+    let (mut cluster, disk) = cut_off_the_leader();
+    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
+    go_on_and_lose_it(&mut cluster, disk);
+    assert!(cluster.leader(UPPER).is_none(), "the new shard serves, although the lost history had no split");
+    ["a", "b"].into_iter().for_each(|name| cluster.restart(name));
+    ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::Vouch));
+    cluster.assert_serves("tomato");
+    assert!(cluster.leader(UPPER).is_none());
+}
+
+#[test]
+fn the_new_shard_of_a_split_that_was_applied_and_never_released_begins_an_era_too() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    let disk = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.without_archive = vec!["a"];
+    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.run_until("the split", |it| it.processes["a"].host.machine(UPPER).is_some());
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", disk.clone());
+    cluster.at("b").take(Input::Vouch);
+    cluster.run(10.0);
+    cluster.commit(SHARD, "berry");
+    cluster.without_archive.clear();
+    accept_loss(&mut cluster, disk);
+    let leader = cluster.leader(UPPER).expect("the new shard has no leader");
+    assert_eq!(era(cluster.at(leader).host.route(UPPER).unwrap().term), 1);
+}
+
+#[test]
+fn a_move_that_was_never_committed_goes_ahead() {
+    let (mut cluster, disk) = cut_off_the_leader();
+    cluster.link_only(&[("b", "c"), ("a", "d")]);
+    cluster.send_order(SHARD, ChangeKind::Move { from: Some(node("c")), to: node("d") });
+    go_on_and_lose_it(&mut cluster, disk);
+    assert!(cluster.holds("d", SHARD, "cherry") && !cluster.status("b").has_forked);
+}

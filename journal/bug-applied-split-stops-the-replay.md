@@ -1,0 +1,21 @@
+# A replay stops at a split that was applied, and that the lost history never had
+
+- **Outcome:** Not reached.
+- **Test:** `a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied` is expected to fail.
+- **Cost:** None.
+- **Still open:** If a replica has applied a split that its group went on without, and leads after `vouch --accept-loss`, the replay stops with `archive_mismatch`. Both halves then answer nothing, and other shards' replays wait for them.
+
+## How it showed
+
+By reading, in the fix for [the end of a deposed leader's log](bug-stale-tail-outlives-a-loss.md). The split must have been committed and then forgotten, which takes an earlier false vouch or accepted loss.
+Or else the replica must restart between two elections of the new era, which brings back a split that it had dropped.
+
+The replay also stops if a payment that it must undo comes before a split that the archive lacks. That needs no earlier fault, but the log must end within about 200 ms of that payment's release, with the split applied and never archived.
+
+## The cause
+
+A replay undoes payments, but the coins of a split have gone to another Raft group, and nothing merges two groups. The new shard holds no election meanwhile if its split was not known to be released, so it gives no wrong answer.
+
+## A fix to try
+
+Put each replica back on its last checkpoint before the split, which the new shard pins only until it has a checkpoint of its own. A new shard that awaits its split would have to write none.
