@@ -38,6 +38,9 @@ Cutting the log at the commit index was not tried. It would drop acked payments 
 
 The marks are compared by term where they lie beyond the log. So they do not show a twin that has led the same term, and only the archive's records then undo anything.
 
+The test on real nodes failed without the fix: its feed never became complete. Six of the ledger's tests and three of the scripts fail when the parts that they test are switched off. The checker's schedule now ends its replay,
+and so does one with splits in the lost history and a power cut after the vouch. All that it still finds there follows from the accepted loss, or from [archived payments whose parents were lost](bug-restore-creates-money.md).
+
 ## Changed tests
 
 `a_segment_that_contradicts_the_spool_is_not_replayed` expects the position of the contradiction, where it expected `None`.

@@ -2,7 +2,7 @@
 //!
 //! Raft lets a new leader commit whatever its log ends in, since a majority would remember any other entries at those indexes.
 //! After a loss that no longer holds. The winner may be a deposed leader, whose last entries the lost history had replaced. They
-//! are applied all the same, and released with the first entry of the [era](tollgate_topology::era). So:
+//! are applied all the same, and released with the first entry of the [era]. So:
 //!
 //! - The machine is told whether the marks show any history that could have replaced them. It must then undo what it cannot confirm.
 //! - A follower hears that they are released only once it is sent the era's first entry too.
