@@ -20,12 +20,12 @@ And nothing told the other shards that claims had been lost.
 
 ## The fix
 
-The shard asks. It sends each stream's shard a `Fence`, which that shard logs. The fence raises the floor to a ticket that the sender has just drawn, so earlier attempts can never commit. The reply has the end of the spool at that
+The shard asks. It sends each stream's shard a `Fence`, which that shard logs. The fence keeps earlier attempts from using their claims. The reply has the end of the spool at that
 entry, and the stream is read up to that position. A shard takes fences as soon as its own stream is replayed, so shards that replay together do not wait in a circle.
 
 If the records do not arrive, the fence is repeated every 5 s, and the earliest position counts. The other shard may have lost them in its turn.
 
-Tickets still come from clocks, which leaves [one case open](bug-late-commit-passes-the-fence.md).
+At first the fence raised the floor to a new ticket, and tickets come from clocks. It now [changes a token](bug-late-commit-passes-the-fence.md).
 
 ## Changed tests
 
@@ -37,3 +37,12 @@ With it the second shard cannot answer its own fence, so the test goes on once t
 With the hurry removed as well, both failed.
 
 The simulator now follows streams and fences as a node does. It used to read all segments at once, and wait for nothing.
+
+## Review
+
+An independent reviewer read the fence against splits before and after it, provisional shards, lost and copied replies, new leaders, and two shards that replay at once. They closed [the late Commit](bug-late-commit-passes-the-fence.md).
+
+- `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` had become weaker. It now blocks the home's stream, so the fence is answered and the upload still does not come.
+- `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard` is as strict, by reading: a second shard that is not held can reach every other one, and so ends its replay. It takes over 90 s because that shard rightly never answers, and
+  the client waits for its whole deadline. So does `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`. Both are unchanged, since a shorter deadline would be less strict.
+- The simulator is stricter than it was, but it has its own copy of the node's reading loop, without the search by time. Only the cluster tests run the real one.

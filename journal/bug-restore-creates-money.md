@@ -35,3 +35,13 @@ So a fix must copy the parent to the child's shard before the ack. The parent al
 archived. In a chain that is the whole chain, and in an outage of the archive it has no bound. Shards would come to store and log each other's traffic, which is what sharding is there to avoid. We did not build that.
 
 A shorter `archive_interval_s` makes the window smaller.
+
+## Review
+
+An independent reviewer checked the argument, repeated none of the measurements, and found no cheap cure.
+
+- Freezing the outputs that have no backing is the same as undoing the child. They are acked, may be spent already, and are mixed with sound money after one more payment.
+- A child that names its parent's inputs mends one generation, and nothing if the parent is a mint.
+- The argument assumes that outputs are spendable at once, and that payments go on while the archive is down. Refusing a claim until the coin's parent is archived would keep such a child from being accepted. It would break both of those promises,
+  and each step of a chain across shards would wait for an upload. It was not built, so the outcome is not "Shown impossible".
+- `a_restore_creates_no_money` deletes the parent's segment after it was archived. So no order of uploads could pass it, and a fix of that kind needs a test that blocks the upload instead.

@@ -24,3 +24,8 @@ A [fence](bug-replay-trusts-clocks.md) tells the reader where each stream must e
 segments only before the fence, and has permits of its own. A shard gives statuses and ends claims as soon as its own stream is done.
 
 On a busy machine, the checker's restore then took between 7 s and 20 s, where it had taken 23 s, and refused no status and held no claim for too long. [A replay can still outlast the limits](bug-replay-outlasts-the-limits.md).
+
+## Review
+
+An independent reviewer read the logged progress against splits and new eras, and what a shard answers in the second pass against homes that replay too. They found no wrong answer.
+A fence hurries only the records that are applied when it arrives. If a Commit is queued ahead of it, the reader may wait 5 s for the next fence. That was seen by reading, and is left as it is.

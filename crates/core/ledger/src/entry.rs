@@ -5,7 +5,7 @@ use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
-use crate::{ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
+use crate::{FenceToken, ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -39,13 +39,14 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 ticket.pack(&mut to, &mut last);
                 to.input(input);
             }
-            Write::Commit { payment, ticket, claimed, after } => {
+            Write::Commit { payment, ticket, claimed, after, token } => {
                 to.number(COMMIT);
                 to.payment(payment);
                 ticket.pack(&mut to, &mut last);
                 to.number(claimed.len() as u64);
                 claimed.iter().for_each(|&position| to.number(position.into()));
                 to.number(shorten(after.0, *ticket));
+                to.number(token.0);
             }
             Write::Abort { payment, ticket } => {
                 to.number(ABORT);
@@ -118,6 +119,7 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
             ticket: Ticket::unpack(from, last),
             claimed: (0..from.number()).map(|_| from.number() as u16).collect(),
             after: Timestamp(shorten(from.number(), *last)),
+            token: FenceToken(from.number()),
         },
         ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
         SETTLE => Write::Settle { coin: from.coin() },
@@ -283,7 +285,7 @@ mod tests {
                 0 => Write::Claim { payment: payment.id(), ticket, input },
                 1 => {
                     let after = Timestamp([0, time_us, validator][claimed.len()]);
-                    Write::Commit { payment, ticket, claimed, after }
+                    Write::Commit { payment, ticket, claimed, after, token: FenceToken(validator) }
                 }
                 2 => Write::Abort { payment: payment.id(), ticket },
                 3 => Write::Settle { coin: input.coin },

@@ -22,7 +22,9 @@ mod tuning;
 
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
-pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
+pub use protocol::{
+    FenceToken, Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write,
+};
 pub use replay::{Keep, ReplayOutcome, ReplayRead, ReplayTask, StreamRead, spent_from_elsewhere};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};

@@ -181,8 +181,8 @@ impl<T> Gathering<T> {
 
     fn take(&mut self, watermark: Timestamp) -> Option<(Write, T)> {
         match std::mem::replace(&mut self.offer, OfferStage::Taken) {
-            OfferStage::Waiting(Write::Commit { payment, ticket, claimed, .. }, context) => {
-                Some((Write::Commit { payment, ticket, claimed, after: watermark }, context))
+            OfferStage::Waiting(Write::Commit { payment, ticket, claimed, token, .. }, context) => {
+                Some((Write::Commit { payment, ticket, claimed, after: watermark, token }, context))
             }
             _ => None,
         }
@@ -214,7 +214,16 @@ mod tests {
             watermark,
         };
         let grants = [(0, Timestamp(7)), (1, Timestamp(5))].map(grant);
-        (Write::Commit { payment, ticket, claimed: vec![0, 1], after: Timestamp::ZERO }, grants)
+        (
+            Write::Commit {
+                payment,
+                ticket,
+                claimed: vec![0, 1],
+                after: Timestamp::ZERO,
+                token: Default::default(),
+            },
+            grants,
+        )
     }
 
     #[test]

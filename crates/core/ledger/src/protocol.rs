@@ -13,11 +13,22 @@ use tollgate_topology::{ClientId, NodeId, Timestamp};
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct Ticket {
-    /// Roughly the wall clock. It is used to prune old abort records, where a wrong one costs only a retry, and by
-    /// [`Write::Fence`].
+    /// Roughly the wall clock. It is used to prune old abort records, and a wrong one costs only a retry.
     pub time_us: u64,
     /// Drawn at the validator's start.
     pub validator: u64,
+}
+
+/// Stands for the [fences](Write::Fence) that a home has applied. Each fence gives it a value that it has never had, even in a
+/// history that was lost. So an attempt that knew the current token before it asked for its claims began after every fence.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct FenceToken(pub u64);
+
+impl FenceToken {
+    /// The ticket serves as a random number. The step is odd, so that no number of copies of a fence leads back to an old token.
+    pub(crate) fn after(self, fence: Ticket) -> Self {
+        Self(self.0.wrapping_add((fence.time_us ^ fence.validator) << 1 | 1))
+    }
 }
 
 /// A change to a shard. A log entry is a list of these.
@@ -27,16 +38,16 @@ pub enum Write {
     Claim { payment: PaymentId, ticket: Ticket, input: Input },
     /// Sent to the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions, which
     /// ascend. All the others must be at home. `after` is the highest watermark at which one of the claims was granted,
-    /// or zero if there are none.
-    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp },
+    /// or zero if there are none. `token` is the home's, as the validator knew it before it asked for any of them.
+    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp, token: FenceToken },
     /// Sent to the home: unless the payment is accepted, make sure that this ticket never commits.
     Abort { payment: PaymentId, ticket: Ticket },
     /// Sent to the coin's shard: the payment that holds the coin was accepted, so delete it. There is no reply.
     Settle { coin: CoinId },
     /// Sent to the coin's shard: this ticket can never commit, so remove it from the claim. There is no reply.
     Release { coin: CoinId, ticket: Ticket },
-    /// Sent by a shard that replays the archive to the shard whose range begins at `home`: a ticket up to this one may rest
-    /// on a claim that the sender has forgotten, so it must never commit.
+    /// Sent by a shard that replays the archive to the shard whose range begins at `home`: an attempt that is under way may rest
+    /// on a claim that the sender has forgotten, so the home's [`FenceToken`] must change.
     Fence { home: u32, ticket: Ticket },
     /// Made by the leader itself: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
@@ -286,6 +297,9 @@ pub enum ShardReply {
     ParkedBehindCopy,
     /// A reply to a Fence: every payment that the shard had accepted by then lies before this position of its stream.
     Fenced { end: u64 },
+    /// A reply to a Commit with claims: it lacks this token of the home. A deposed leader may say so too, so the ticket must be
+    /// aborted before its claims are released.
+    WrongToken(FenceToken),
 }
 
 impl ShardReply {

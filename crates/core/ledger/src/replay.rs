@@ -11,7 +11,7 @@
 //!    settled in the usual way.
 //!
 //! Such a payment may still be in its home's spool, or on its way there. So the second pass first sends each home a
-//! [fence](Write::Fence), which aborts the attempts that are under way, and then reads its stream up to the position in the
+//! [fence](Write::Fence), which makes the attempts that are under way begin again, and then reads its stream up to the position in the
 //! reply. Two shards may wait for each other in this way, so each takes fences and uploads again once its first pass is over. It
 //! then knows all its own payments, so it also gives statuses and ends claims.
 //!

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{Op, Read, ShardReply, Ticket, Waiting, Write};
+use tollgate_ledger::{FenceToken, Op, Read, ShardReply, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, RetryReason,
 };
@@ -204,6 +204,10 @@ fn first_parent(payment: &Payment) -> Option<PaymentId> {
 impl AttemptContext for TaskContext<'_> {
     fn ticket(&mut self) -> Ticket {
         self.tickets.draw(self.now)
+    }
+
+    fn fence_token(&self, payment: &PaymentId) -> FenceToken {
+        self.tickets.fence_token(payment.prefix())
     }
 
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {

@@ -202,9 +202,15 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     cluster.local.node_mut(kept).set("archive_interval_s", 3600);
     cluster.back_up().await;
 
-    // A leader's first upload comes at once, and should not take the payment with it.
-    for _ in 0..2 {
-        cluster.coin_on(home, &cluster.alice).await;
+    // A fence makes an upload due at once. Behind a broken link the home's stream looks empty, and takes nothing.
+    let streams =
+        cluster.local.archive_dirs().map(|it| it.join(format!("epochs/000000/streams/{}", home.group)));
+    for stream in &streams {
+        let block = async || {
+            _ = fs::remove_dir_all(stream);
+            std::os::unix::fs::symlink("nowhere/at/all", stream).ok()
+        };
+        eventually("the stream to be blocked", block).await;
     }
     let [first, rival] = [home, of_coin].map(|it| cluster.sign(&with_home(it, cluster.draft(&[coin]))));
     cluster.via(kept).submit(&first).await.unwrap();
@@ -221,6 +227,7 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     let answer = cluster.via(restored).with_deadline(Duration::from_secs(5)).submit(&rival).await;
     assert!(answer.is_err(), "the coin was spent twice");
 
+    streams.iter().for_each(|link| fs::remove_file(link).unwrap());
     cluster.local.node_mut(kept).set("archive_interval_s", 0.2);
     cluster.local.node_mut(kept).restart().unwrap();
     cluster.assert_spent(&[coin]).await;

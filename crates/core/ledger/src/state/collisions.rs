@@ -24,6 +24,7 @@ fn commit(payment: &Payment) -> Write {
         ticket: TICKET,
         claimed: Vec::new(),
         after: Timestamp::default(),
+        token: Default::default(),
     }
 }
 

@@ -69,6 +69,7 @@ impl FullShard {
             ticket: ticket(1),
             claimed: (0..elsewhere).collect(),
             after: Default::default(),
+            token: Default::default(),
         })
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use tollgate_archive_rules::{Accepted, Record, Segment, Split, StreamCursor};
 use tollgate_known_bug::known_bug;
 use tollgate_ledger::{
-    LedgerTuning, Obstacle, Op, Read, ReplayOutcome, ReplayRead, ReplayTask, Shard, ShardReply, SpoolStart,
-    StreamRead, UploadOutcome, Write,
+    FenceToken, LedgerTuning, Obstacle, Op, Read, ReplayOutcome, ReplayRead, ReplayTask, Shard, ShardReply,
+    SpoolStart, StreamRead, UploadOutcome, Write,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::Author;
@@ -17,6 +17,7 @@ use crate::support::*;
 
 const NOW: Duration = Duration::ZERO;
 const CLOCK_S: u64 = 100;
+const HALF: u32 = 1 << 31;
 
 pub fn records(leader: &TestLeader) -> Vec<Record> {
     let from = SpoolStart::Position(leader.shard.state().spool().front().place().position);
@@ -210,8 +211,13 @@ fn spends_after_a_late_commit(ticket_us: u64) -> usize {
         restored.round();
     }
     restart(&mut restored);
-    let late =
-        Write::Commit { payment: late, ticket: ticket(ticket_us), claimed: vec![0], after: Timestamp(1) };
+    let late = Write::Commit {
+        payment: late,
+        ticket: ticket(ticket_us),
+        claimed: vec![0],
+        after: Timestamp(1),
+        token: Default::default(),
+    };
     let replies = [restored.call(commit(&pay(input, 0), 9)), home.call(Op::Write(late))];
     replies.into_iter().filter(|it| *it == Some(ShardReply::Accepted)).count()
 }
@@ -231,9 +237,43 @@ fn a_commit_that_rests_on_a_forgotten_claim_is_refused_after_the_replay() {
 #[test]
 fn a_commit_that_rests_on_a_forgotten_claim_is_refused_although_its_validators_clock_is_ahead() {
     let spends = spends_after_a_late_commit(60_000_000);
-    known_bug("late-commit-passes-the-fence", "spent twice", || {
-        assert!(spends == 1, "the coin was spent twice")
-    });
+    assert!(spends == 1, "the coin was spent twice");
+}
+
+/// A Commit of a payment whose input is claimed on another shard.
+fn claimed_elsewhere(nonce: u64, token: FenceToken) -> Op {
+    let payment = (nonce << 16..).map(|it| scattered(foreign_coin(), it)).find(|it| it.id().prefix() < HALF);
+    let (ticket, after) = (ticket(u64::MAX), Timestamp(1));
+    Op::Write(Write::Commit { payment: payment.unwrap(), ticket, claimed: vec![0], after, token })
+}
+
+fn foreign_coin() -> Input {
+    (0..).map(|nonce| mint(nonce).spend(0)).find(|it| it.coin.payment.prefix() >= HALF).unwrap()
+}
+
+fn token_of(home: &mut TestLeader) -> FenceToken {
+    match home.call(claimed_elsewhere(0, FenceToken::default())) {
+        Some(ShardReply::WrongToken(token)) => token,
+        other => panic!("a Commit from before the fence got {other:?}"),
+    }
+}
+
+#[test]
+fn a_fence_token_outlasts_a_restart_but_neither_another_fence_nor_the_homes_own_restore() {
+    let [mut home, mut backup] = [TestLeader::new(), TestLeader::new()];
+    [&mut home, &mut backup].into_iter().for_each(|it| _ = it.shard.split(HALF));
+    home.call(fence(5));
+    let first = token_of(&mut home);
+    restart(&mut home);
+    assert_eq!(home.call(claimed_elsewhere(1, first)), Some(ShardReply::Accepted));
+
+    // A copy of a fence counts as a new one. A home that goes back has applied as many fences as before once it has fenced itself.
+    for (home, fence) in [(&mut home, fence(5)), (&mut backup, fence(4))] {
+        home.call(fence);
+        let token = token_of(home);
+        assert_eq!(home.call(claimed_elsewhere(2, first)), Some(ShardReply::WrongToken(token)));
+        assert_eq!(home.call(claimed_elsewhere(2, token)), Some(ShardReply::Accepted));
+    }
 }
 
 #[test]

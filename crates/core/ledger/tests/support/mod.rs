@@ -204,6 +204,7 @@ pub fn commit(payment: &Payment, time_us: u64) -> Op {
         ticket: ticket(time_us),
         claimed: Vec::new(),
         after: Default::default(),
+        token: Default::default(),
     })
 }
 

@@ -69,6 +69,7 @@ fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) 
             ticket,
             claimed: Vec::new(),
             after: Default::default(),
+            token: Default::default(),
         };
         let home = shards.iter_mut().find(|shard| shard.range.contains(&payment.id())).unwrap();
         home.change(|state| state.apply(&commit));

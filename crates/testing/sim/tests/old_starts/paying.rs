@@ -73,6 +73,7 @@ impl StateMachine for PayingWords {
                 ticket,
                 claimed: Vec::new(),
                 after: Default::default(),
+                token: Default::default(),
             });
         }
     }
