@@ -40,9 +40,10 @@ The simulator now follows streams and fences as a node does. It used to read all
 
 ## Review
 
-An independent reviewer read the fence against splits before and after it, provisional shards, lost and copied replies, new leaders, and two shards that replay at once. They closed [the late Commit](bug-late-commit-passes-the-fence.md).
+An independent reviewer read the fence against splits before and after it, provisional shards, lost and copied replies, new leaders, and two shards that replay at once. They closed [the late Commit](bug-late-commit-passes-the-fence.md), and found
+[a double spend through two restores](bug-given-up-payment-returns.md), which the fence did not cause.
 
-- `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` had become weaker. It now blocks the home's stream, so the fence is answered and the upload still does not come.
+- `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` had become weaker. It now blocks the home's stream, so the fence is answered and the upload still does not come. With only the wait removed, it fails again.
 - `a_shard_that_replays_its_split_behind_a_cut_makes_no_second_new_shard` is as strict, by reading: a second shard that is not held can reach every other one, and so ends its replay. It takes over 90 s because that shard rightly never answers, and
   the client waits for its whole deadline. So does `a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too`. Both are unchanged, since a shorter deadline would be less strict.
 - The simulator is stricter than it was, but it has its own copy of the node's reading loop, without the search by time. Only the cluster tests run the real one.

@@ -40,6 +40,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.begin_era())
     }
 
+    fn note_missed_era(&mut self) {
+        either!(self, machine => machine.note_missed_era())
+    }
+
     fn doubts_split(&self) -> bool {
         either!(self, machine => machine.doubts_split())
     }

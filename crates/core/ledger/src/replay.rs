@@ -6,7 +6,8 @@
 //! 1. **Its own stream,** a segment at a time. The payments and splits enter the spool just as they are archived, and are
 //!    trimmed, so the stream goes on where it ended. Where the spool has other records than the segment, it is undone from its
 //!    end. Payments that it has beyond the stream stay if the log says that they were released, or if no other history can have
-//!    replaced them. The rest are undone too: their claims may have been released, and their coins spent by others.
+//!    replaced them. The rest are undone too: their claims may have been released, and their coins spent by others. None stays
+//!    if the log has missed an era.
 //! 2. **Every stream,** for the payments that spent its coins from another home. Those whose claims it still has are
 //!    settled in the usual way.
 //!
@@ -215,6 +216,9 @@ impl Replayer {
             ReplayRead::Spends { range: state.range(), since: progress.since, unread }
         } else if let Some(position) = self.contradicted_at {
             ReplayRead::SpoolEnd(end_of_spool(state), Keep::Before(position))
+        } else if self.has_read_own_stream && progress.is_spool_given_up && state.spool().stats().records > 0
+        {
+            ReplayRead::SpoolEnd(end_of_spool(state), Keep::Before(state.spool().front().place().position))
         } else if self.has_read_own_stream {
             self.has_checked_spool |=
                 state.spool().stats().records == 0 || !(is_contested? || progress.is_begun_again);

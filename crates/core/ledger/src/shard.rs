@@ -453,6 +453,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.uploader.diverged_at = None;
     }
 
+    fn note_missed_era(&mut self) {
+        self.state.give_up_spool();
+    }
+
     fn doubts_split(&self) -> bool {
         self.state.doubts_split()
     }

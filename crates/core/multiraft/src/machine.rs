@@ -36,6 +36,10 @@ pub trait StateMachine: Sized {
     /// entries that it had committed.
     fn begin_era(&mut self) {}
 
+    /// It follows [`StateMachine::begin_era`] if this log lacks the era before. A loss was accepted then too, and the group may
+    /// have gone on without entries that this log had released.
+    fn note_missed_era(&mut self) {}
+
     /// Whether its last split is from before an era, and may not be part of the history that goes on. The new shard waits meanwhile.
     fn doubts_split(&self) -> bool {
         false

@@ -49,6 +49,22 @@ impl TestCluster {
         self.start_and_accept_loss().await;
     }
 
+    /// Puts a broken link in the place of the shard's stream in each store, so that it looks empty and takes no upload. Returns
+    /// the links.
+    pub async fn block_empty_stream(&self, shard: &ShardStatus) -> [std::path::PathBuf; 2] {
+        let links =
+            self.local.archive_dirs().map(|it| it.join(format!("epochs/000000/streams/{}", shard.group)));
+        for link in &links {
+            // An upload may make the folder again in between.
+            let block = async || {
+                _ = fs::remove_dir_all(link);
+                std::os::unix::fs::symlink("nowhere/at/all", link).ok()
+            };
+            eventually("the stream to be blocked", block).await;
+        }
+        links
+    }
+
     pub fn reader(&self, cursor: FeedCursor) -> FeedReader {
         FeedReader::new(self.endpoints.clone(), cursor, OwnerFilter::default()).unwrap()
     }
@@ -202,16 +218,8 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     cluster.local.node_mut(kept).set("archive_interval_s", 3600);
     cluster.back_up().await;
 
-    // A fence makes an upload due at once. Behind a broken link the home's stream looks empty, and takes nothing.
-    let streams =
-        cluster.local.archive_dirs().map(|it| it.join(format!("epochs/000000/streams/{}", home.group)));
-    for stream in &streams {
-        let block = async || {
-            _ = fs::remove_dir_all(stream);
-            std::os::unix::fs::symlink("nowhere/at/all", stream).ok()
-        };
-        eventually("the stream to be blocked", block).await;
-    }
+    // The long interval is not enough, since a fence makes an upload due at once.
+    let streams = cluster.block_empty_stream(home).await;
     let [first, rival] = [home, of_coin].map(|it| cluster.sign(&with_home(it, cluster.draft(&[coin]))));
     cluster.via(kept).submit(&first).await.unwrap();
 

@@ -167,3 +167,33 @@ async fn a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_w
     cluster.assert_accepted(&[minted]).await;
     cluster.audit().await;
 }
+
+#[tokio::test]
+async fn a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk() {
+    let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
+    let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
+    cluster.wait_until_archived().await;
+    cluster.back_up().await;
+    let links = cluster.block_empty_stream(&home).await;
+    let [first, rival] = [&home, &of_coin].map(|it| cluster.spend_at(it, coin));
+    cluster.via(kept).submit(&first).await.unwrap();
+    // By the end of these the home's log notes that the payment was released.
+    for _ in 0..5 {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        cluster.coin_on(&home, &cluster.alice).await;
+    }
+    cluster.local.kill_all();
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    let [newer, backup] = ["newer", "backup"].map(|it| cluster.local.node(restored).dir().join(it));
+    copy(&cluster.local.node(restored).data_dir(), &newer);
+
+    cluster.restore().await;
+    cluster.via(kept).submit(&rival).await.unwrap();
+    fs::remove_dir_all(&backup).unwrap();
+    fs::rename(newer, backup).unwrap();
+    cluster.restore_alone(restored).await;
+    let status = cluster.via(kept).status(first.id()).await.unwrap();
+    assert_eq!(status, PaymentState::NotFound, "the coin was spent twice");
+    cluster.assert_accepted(&[rival]).await;
+    cluster.audit().await;
+}

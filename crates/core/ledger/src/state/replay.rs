@@ -27,6 +27,8 @@ pub(crate) struct ReplayProgress {
     pub has_resumed: bool,
     /// An era began before the last one's replay had resumed, so the marks no longer show what was lost then.
     pub is_begun_again: bool,
+    /// An earlier accepted loss may have given up what the spool has beyond the stream, and let rivals spend those coins.
+    pub is_spool_given_up: bool,
 }
 
 /// Where a shard's stream went on after its last replay.
@@ -68,10 +70,20 @@ pub enum ReplayStep {
 impl<H> ShardState<H> {
     pub fn begin_replay(&mut self) {
         let (since, is_begun_again) = (self.released_watermark(), self.is_replaying_own_stream());
-        let first = ReplayProgress { since, split: None, has_resumed: false, is_begun_again };
+        let first = ReplayProgress {
+            since,
+            split: None,
+            has_resumed: false,
+            is_begun_again,
+            is_spool_given_up: false,
+        };
         let progress = self.totals.replay.get_or_insert(first);
         (progress.has_resumed, progress.is_begun_again) = (false, is_begun_again);
         self.unread = None;
+    }
+
+    pub(crate) fn give_up_spool(&mut self) {
+        self.totals.replay.as_mut().expect("an era has just begun").is_spool_given_up = true;
     }
 
     /// Whether the stream in the archive may be ahead of this state. The ledger time stands still, and nothing is uploaded.
@@ -130,7 +142,7 @@ impl<H: History> ShardState<H> {
             ReplayStep::Spend(input) => self.spend(&input),
             ReplayStep::ReadOnFrom(ref streams) => self.unread = Some(streams.clone()),
             ReplayStep::Resume(time) => {
-                progress.has_resumed = true;
+                (progress.has_resumed, progress.is_spool_given_up) = (true, false);
                 self.totals.time.advance(time);
                 let (position, watermark) = (self.spool.end().position, self.watermark());
                 self.totals.resumption = Some(Resumption { position, watermark });

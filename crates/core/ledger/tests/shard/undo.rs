@@ -123,6 +123,28 @@ fn an_uncontested_tail_stays_unless_a_second_era_has_hidden_the_marks_of_the_fir
 }
 
 #[test]
+fn a_log_that_has_missed_an_era_keeps_only_what_is_archived_wherever_the_replay_is_interrupted() {
+    for restart_after in 0..9 {
+        let (mut leader, coins, _) = with_tail();
+        let segment = first_segment(&records(&leader)[..1]);
+        begin_era(&mut leader, false);
+        leader.shard.note_missed_era();
+        (0..restart_after).for_each(|_| step(&mut leader, Some(&segment), &[]));
+        restart(&mut leader);
+        replay(&mut leader, Some(&segment), &[]);
+        assert!(matches!(coin(&mut leader, coins[0]), ShardReply::Present { .. }));
+        assert_eq!(status(&mut leader, &mint(2)), ShardReply::NotFound);
+
+        // The next era follows this one, and keeps what is released.
+        elect(&mut leader);
+        leader.mint(3);
+        begin_era(&mut leader, false);
+        replay(&mut leader, None, &[]);
+        assert_eq!(status(&mut leader, &mint(3)), ShardReply::Accepted);
+    }
+}
+
+#[test]
 fn a_tail_that_has_moved_the_watermark_hides_no_spend_from_the_replay() {
     let (mut leader, ..) = with_tail();
     for second in 50..57 {

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId, era};
 
 use super::{AppliedState, Replica};
 use crate::StateMachine;
@@ -54,6 +54,9 @@ impl<M: StateMachine> AppliedState<M> {
         self.lineage.note_entry(entry);
         if self.membership.follow_era(before.term, self.applied) {
             self.machine.begin_era();
+            if era(entry.term) > era(before.term) + 1 {
+                self.machine.note_missed_era();
+            }
             self.lineage.note_change(&self.membership);
         }
         self.hashes.push(entry);
