@@ -119,6 +119,8 @@ pub fn has_finished_none_after(file: &[u8], write: u64) -> bool {
 mod tests {
     use std::fs;
 
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
     use super::*;
 
     /// A power cut may interrupt the blanks or the write that follows them.
@@ -139,6 +141,38 @@ mod tests {
             let mut torn = whole.clone();
             torn[missing.clone()].copy_from_slice(&grown[missing]);
             assert!(!is_whole(&data_in(&torn), 5_000) && has_finished_none_after(&torn, 2));
+        }
+    }
+
+    /// Each start meets what the cuts before it have left, and uses the number of a torn write again.
+    #[test]
+    fn power_cuts_in_a_row_always_leave_the_proof_whatever_the_size_of_the_disks_sectors() {
+        for (seed, disk_sector) in (0..20).zip([512, 4096].into_iter().cycle()) {
+            let (path, mut random) = (tempfile::NamedTempFile::new().unwrap(), SmallRng::seed_from_u64(seed));
+            StampedFile::new(path.reopen().unwrap(), &[], 0).reserve(0).unwrap();
+            let mut last = 1;
+            for step in 0..30 {
+                let mut before = fs::read(&path).unwrap();
+                let mut file = StampedFile::new(path.reopen().unwrap(), &before, last);
+                let (bytes, cuts_blanks) =
+                    (random.random_range(1..2_000 * (step + 1)), random.random_bool(0.3));
+                file.reserve(bytes).unwrap();
+                if !cuts_blanks {
+                    before = fs::read(&path).unwrap();
+                    file.write(last + 1, vec![step as u8; bytes]).unwrap();
+                }
+                let (after, arrives) = (fs::read(&path).unwrap(), random.random_range(0.5..1.0f64).sqrt());
+                before.resize(after.len(), 0);
+                let parts = before.chunks(disk_sector).zip(after.chunks(disk_sector));
+                let left = Vec::from_iter(
+                    parts.map(|(old, new)| if random.random_bool(arrives) { new } else { old }),
+                )
+                .concat();
+                let is_finished = !cuts_blanks && left == after;
+                assert_eq!(has_finished_none_after(&left, last), !is_finished, "seed {seed}, step {step}");
+                fs::write(&path, left).unwrap();
+                last += 2 * u64::from(is_finished);
+            }
         }
     }
 }
