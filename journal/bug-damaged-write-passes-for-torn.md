@@ -42,3 +42,12 @@ We weighed these on paper, and measured none.
 
 - `a_torn_copy_is_not_damage_and_the_copy_before_it_still_counts` tears at the same bytes and still allows no doubt. A copy that lacks only a stamp is whole, so the test then demands the second entry. It used to skip whole copies.
 - `log_end.rs` now reports a doubt as an outcome of its own, where it used to panic. Only the test that [the next entry](bug-two-damaged-files-cost-every-replica.md) names accepts that outcome.
+
+## Review
+
+An independent reviewer read it for an ordinary power cut that leaves a doubt, and for a lost write that leaves none, and found neither. They added `power_cuts_in_a_row_always_leave_the_proof_whatever_the_size_of_the_disks_sectors`,
+which also cuts the blanks and the file's growth, in sectors of 512 bytes and of 4 KiB. It fails if a torn copy's stamps are not blanked. The first two tests above fail without the doubt, and the third fails if the stamps are ignored.
+
+A doubt only bars a vouch. So if *every* voter of a group has lost the same write, as the one voter of a single node can, only the marks notice, as for any old disks. The reviewer did not run that case.
+
+Both changed tests are as strict as before. Every use of the helper in `log_end.rs` names the outcomes that it accepts, so a doubt still fails all but the one test.

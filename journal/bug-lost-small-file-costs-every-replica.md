@@ -24,3 +24,8 @@ The manifest's spare lies outside the history's folder, and a start creates the 
 
 - `a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one` zeroes the identity's spare too, and demands the same.
 - `a_used_directory_does_not_pass_for_new_but_a_half_made_one_does` removes the spare of `format` too, in both of its halves, and demands the same.
+
+## Review
+
+An independent reviewer read it for an older spare that is believed, an identity that reaches an empty disk, and a lost folder that passes for an empty one, and found no fault. They saw the four tests in `salvage.rs` fail without the spare, and the matching ones
+fail without the mending and without the creation of folders. Both changed tests demand what they did, of damage that now has to cover the spare too.

@@ -29,3 +29,11 @@ Both demanded that the directory be shut. Each keeps its damage.
 
 - `an_older_copy_never_brings_back_an_older_vote` now demands the later vote in both of its cases.
 - `damage_to_the_record_of_syncs_does_not_hide_a_lost_write` demands a replica that is dropped at the lost entry's position if the flip is in a number, and a doubt if it is in the outline.
+
+## Review
+
+An independent reviewer read it for an outline in `synced` that is ahead of the log, torn or stale, and for a crash at each step of the rebuild, and found no fault. The second test above and `an_older_copy_never_brings_back_an_older_vote` fail if
+that outline is ignored. They found an older bug beside it: [one flipped bit could still cost every replica](bug-flipped-stamp-costs-every-replica.md).
+
+`an_older_copy_never_brings_back_an_older_vote` is stricter than it was. `damage_to_the_record_of_syncs_does_not_hide_a_lost_write` now lets the node start, which is the point of the fix, but demands an exact outcome for each byte,
+and fails if the doubt is not counted. A doubt is weaker than a refusal only where [no other voter remembers](bug-damaged-write-passes-for-torn.md#review).

@@ -133,6 +133,15 @@ fn after_a_crash_no_flip_loses_a_write_unreported() {
     }
 }
 
+/// A write ends with its stamp. A higher number there must not pass for the trace of later writes that are lost.
+#[test]
+fn a_flipped_bit_in_the_number_of_the_last_write_costs_nothing() {
+    let log = Log::write(&[10, 10]);
+    for at in log.place(2).end - 32..log.place(2).end {
+        assert_eq!(log.start_on(&log.flipped(at), 2), StartOutcome::Entries(2), "at {at}");
+    }
+}
+
 /// Such a bit once cost the node all its replicas. The entry fills the first file, whose last write it therefore is.
 #[test]
 fn a_flipped_bit_in_the_structure_of_the_log_is_corrected() {
