@@ -1,7 +1,8 @@
 # A payment that one restore had given up came back with a newer disk
 
 - **Outcome:** Fixed.
-- **Test:** `a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk`, on real nodes, and `a_log_that_has_missed_an_era_keeps_only_what_is_archived_wherever_the_replay_is_interrupted`, in the ledger's tests.
+- **Test:** `a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk` and `a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_lost`, on real nodes,
+  and `a_log_that_has_missed_an_era_keeps_only_what_is_archived_wherever_the_replay_is_interrupted`, in the ledger's tests.
 - **Cost:** If a loss is accepted twice, and the second time on disks that never saw the first, every payment that is only on those disks is lost. That holds even if the first restore had kept it, but had not uploaded it yet.
   If those disks have a split that is not archived, [the replay stops](bug-applied-split-stops-the-replay.md).
 
@@ -17,3 +18,6 @@ and a loss was accepted again. Both payments were then accepted.
 ## The fix
 
 An accepted loss begins the era after that of the highest mark. So a log whose terms skip an era shows that another history has come between. The replay then undoes all that the spool has beyond the stream.
+
+Without the marks the era is used again, and none is skipped. So the replay also looks at the watermark that an idle stream has promised, and undoes the spool if its first payment is not later than that.
+[One case is left](bug-given-up-payment-leaves-no-trace.md), in which both signs are missing.

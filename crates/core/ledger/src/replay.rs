@@ -125,6 +125,15 @@ impl ReplayOutcome {
         Self::Writes(writes)
     }
 
+    /// For a stream that was idle at the position `end`, from which these records are `spooled`. It has promised that no further
+    /// payment is as early as its watermark, so another history has gone on without one that is.
+    pub fn of_idle_stream(end: u64, watermark: Timestamp, spooled: &[Record]) -> Self {
+        match spooled.first() {
+            Some(Record::Payment(first)) if first.timestamp <= watermark.0 => Self::Contradicts(end),
+            _ => Self::StreamEnded(watermark),
+        }
+    }
+
     /// `last` are the records before the position `end`. `None` if a split is in the way, since that cannot be undone.
     pub fn of_spool_end(last: Vec<Record>, end: u64, keep: Keep) -> Option<Self> {
         let (mut writes, mut is_behind_split) = (Vec::new(), false);

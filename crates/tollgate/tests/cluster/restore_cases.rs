@@ -4,6 +4,7 @@ use std::fs;
 
 use tollgate_admin::ShardStatus;
 use tollgate_client::PaymentState;
+use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
@@ -168,8 +169,8 @@ async fn a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_w
     cluster.audit().await;
 }
 
-#[tokio::test]
-async fn a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk() {
+/// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.
+async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> PaymentState {
     let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
     let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
     cluster.wait_until_archived().await;
@@ -189,11 +190,53 @@ async fn a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer
 
     cluster.restore().await;
     cluster.via(kept).submit(&rival).await.unwrap();
+    let watermark = links[0].join("watermark");
+    eventually("the home's idle watermark", async || watermark.exists().then_some(())).await;
+
+    cluster.local.node_mut(restored).kill();
+    if !keeps_marks {
+        cluster.in_every_store(|store| {
+            fs::remove_dir_all(store.join(format!("epochs/000000/marks/{}", home.voters[0]))).unwrap()
+        });
+    }
+    if !keeps_watermark {
+        let watermark = format!("epochs/000000/streams/{}/watermark", home.group);
+        cluster.in_every_store(|store| _ = fs::remove_file(store.join(&watermark)));
+    }
     fs::remove_dir_all(&backup).unwrap();
     fs::rename(newer, backup).unwrap();
     cluster.restore_alone(restored).await;
-    let status = cluster.via(kept).status(first.id()).await.unwrap();
-    assert_eq!(status, PaymentState::NotFound, "the coin was spent twice");
     cluster.assert_accepted(&[rival]).await;
-    cluster.audit().await;
+    let status = cluster.via(kept).status(first.id()).await.unwrap();
+    if status == PaymentState::NotFound {
+        cluster.audit().await;
+    }
+    status
+}
+
+#[tokio::test]
+async fn a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk() {
+    assert_eq!(
+        status_after_two_restores(true, false).await,
+        PaymentState::NotFound,
+        "the coin was spent twice"
+    );
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_lost() {
+    assert_eq!(
+        status_after_two_restores(false, true).await,
+        PaymentState::NotFound,
+        "the coin was spent twice"
+    );
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_does_not_come_back_although_the_archive_has_no_trace_of_the_first_restore()
+ {
+    let status = status_after_two_restores(false, false).await;
+    known_bug("given-up-payment-leaves-no-trace", "spent twice", || {
+        assert!(status == PaymentState::NotFound, "the coin was spent twice")
+    });
 }

@@ -60,7 +60,13 @@ async fn read_own(node: &Node, group: GroupId, spool: Upload) -> Result<ReplayOu
     let from = spool.from.cursor(any.ledger(), any.epoch().number);
     let Some(segment) = stores.next_segment(&from).await? else {
         let idle = stores.idle_mark_in(from.epoch, from.shard()).await?;
-        return Ok(ReplayOutcome::StreamEnded(Timestamp(idle.map_or(0, |it| it.watermark))));
+        let watermark = Timestamp(idle.map_or(0, |it| it.watermark));
+        if idle.is_none_or(|it| it.at != from) {
+            return Ok(ReplayOutcome::StreamEnded(watermark));
+        }
+        let spooled = load_records(node, group, spool.slice).await;
+        let judge = |it: Vec<_>| ReplayOutcome::of_idle_stream(from.position, watermark, &it);
+        return Ok(spooled.map_or(ReplayOutcome::Failed, judge));
     };
     let Some(spooled) = load_records(node, group, spool.slice).await else {
         return Ok(ReplayOutcome::Failed);
