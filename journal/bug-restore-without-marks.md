@@ -26,7 +26,7 @@ Nor did we simply demand a file of every member: a node that joins and dies befo
 
 A folder may also lose just its newest files, or be put back from an earlier copy. So the register says how far each folder has got, as of a second ago and of every upload. Starts, rejoins and the comparison check that. Rounds do not, since each would pay for it.
 
-The rule does not notice marks that are lost without a trace: those of the last second alone, from every store; or a folder that a machine fills again after it was reverted with its memory. If the register goes back together with the marks and the disks,
+The rule does not notice marks that are lost without a trace: [those of the last second alone](bug-last-marks-lost-everywhere.md), from every store; or [a folder that a machine fills again](bug-reverted-machine-refills-its-marks.md) after it was reverted with its memory. If the register goes back together with the marks and the disks,
 only a shard's own segments are left to show it, as when [everything goes back](bug-everything-goes-back.md).
 
 ## Changed tests
@@ -35,3 +35,13 @@ Three tests deleted the marks in order to reach the second check, that of the se
 `without_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses`, which is now `with_old_marks_...`. They now put back the marks and the register of the backup's time. Their assertions are the same.
 
 `a_damaged_file_gives_way_to_the_one_before_and_a_lost_store_is_reported` asserted that a round passes on the older file. As `a_damaged_file_does_not_give_way_...` it asserts that the older mark is read, and that the node's marks are reported missing.
+
+## Review
+
+An independent reviewer read the register for false refusals: a power cut between the file, the entry and the floor, a store that was down, a removed node, a new cluster and a full archive. They found [one](bug-comparison-loses-empty-marks.md), which is fixed.
+They also read the merge with marks that come before every answer: a store that has lost a node's marks still does not end an exchange.
+
+Two weaknesses were seen by reading, and have no test. If every store loses the register, nothing makes it complete again, so a new node's marks count as missing until its first write.
+And with one store down, an exchange fails for missing marks that its round could have done without.
+
+The three tests that now put back old marks reach the same check with the same assertions, and the lost folders have tests of their own. The renamed test still asserts that the older mark is read, and adds that the marks are missing. All are as strict.

@@ -21,3 +21,8 @@ A store without a node's marks answered as if there were none. Only a node itsel
 - A node that restarts gives such a store the marks that another has, and never only those of its own disk.
 - A replaced store may be an old copy, whose marks look whole. So a node of the panel says when a store is new to it, and a node that has used none then vets it as the others do.
   Before, a rejoin also believed such a store alone.
+
+## Review
+
+An independent reviewer read the copying of marks and of the register beside running writers and a store that returns. It [registered a node without giving it a file](bug-comparison-loses-empty-marks.md), which is fixed.
+The test that was expected to fail lost only its marker.

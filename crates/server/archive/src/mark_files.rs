@@ -260,8 +260,10 @@ impl MarkFiles {
     /// Adds all the marks of any node, as they were found in another store. The file belongs to no start and supersedes
     /// none, so it displaces nothing, and the node takes it over like any other.
     pub async fn copy_in(&self, archive: &Archive, node: NodeId, marks: &Marks) -> Result<()> {
-        let (floor, Folder { damaged, marks: found, .. }) = self.check_against_floor(archive, node).await?;
-        if found.missing.is_empty() && found.covers(marks) {
+        let (floor, Folder { listed, damaged, marks: found }) =
+            self.check_against_floor(archive, node).await?;
+        // Even a node that has no marks needs a file, since it is registered next.
+        if !listed.is_empty() && found.missing.is_empty() && found.covers(marks) {
             return Ok(());
         }
         let bytes = frame::encode(archive.ledger(), marks);

@@ -4,6 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use tollgate_archive::*;
+use tollgate_known_bug::known_bug;
 use tollgate_topology::{GroupId, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
 
 use crate::mirrors::{Sites, flip_a_bit};
@@ -271,6 +272,11 @@ async fn a_start_on_an_old_disk_gives_a_store_the_marks_that_it_has_lost_and_not
     assert_eq!(read_in_a_round(&sites, Some(1)).await.unwrap(), marks(5, 10, 3));
 }
 
+fn lose_newest_file(sites: &Sites, store: usize) {
+    let folder = fs::read_dir(&sites.paths(&names::marks(0, WRITER))[store]).unwrap();
+    fs::remove_file(folder.map(|file| file.unwrap().path()).max().unwrap()).unwrap();
+}
+
 #[tokio::test]
 async fn a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported() {
     let sites = Sites::new().await;
@@ -279,10 +285,7 @@ async fn a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported() {
         exchange(&writer, 1, &marks(index, index, index)).await;
     }
     tidy(&writer, 1).await;
-    let lose_newest = |store: usize| {
-        let folder = fs::read_dir(&sites.paths(&names::marks(0, WRITER))[store]).unwrap();
-        fs::remove_file(folder.map(|file| file.unwrap().path()).max().unwrap()).unwrap();
-    };
+    let lose_newest = |store| lose_newest_file(&sites, store);
     for store in 0..2 {
         lose_newest(store);
         sites.node(2).await.restore_marks().await.unwrap();
@@ -294,4 +297,55 @@ async fn a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported() {
     let restarted = sites.node(1).await;
     assert!(restarted.stores()[0].raise_marks((WRITER, Incarnation(2)), &marks(5, 5, 5)).await.is_err());
     assert!(sites.node(3).await.read_marks(WRITER).await.unwrap().missing.contains(&WRITER));
+}
+
+/// A learner that is still receiving its first snapshot has no mark yet.
+#[tokio::test]
+async fn a_node_that_wrote_no_mark_while_a_store_was_down_is_not_reported_missing() {
+    let sites = Sites::new().await;
+    let learner = sites.node(1).await;
+    learner.stores()[0].raise_marks((WRITER, Incarnation(1)), &Marks::default()).await.unwrap();
+    sites.node(2).await.restore_marks().await.unwrap();
+    let (reader, own, nothing) = (sites.node(3).await, (NodeId(3), Incarnation(3)), Marks::default());
+    let found = reader.exchange_marks(own, &nothing, &[WRITER], Duration::from_secs(600)).await;
+    assert_eq!(found.unwrap(), (nothing, true));
+}
+
+/// Whether a start would find the writer's mark at index 6, or learn that it is missing.
+async fn is_sixth_mark_accounted_for(sites: &Sites) -> bool {
+    let found = sites.node(3).await.read_marks(WRITER).await.unwrap();
+    found.covers(&marks(6, 6, 6)) || found.missing.contains(&WRITER)
+}
+
+#[tokio::test]
+async fn the_loss_of_the_last_write_from_every_store_is_noticed() {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    exchange(&writer, 1, &marks(5, 5, 5)).await;
+    tidy(&writer, 1).await;
+    exchange(&writer, 1, &marks(6, 6, 6)).await;
+    (0..2).for_each(|store| lose_newest_file(&sites, store));
+    let is_noticed = is_sixth_mark_accounted_for(&sites).await;
+    known_bug("last-marks-lost-everywhere", "without a trace", || {
+        assert!(is_noticed, "a mark is lost without a trace");
+    });
+}
+
+/// The first process is the machine's memory as it was saved, and the second stands for what the machine did after that.
+#[tokio::test]
+async fn a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks() {
+    let sites = Sites::new().await;
+    let (reverted, later) = (sites.node(1).await, sites.node(1).await);
+    for (process, index) in [(&reverted, 5), (&later, 6)] {
+        exchange(process, 1, &marks(index, index, index)).await;
+        tidy(process, 1).await;
+    }
+    (0..2).for_each(|store| LOSSES[0](&sites, store));
+    for store in reverted.stores() {
+        _ = store.raise_marks((WRITER, Incarnation(1)), &marks(5, 5, 5)).await;
+    }
+    let is_noticed = is_sixth_mark_accounted_for(&sites).await;
+    known_bug("reverted-machine-refills-its-marks", "without a trace", || {
+        assert!(is_noticed, "a mark is lost without a trace");
+    });
 }
