@@ -21,3 +21,8 @@ Two histories of different eras now compare their versions, and not their number
 ## Changed tests
 
 `a_group_that_has_made_more_changes_than_it_gave_up_goes_on_beside_their_holder` checks that its script has made six changes. It read that from the version, and now leaves the leap out.
+
+## Review
+
+An independent reviewer read the leap against splits, rejoins and provisional shards. After it, every later member of another history counts as removed, and a provisional replica [said so to the first shard](bug-provisional-replica-stops-the-first-shard.md). That is fixed.
+The changed test still checks for six changes, and is as strict.

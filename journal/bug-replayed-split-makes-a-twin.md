@@ -24,8 +24,14 @@ Its era would make the second shard outrank the first, and stop it. So a provisi
 
 At first it hid only the version. The independent checker then saw its term reach the first shard through the range maps, which began a needless replay there.
 
-A source that has itself moved away is another matter. The vouch covers that shard, so [its other history is given up](bug-given-up-history-serves.md), and must be stopped first.
+A source that has itself moved away is [another matter](bug-accepted-loss-revives-a-moved-shard.md).
 
 ## Changed tests
 
 `a_shard_that_replays_its_split_does_not_disturb_the_new_shard_that_has_moved_away` now also asserts that no replica of that shard has stopped.
+
+## Review
+
+An independent reviewer read every way in which a provisional shard could answer or be heard of. It gets no shortcut before a round of its own has passed, also now that marks come before every answer.
+They ran a shard of three replicas that had partly moved, and [the provisional one stopped it](bug-provisional-replica-stops-the-first-shard.md), which is fixed. So is [the source that had moved away](bug-accepted-loss-revives-a-moved-shard.md).
+The changed test only gained an assertion.

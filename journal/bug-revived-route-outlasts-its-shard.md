@@ -26,3 +26,8 @@ Since answers are held, the revived side's marks [stop the true replicas too](bu
 
 `true_replicas_serve_again_though_their_views_have_the_revived_members` now names the shard in that command, and fails in the same way without the fix. It also checks that the true history's payment is there, that its version is
 the higher one, and that it serves after one more restart. It has moved to `revived_routes.rs`.
+
+## Review
+
+An independent reviewer read the rule for a replica that resumes beside a living rival, and for a vouch that lasts through several stops. They found nothing beyond the cost above.
+The changed test asserts more than before. It gives a different command, and `an_accepted_loss_that_does_not_name_the_shard_chooses_no_side` pins what the old one does.

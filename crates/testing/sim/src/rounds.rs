@@ -45,9 +45,11 @@ impl World {
                 let mut marks = Marks::default();
                 let files = request.nodes.iter().filter_map(|node| self.archive.marks.get(node));
                 marks.raise(files.flat_map(Marks::iter));
+                let holders =
+                    if stores == 2 { request.search(&self.archive.marks) } else { Default::default() };
                 HorizonEvent::RoundOver(
                     place,
-                    Some(RoundOutcome { marks, is_from_every_store: stores == 2, ..Default::default() }),
+                    Some(RoundOutcome { marks, is_from_every_store: stores == 2, holders }),
                 )
             }
         };

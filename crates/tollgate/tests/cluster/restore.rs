@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_admin::{Audit, ShardStatus, VouchHere};
+use tollgate_admin::{Audit, ClusterStatus, ShardStatus, VouchHere};
 use tollgate_archive::Depth;
 use tollgate_bench::endpoints_of;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
@@ -42,6 +42,14 @@ impl TestCluster {
             self.local.command().args(arguments).output().unwrap().status.success().then_some(())
         };
         eventually("the vouch", vouch).await;
+    }
+
+    /// Accepts the loss of each of these shards by name, at one node that has a replica of them all.
+    pub async fn accept_loss_of(&self, node: usize, shards: impl Iterator<Item = &ShardStatus>) {
+        for shard in shards {
+            let vouch = VouchHere { shard: Some(shard.group.to_string()), seconds: 600, accept_loss: true };
+            eventually("the vouch", async || self.admin(node).vouch_here(&vouch).await.ok()).await;
+        }
     }
 
     pub async fn restore(&mut self) {
@@ -244,8 +252,8 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
 }
 
 /// A node's shards split, and one of the new shards moves away. The backup is from before the splits.
-/// Returns the coins, the shard that has moved, and the numbers of the other founder and of that node.
-async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
+/// Returns the coins, the shard that has moved, the numbers of the other founder and of that node, and the backup's status.
+async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2], ClusterStatus) {
     let spec = Spec { settings: spec(&[]).settings, validators: 1, proxied: true, ..Spec::new(2) };
     let mut cluster = TestCluster::start_as(spec).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
@@ -282,13 +290,13 @@ async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usiz
     .await;
     coins.push(cluster.coin_on(&moved, &cluster.alice).await);
     cluster.wait_until_archived().await;
-    (cluster, coins, moved, [kept, restored])
+    (cluster, coins, moved, [kept, restored], status)
 }
 
 /// The node whose shards have split then goes back to the backup, and so does a validator. Behind a cut the other founder does
 /// too, since a replay must reach every shard. The first of the two nodes that it returns has stayed up.
 async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2]) {
-    let (mut cluster, coins, moved, [kept, restored]) = move_a_new_shard_away().await;
+    let (mut cluster, coins, moved, [kept, restored], before) = move_a_new_shard_away().await;
     let (validator, added) = (2, 3);
     let (gone_back, stayed) = match is_cut_off {
         true => (vec![restored, validator, kept], added),
@@ -312,6 +320,11 @@ async fn go_back_to_before_a_split(is_cut_off: bool) -> (TestCluster, Vec<Input>
     }
     for number in gone_back.into_iter().filter(|&it| it != validator) {
         cluster.accept_loss(&cluster.local.node(number).endpoint()).await;
+        // Some of the shards from before the backup have moved behind the cut too, and a replay waits for them all.
+        let id = before.nodes[number].id;
+        cluster
+            .accept_loss_of(number, before.shards.iter().filter(|it| is_cut_off && it.voters == [id]))
+            .await;
     }
     (cluster, coins, moved, [stayed, restored])
 }
@@ -382,7 +395,7 @@ async fn a_new_shard_that_has_moved_away_goes_on_undisturbed_when_the_cut_heals(
 /// The node that was added is gone, and the new shard with it. Every other goes back to the backup.
 #[tokio::test]
 async fn after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch_by_name() {
-    let (mut cluster, coins, moved, _) = move_a_new_shard_away().await;
+    let (mut cluster, coins, moved, ..) = move_a_new_shard_away().await;
     for store in cluster.local.archive_dirs() {
         let has_all = async || (cluster.payments_in(&store).await? == coins.len() as u64).then_some(());
         eventually("the added node to archive its mint", has_all).await;

@@ -2,13 +2,14 @@
 
 use std::fs;
 
-use tollgate_admin::ShardStatus;
+use tollgate_admin::{AlarmKind, ShardStatus};
 use tollgate_client::PaymentState;
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
 use crate::archive::{copy, spec};
+use crate::old_disks::wait_for_alarm;
 use crate::scattered_expiries::{prepare_machines, shift_clock};
 use crate::support::*;
 
@@ -83,7 +84,7 @@ async fn claims_that_are_open_in_a_backup_end_as_they_had_ended_since() {
 #[tokio::test]
 async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
-    let coins = cluster.coins(60).await;
+    let (coins, shards) = (cluster.coins(60).await, cluster.shards().await);
     cluster.back_up().await;
     let spend_all =
         |cluster: &TestCluster, coins: &[Input]| Vec::from_iter(coins.chunks(2).map(|it| cluster.spend(it)));
@@ -119,6 +120,10 @@ async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_the
         }
     }
     cluster.accept_loss(&cluster.local.endpoints()[..3].join(",")).await;
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "may still serve on").await;
+    for node in 0..3 {
+        cluster.accept_loss_of(node, shards.iter()).await;
+    }
     tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));
     cluster.audit().await;
 

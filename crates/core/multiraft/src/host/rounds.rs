@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_topology::{GroupId, Marks, NodeId, Now};
+use tollgate_topology::{GroupId, Marks, NodeId, Now, ReplicaId};
 
 use super::MultiRaft;
 use crate::StateMachine;
@@ -23,6 +23,12 @@ pub struct RoundRequest {
 }
 
 impl RoundRequest {
+    /// For a caller that has every node's marks at hand.
+    pub fn search(&self, marks: &BTreeMap<NodeId, Marks>) -> BTreeMap<GroupId, Vec<ReplicaId>> {
+        let holders = |group| marks.iter().filter_map(|(&node, it)| it.latest_replica(node, group)).collect();
+        self.searched.iter().map(|&group| (group, holders(group))).collect()
+    }
+
     pub fn writes(&self) -> bool {
         self.is_trial || self.marks.iter().next().is_some()
     }
@@ -33,14 +39,15 @@ pub struct RoundOutcome {
     /// All that was read, in the stores that finished.
     pub marks: Marks,
     pub is_from_every_store: bool,
-    /// For each group whose search has succeeded, the nodes that have a mark of it, or whose marks are missing.
-    pub holders: BTreeMap<GroupId, Vec<NodeId>>,
+    /// For each group whose search has succeeded, each node's [latest replica](Marks::latest_replica) of it.
+    pub holders: BTreeMap<GroupId, Vec<ReplicaId>>,
 }
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub(super) fn round_due(&self) -> Option<Now> {
         let earliest = self.next_round?;
-        let wanted = self.replicas.values().filter_map(|replica| replica.round_due());
+        let wanted =
+            self.replicas.values().filter_map(|it| it.wants_search().then_some(Now::ZERO).or(it.round_due()));
         Some(wanted.chain(self.io.archive.trial_due()).min()?.max(earliest))
     }
 
@@ -52,6 +59,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let mut request =
             RoundRequest { needs_every_store: self.io.archive.is_asked(), is_trial, ..Default::default() };
         for replica in self.replicas.values_mut() {
+            request.searched.extend(replica.begin_search().then_some(replica.group));
             if replica.round_due().is_some_and(|due| due <= now + JOIN_ROUND_WITHIN) {
                 let (mark, nodes, is_lacked) = replica.begin_round(&mut self.io);
                 request.marks.raise(mark.map(|mark| (replica.group, mark)));
@@ -82,6 +90,9 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.io.outage.end_exchange(outcome.is_none());
         let gap = (4 * (now - self.round_began)).clamp(LEAST_ROUND_GAP, ROUND_GAP);
         assert!(self.next_round.replace(self.round_began + gap).is_none(), "a round ends once");
-        self.replicas.values_mut().for_each(|replica| replica.finish_round(&self.io, outcome.as_ref()));
+        for replica in self.replicas.values_mut() {
+            replica.finish_search(outcome.as_ref());
+            replica.finish_round(&self.io, outcome.as_ref());
+        }
     }
 }

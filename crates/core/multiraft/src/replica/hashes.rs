@@ -62,6 +62,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Carries out an operator's decision to accept the loss of the marks up to `highest`. It gives up the whole of their
     /// [era](tollgate_topology::era) and of this log's, so the next leader begins a new one.
     pub fn excuse_marks(&mut self, io: &mut HostContext<D>, highest: Position) {
+        self.search = Default::default();
         let term = last_term_of_era(highest.term.max(self.raft.last_position().term));
         self.learn_excused(io, Position { term, index: u64::MAX });
     }

@@ -67,6 +67,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn hear_from_holder(&mut self, node: NodeId, known: &Membership) {
+        self.search.answered.insert(node);
         if self.is_provisional() && self.non_members(known.nodes()).is_empty() {
             self.holders.former.insert(node);
         }

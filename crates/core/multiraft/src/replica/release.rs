@@ -50,7 +50,8 @@ pub enum Hold {
     OtherHistory(Mark),
     /// The archive has lost the marks of these nodes.
     MarksMissing(Vec<NodeId>),
-    /// A replay has made this shard again, and these nodes may hold the first one.
+    /// These nodes may hold the shard, which a replay has made again here, or whose loss a vouch for the whole disk would accept.
+    /// There are none if the archive could not be searched.
     MayExistOn(Vec<NodeId>),
 }
 
@@ -389,7 +390,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(round) = releaser.round.as_mut().filter(|round| round.read.is_none()) else { return };
         match outcome {
             Some(RoundOutcome { marks, is_from_every_store, holders }) => {
-                round.holders = holders.get(&self.group).cloned();
+                round.holders = holders.get(&self.group).map(|it| it.iter().map(|id| id.node).collect());
                 round.missing = marks.missing.clone();
                 self.excused_nodes.retain(|node| marks.missing.contains(node));
                 let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
@@ -491,7 +492,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.count_break();
             self.save(io);
         }
-        if is_lasting && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
+        if self.may_override_marks(io) && is_lasting {
             tracing::warn!(group = %self.group, ?hold, "overriding the marks on the operator's word");
             self.excused_nodes.extend(missing);
             self.excuse_marks(io, lacked.map(|it| it.position).unwrap_or_default());
@@ -544,7 +545,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn hold(&self, io: &HostContext<D>) -> Option<Hold> {
         let (now, releaser) = (io.now, self.releaser()?);
         if let Some((hold, since)) = &releaser.refusal {
-            return (now >= *since + REPORT_REFUSAL_AFTER).then(|| hold.clone());
+            return (now >= *since + REPORT_REFUSAL_AFTER)
+                .then(|| self.may_have_moved_to().map_or_else(|| hold.clone(), Hold::MayExistOn));
         }
         let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
         if !releaser.awaited_holders.is_empty() {

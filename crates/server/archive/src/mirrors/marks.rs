@@ -13,7 +13,7 @@ use futures::future::{try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_archive_rules::names;
-use tollgate_topology::{GroupId, Incarnation, Marks, NodeId};
+use tollgate_topology::{GroupId, Incarnation, Marks, NodeId, ReplicaId};
 
 use super::{Mirror, Mirrors};
 use crate::mark_files::{Writers, is_intact, register};
@@ -242,8 +242,8 @@ impl Mirrors {
         Ok(requests)
     }
 
-    /// For each of the groups, the nodes that have a mark of it, or whose marks are missing. It needs every store.
-    pub async fn find_holders(&self, groups: &[GroupId]) -> Result<BTreeMap<GroupId, Vec<NodeId>>> {
+    /// For each of the groups, each node's [latest replica](Marks::latest_replica) of it. It needs every store.
+    pub async fn find_holders(&self, groups: &[GroupId]) -> Result<BTreeMap<GroupId, Vec<ReplicaId>>> {
         let registers = self.on_all(Writers::read).await?;
         let nodes = BTreeSet::from_iter(registers.iter().flat_map(Writers::nodes));
         // If every store has lost its register too, nobody can say who is missing, and a node that does not exist stands for them.
@@ -256,10 +256,7 @@ impl Mirrors {
             Ok::<_, Error>((node, found.marks))
         }));
         let marks = marks.await?;
-        let holders = |group| {
-            let held = marks.iter().filter(|(_, it)| it.of(group).is_some() || !it.missing.is_empty());
-            held.map(|&(node, _)| node).collect()
-        };
+        let holders = |group| marks.iter().filter_map(|(node, it)| it.latest_replica(*node, group)).collect();
         Ok(groups.iter().map(|&group| (group, holders(group))).collect())
     }
 

@@ -239,7 +239,10 @@ impl Cluster {
                         RoundOutcome {
                             marks,
                             is_from_every_store: !self.is_one_store_down,
-                            ..Default::default()
+                            holders: match self.is_one_store_down {
+                                true => BTreeMap::new(),
+                                false => request.search(&self.archive),
+                            },
                         }
                     });
                     process.take(Input::RoundOver(outcome));

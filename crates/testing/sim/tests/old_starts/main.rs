@@ -6,6 +6,7 @@ mod cluster;
 mod far_behind;
 mod forked_rows;
 mod four_voters;
+mod moved_away;
 mod new_starts;
 mod old_disks;
 mod old_tails;

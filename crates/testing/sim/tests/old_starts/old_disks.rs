@@ -225,10 +225,6 @@ pub fn restart_true_replicas(cluster: &mut Cluster) {
     ["d", "e", "f"].into_iter().for_each(|name| cluster.restart(name));
 }
 
-pub fn give_up_revived_history(cluster: &mut Cluster) {
-    ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
-}
-
 #[test]
 fn true_replicas_that_have_stopped_serve_again_after_a_restart() {
     let mut cluster = meet_after_moves(4);
@@ -259,7 +255,7 @@ fn true_replicas_that_have_stopped_serve_again_after_an_accepted_loss() {
     cluster.run(10.0);
     let is_held = |name| matches!(cluster.status(name).hold, Some(Hold::OtherHistory(_)));
     assert!(cluster.leader(SHARD).is_none() && ["d", "e", "f"].into_iter().any(is_held));
-    give_up_revived_history(&mut cluster);
+    ["d", "e", "f"].into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLossOf(SHARD))));
     assert_serves_and_moves(cluster);
 }
 

@@ -12,6 +12,8 @@ use tollgate_topology::{IdRange, Now};
 use crate::words::Words;
 
 pub const PAYING_WORDS: [&str; 3] = ["melon", "olive", "peach"];
+/// A new shard that begins with this word has been made by a replay of the archive.
+pub const REPLAYED: &str = "replayed";
 /// More than fit in one piece of a snapshot.
 const MINTS: u64 = 40;
 
@@ -76,6 +78,10 @@ impl StateMachine for PayingWords {
                 token: Default::default(),
             });
         }
+    }
+
+    fn is_made_again(&self) -> bool {
+        self.words.words.contains(REPLAYED)
     }
 
     fn authors(&self) -> Authors {

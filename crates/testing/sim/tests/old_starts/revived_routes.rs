@@ -3,7 +3,7 @@
 use tollgate_topology::{ChangeKind, Membership};
 
 use crate::cluster::*;
-use crate::old_disks::{give_up_revived_history, meet_after_moves, restart_true_replicas, revive};
+use crate::old_disks::{meet_after_moves, restart_true_replicas, revive};
 
 const TRUE_NODES: [&str; 3] = ["d", "e", "f"];
 
@@ -63,7 +63,7 @@ fn true_replicas_serve_again_after_the_revived_shard_has_replaced_all_its_member
 fn an_accepted_loss_that_does_not_name_the_shard_chooses_no_side() {
     let mut cluster = meet_after_moves(4);
     restart_under_the_revived_route(&mut cluster);
-    give_up_revived_history(&mut cluster);
+    TRUE_NODES.into_iter().for_each(|name| drop(cluster.at(name).take(Input::AcceptLoss)));
     cluster.run(20.0);
     assert!(TRUE_NODES.into_iter().all(|name| cluster.status(name).has_forked));
 }

@@ -10,11 +10,11 @@ const DELETED: &str = "the only copy has been deleted";
 
 /// An operator gives up on `a`, the only one left with some words. It is still cut off.
 fn accept_a_loss() -> Cluster {
-    accept_a_loss_after(|_| {})
+    accept_a_loss_after(Input::AcceptLoss, |_| {})
 }
 
 /// What `a` and `b` do in `last_step` is lost too.
-fn accept_a_loss_after(last_step: impl FnOnce(&mut Cluster)) -> Cluster {
+fn accept_a_loss_after(vouch: Input, last_step: impl FnOnce(&mut Cluster)) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let backup = cluster.image("b");
     cluster.link_only(&[("a", "b")]);
@@ -23,7 +23,7 @@ fn accept_a_loss_after(last_step: impl FnOnce(&mut Cluster)) -> Cluster {
     cluster.link_only(&[("b", "c")]);
     cluster.start("b", backup);
     cluster.run(1.0);
-    cluster.at("b").take(Input::AcceptLoss);
+    cluster.at("b").take(vouch);
     cluster.run(5.0);
     cluster.commit(SHARD, "date");
     cluster
@@ -134,7 +134,7 @@ fn lost_entries_are_kept_when_the_group_no_longer_remembers_the_loss() {
 /// The lost entries began a move, which leaves their holder no majority of its own.
 #[test]
 fn a_lost_change_of_members_does_not_stop_the_group() {
-    let mut cluster = accept_a_loss_after(|cluster| {
+    let mut cluster = accept_a_loss_after(Input::AcceptLossOf(SHARD), |cluster| {
         cluster.start("d", Default::default());
         cluster.link_only(&[("a", "b"), ("a", "d")]);
         cluster.order(SHARD, ChangeKind::Move { from: Some(node("b")), to: node("d") });
@@ -156,7 +156,7 @@ fn accept_the_loss_of_a_move() -> Cluster {
     cluster.link_only(&[("b", "c")]);
     backups.into_iter().for_each(|(name, disk)| cluster.start(name, disk));
     cluster.run(3.0);
-    ["b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    ["b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLossOf(SHARD)));
     cluster.run(5.0);
     cluster.commit(SHARD, "date");
     cluster

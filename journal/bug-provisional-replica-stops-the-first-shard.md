@@ -1,0 +1,17 @@
+# A provisional replica stopped a first shard that had partly moved
+
+- **Outcome:** Fixed.
+- **Test:** `a_provisional_replica_does_not_stop_a_first_shard_that_has_partly_moved`.
+- **Cost:** None.
+
+## How it showed
+
+An independent reviewer tried [a replayed split](bug-replayed-split-makes-a-twin.md) with three replicas, of which two had moved away. When the cut healed, the first shard stopped with the alarm of a fork, although it had lost nothing.
+
+## The cause
+
+The third node was a member of both shards, so the first one's leader wrote to its provisional replica. That replica's version had [leapt with its era](bug-lost-move-stops-the-group.md), so it took the leader for a removed member, and told it so.
+
+## The fix
+
+A provisional replica tells nobody that they have been removed. To the first shard it is a silent replica, and it is deleted once that shard has dropped it.
