@@ -25,3 +25,8 @@ A store that does not answer in time cannot be told from one that is down, so so
 The first round after the outage needs no such record, since it marks the payments themselves.
 
 **Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut.
+
+## Two tests that could meet it
+
+`a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shards_spool` spent its coin twice in one run on a loaded machine. It kills a shard's only node two seconds after a start, and the restored disk met no later mark. We take that for this case,
+though the log does not say whether the archive was out. That test and `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` are about the replay, so they now wait for a mark before the kill.

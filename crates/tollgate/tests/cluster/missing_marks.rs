@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::{fs, time::Duration};
 
-use tollgate_admin::AlarmKind;
-use tollgate_archive::names;
+use tollgate_admin::{AlarmKind, ShardStatus};
+use tollgate_archive::{Mirrors, names};
 use tollgate_client::Error;
 use tollgate_topology::NodeId;
 
@@ -38,6 +38,23 @@ impl TestCluster {
             let folders = [(names::all_marks(0), "old-marks"), (names::writers(0), "old-writers")];
             folders.map(|(folder, backup)| (store.join(folder), store.with_extension(backup)))
         })
+    }
+
+    /// Waits until the marks of a shard's only replica show its present term. Just after a start the archive may count as out, and
+    /// a disk that goes back then is not noticed (`journal/bug-outage-forgotten.md`).
+    pub async fn wait_until_term_is_marked(&self, node: usize, shard: &ShardStatus) {
+        let log = self.local.node(node).log_tail(1_000);
+        let (_, rest) = log.rsplit_once(&format!("leading group={} term=", shard.group)).unwrap();
+        let term: u64 = rest.split_whitespace().next().unwrap().parse().unwrap();
+        let mirrors = Mirrors::new(2);
+        for (mirror, store) in mirrors.stores().iter().zip(self.local.archive_dirs()) {
+            mirror.set_opened(self.open_store(&store).await);
+        }
+        let is_marked = async || {
+            let mark = mirrors.read_marks(shard.voters[0]).await?.of(shard.group)?;
+            (mark.position.term >= term).then_some(())
+        };
+        eventually("a mark of the term", is_marked).await;
     }
 
     async fn wait_for_marks_of(&self, node: NodeId) {

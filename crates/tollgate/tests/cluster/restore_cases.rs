@@ -146,6 +146,7 @@ async fn a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shar
     }
     let first = cluster.spend_at(&home, coin);
     cluster.via(kept).submit(&first).await.unwrap();
+    cluster.wait_until_term_is_marked(restored, &of_coin).await;
 
     cluster.local.node_mut(restored).kill();
     shift_clock(&cluster, restored, -600);
