@@ -28,6 +28,6 @@ A vouch that names the shard waits for nobody, and no vouch waits for a silent n
 These scripts give up a history whose holders are silent and are no members, so their vouch now names the shard. Their assertions are the same.
 
 - `true_replicas_that_have_stopped_serve_again_after_an_accepted_loss` and `a_lost_change_of_members_does_not_stop_the_group`.
-- `a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again`, which now also waits for the alarm that asks for the names.
+- `a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again`, which takes the names from the alarms. It could fail before too, if a shard split after the backup and was therefore provisional.
 - The tests that share `accept_the_loss_of_a_move`.
 - The two that go back to before a split behind a cut. They name only the shards from before the backup, so the new shard still gets only the vouch for the whole disk.

@@ -15,3 +15,5 @@ The third node was a member of both shards, so the first one's leader wrote to i
 ## The fix
 
 A provisional replica tells nobody that they have been removed. To the first shard it is a silent replica, and it is deleted once that shard has dropped it.
+
+A provisional leader that waited for other nodes also took that for an outage of the archive, and handed over every few seconds. So the alarm that names the shard came and went on each node. It now keeps the lead, and tells its partners when it meets the first shard, so that they can give way.

@@ -45,7 +45,7 @@ impl TestCluster {
     }
 
     /// Accepts the loss of each of these shards by name, at one node that has a replica of them all.
-    pub async fn accept_loss_of(&self, node: usize, shards: impl Iterator<Item = &ShardStatus>) {
+    async fn accept_loss_of(&self, node: usize, shards: impl Iterator<Item = &ShardStatus>) {
         for shard in shards {
             let vouch = VouchHere { shard: Some(shard.group.to_string()), seconds: 600, accept_loss: true };
             eventually("the vouch", async || self.admin(node).vouch_here(&vouch).await.ok()).await;

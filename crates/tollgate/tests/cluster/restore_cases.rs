@@ -1,15 +1,14 @@
 //! Restores of backups that hold open claims, that are older than a move, or that are put back under other clocks.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use tollgate_admin::{AlarmKind, ShardStatus};
+use tollgate_admin::{ShardStatus, VouchHere};
 use tollgate_client::PaymentState;
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
 use crate::archive::{copy, spec};
-use crate::old_disks::wait_for_alarm;
 use crate::scattered_expiries::{prepare_machines, shift_clock};
 use crate::support::*;
 
@@ -27,6 +26,22 @@ async fn two_hosts() -> (TestCluster, [Host; 2]) {
 }
 
 impl TestCluster {
+    /// Gives each of the first `nodes` a vouch for every shard that their alarms say may serve elsewhere. It never returns.
+    async fn keep_accepting_the_loss_of_moved_shards(&self, nodes: usize) {
+        for node in (0..nodes).cycle() {
+            for alarm in self.admin(node).own_alarms().await.unwrap_or_default() {
+                let Some((before, _)) = alarm.message.split_once(" may still serve on") else { continue };
+                for shard in before.rsplit(' ').next().unwrap().split(',') {
+                    let vouch = VouchHere { shard: Some(shard.into()), seconds: 600, accept_loss: true };
+                    for voter in 0..nodes {
+                        _ = self.admin(voter).vouch_here(&vouch).await;
+                    }
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+
     async fn restore_alone(&mut self, number: usize) {
         let node = self.local.node_mut(number);
         node.kill();
@@ -84,7 +99,7 @@ async fn claims_that_are_open_in_a_backup_end_as_they_had_ended_since() {
 #[tokio::test]
 async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
-    let (coins, shards) = (cluster.coins(60).await, cluster.shards().await);
+    let coins = cluster.coins(60).await;
     cluster.back_up().await;
     let spend_all =
         |cluster: &TestCluster, coins: &[Input]| Vec::from_iter(coins.chunks(2).map(|it| cluster.spend(it)));
@@ -120,12 +135,14 @@ async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_the
         }
     }
     cluster.accept_loss(&cluster.local.endpoints()[..3].join(",")).await;
-    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "may still serve on").await;
-    for node in 0..3 {
-        cluster.accept_loss_of(node, shards.iter()).await;
+    let check = async {
+        tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));
+        cluster.audit().await;
+    };
+    tokio::select! {
+        () = check => {}
+        () = cluster.keep_accepting_the_loss_of_moved_shards(3) => {}
     }
-    tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));
-    cluster.audit().await;
 
     move_everything(&mut cluster).await;
     tokio::join!(cluster.assert_spent(&coins[..30]), cluster.assert_accepted(&later));

@@ -19,6 +19,7 @@ use super::Replica;
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
+use crate::message::MessageBody;
 
 /// What a provisional replica knows of the nodes that may hold the first shard.
 #[derive(Default)]
@@ -77,6 +78,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// this replica has, so it can be deleted at once.
     pub(super) fn give_way_to(&mut self, io: &mut HostContext<D>, theirs: &Membership) -> bool {
         let is_first_shard = self.note_first_shard(theirs);
+        if is_first_shard && !self.is_removed() {
+            // Only a leader finds the holders, and the first shard may have kept this replica and removed the others.
+            for partner in self.other_voters() {
+                io.send(partner.node, self.group, MessageBody::MembershipQuery(theirs.clone()));
+            }
+        }
         if is_first_shard && !self.is_removed() && theirs.has_removed(self.id) {
             tracing::warn!(group = %self.group, "this shard still exists on other nodes, so its second making is undone");
             self.retire(io);

@@ -59,7 +59,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn hand_over_if_stalled(&mut self, io: &HostContext<D>) {
         self.outage.stated.retain(|_, (_, heard)| io.now <= *heard + ALIVE_FOR);
         let since = self.outage.stalled_since.unwrap_or(io.now);
-        self.outage.stalled_since = self.is_stalled(io).then_some(since);
+        self.outage.stalled_since = (self.is_stalled(io) && !self.awaits_holders()).then_some(since);
         let has_just_tried = self.outage.gave_up.is_some_and(|at| io.now < at + HAND_OVER_AGAIN_AFTER);
         if self.stated_reach(io) != ArchiveReach::Stalled || self.raft.is_changing() || has_just_tried {
             return;

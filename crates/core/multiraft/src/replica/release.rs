@@ -398,6 +398,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             None => {
                 reached("held: a round failed");
+                releaser.awaited_holders.clear();
                 (releaser.round, releaser.has_failed, releaser.last_ended) = (None, true, io.now);
             }
         }
@@ -540,6 +541,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let (now, is_hung) = (io.now, io.archive.is_hung(io.now));
         let waits = releaser.unreleased.into_iter().chain(serving.read_asked());
         (releaser.has_failed || is_hung) && waits.into_iter().any(|(_, since)| now >= since + STALLED_AFTER)
+    }
+
+    /// Whether its rounds reach the archive, and wait only for other nodes. Another leader would fare no better.
+    pub(super) fn awaits_holders(&self) -> bool {
+        self.releaser().is_some_and(|it| !it.awaited_holders.is_empty())
     }
 
     pub(super) fn hold(&self, io: &HostContext<D>) -> Option<Hold> {

@@ -93,6 +93,11 @@ fn a_provisional_replica_does_not_stop_a_first_shard_that_has_partly_moved() {
     cluster.order(SHARD, ChangeKind::Split(prefix('n')));
     cluster.run(20.0);
     assert!(cluster.holds("a", UPPER, REPLAYED), "the script needs a second making");
+    let leader = cluster.leader(UPPER);
+    for _ in 0..20 {
+        cluster.run(1.0);
+        assert_eq!(cluster.leader(UPPER), leader, "the alarm moves from node to node");
+    }
 
     cluster.links = None;
     cluster.run(20.0);
