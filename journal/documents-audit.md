@@ -23,7 +23,7 @@ The rules for rejoining, lineages, splits, claims and ledger time were read for 
 | runbook, `node_down` | A removal takes the node's votes away at once. | That takes seconds, and needs every store. A partner that restarted 2.9 s after the command stalled 12 shards in the independent check. |
 | runbook, `TollgateClaimsStuck` | With quick disks and leaders, it is a new bug, so restart the node. | Held answers, a replay and four known bugs also cause it, and a restart can make those worse. |
 | runbook and horizon.md | Nothing is refused because horizons wait. | Sound shards refuse payments once a disk reaches its reserve. |
-| guarantees and replication.md | Voters that forget together go unnoticed only if every store was out. | The same holds if the mark reached one store, and only the other answers when they start again. We found this by reading. |
+| guarantees and replication.md | Voters that forget together go unnoticed only if every store was out. | The same holds if the mark reached one store, and only the other answers when they start again. We found this by reading, and no test shows it. |
 | the cold restore | It listed what to repeat afterwards. | It left out removals, whose certificates are valid again. |
 | deployment | The stores must be quick for a shard that lacks a voter. | Every answer waits for them. A vouch's five minutes were not stated either. |
 | protocol | A POST needs its `Content-Type`, and only three routes need no token. | It is not checked, and `/livez`, `/readyz` and the console's files are open too. |
