@@ -190,13 +190,20 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
             is_named || args.connect.endpoints.is_empty(),
             "nothing was done; --here takes no nodes from TOLLGATE_ENDPOINTS, so name them with --endpoints"
         );
+        let mut done = Vec::new();
         for endpoint in args.connect.endpoints()? {
-            vouched.push(endpoint.url().to_owned());
-            let admin = Admin::new(endpoint)?;
+            let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
             let whole_disk = args.shards.is_empty().then_some(None);
             for shard in args.shards.iter().cloned().map(Some).chain(whole_disk) {
-                admin.vouch_here(&VouchHere { shard, seconds, accept_loss: args.accept_loss }).await?;
+                let target = shard.as_ref().map_or(url.clone(), |shard| format!("{shard} at {url}"));
+                let vouch = VouchHere { shard, seconds, accept_loss: args.accept_loss };
+                admin.vouch_here(&vouch).await.with_context(|| match done.is_empty() {
+                    true => format!("stopped at {target}"),
+                    false => format!("vouched for {}, and stopped at {target}", done.join(", ")),
+                })?;
+                done.push(target);
             }
+            vouched.push(url);
         }
     } else {
         let began = Instant::now();

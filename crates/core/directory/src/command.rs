@@ -108,7 +108,7 @@ pub enum CommandError {
     #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]
     NotRunning,
     #[error(
-        "the node takes no vouch for replicas whose disk may be old; see \"A disk in doubt\" in the runbook"
+        "the node takes no vouch for replicas whose disk may be old, but may have taken it for its others; see \"A disk in doubt\" in the runbook"
     )]
     InDoubt,
     #[error("there is no node {0}")]

@@ -250,7 +250,17 @@ async fn vouch_here(node: ThisNode, vouch: JsonParam<VouchHere>) -> Result {
 
     let in_doubt = Vec::from_iter(replicas.iter().filter(|it| it.is_in_doubt).map(|it| it.group.to_string()));
     if !accept_loss && !in_doubt.is_empty() {
-        let message = format!("{}. They are: {}", CommandError::InDoubt, in_doubt.join(","));
+        let taken = match group {
+            Some(_) => String::new(),
+            None => {
+                format!("the vouch is in force for {seconds} s for every replica that is not in doubt, but ")
+            }
+        };
+        let message = format!(
+            "{taken}the node takes no vouch for replicas whose disk may be old; see \"A disk in doubt\" in the runbook. \
+             They are: {}",
+            in_doubt.join(",")
+        );
         return Err(ApiError::new(StatusCode::CONFLICT, "disk_in_doubt", message));
     }
     Ok(StatusCode::NO_CONTENT)

@@ -131,3 +131,29 @@ async fn the_only_replica_of_a_shard_does_not_come_back_empty() {
         assert!(!since_start.contains("leading group=00000000"), "{since_start}");
     }
 }
+
+#[tokio::test]
+async fn a_vouch_that_fails_says_what_it_has_vouched_for() {
+    let mut cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
+    let shards = cluster.shards().await;
+    let (damaged, sound) = (shards[0].group, shards[1].group);
+    cluster.local.kill_all();
+    flip(&files[0]);
+    cluster.local.node_mut(0).start().unwrap();
+
+    let url = &cluster.local.endpoints()[0];
+    let refusal = async |shards: &[&str]| {
+        let vouch = async || {
+            let mut command = cluster.local.command();
+            command.args(["vouch", "--here", "--accept-risk", "--endpoints", url]).args(shards);
+            let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+            said.contains(&format!("They are: {damaged}")).then_some(said)
+        };
+        eventually("the refusal", vouch).await
+    };
+    let said = refusal(&[]).await;
+    assert!(said.contains("in force for 300 s for every replica that is not in doubt"), "{said}");
+    let said = refusal(&["--shards", &format!("{sound},{damaged}")]).await;
+    assert!(said.contains(&format!("vouched for {sound} at ")) && !said.contains("in force"), "{said}");
+}
