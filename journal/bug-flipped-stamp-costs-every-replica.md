@@ -16,3 +16,8 @@ A flip that raised it seemed to prove that several writes were gone, so the [reb
 ## The fix
 
 The stamp ends with the XOR of the secret and the number, and one that does not match is ignored.
+
+## Review
+
+A second independent reviewer read it for a true stamp that is now ignored, and for a false one that passes, and found neither. Only `advance` changes the number, and a rebuild copies the stamp whole.
+A stamp that is torn, zeroed or mixed with an older one fails the check unless it has the older number. A false number needs the same flips in two words, or the secret. They ran no new case.
