@@ -37,7 +37,7 @@ pub use alarms::rejoin_advice;
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError};
-pub use message::{AddressedMessage, DirectoryMessage};
+pub use message::{AddressedMessage, DirectoryMessage, TokenPrefix, token_prefix};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use provenance::ViewLabel;
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState};

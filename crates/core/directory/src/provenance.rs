@@ -4,8 +4,10 @@
 //! again, and former members on old disks may run a second directory. So a view also says which process decided each version,
 //! and where the directory has moved. Whoever compares two views can then tell a delay from a fork, and these rules decide:
 //!
-//! 1. A view is never replaced by one from a history that lacks one of its moves. That is what former members have forgotten.
-//! 2. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
+//! 1. A later [era](tollgate_topology::era()) prevails, as it does between replicas, since an operator has given the other history up.
+//! 2. Within an era, a view is never replaced by one from a history that lacks one of its moves. That is what former members have
+//!    forgotten.
+//! 3. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
 //!    It records whose views those were, since a higher version alone does not show which of two histories is the later one.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -48,6 +50,8 @@ pub struct Provenance {
     tenures: VecDeque<(u64, Incarnation)>,
     /// The entries of the directory's log that removed its own voters.
     moves: Vec<Position>,
+    /// That of the directory's log, as of its last recorded membership.
+    pub(crate) era: u64,
     /// The directory has moved every fact beyond this version.
     pub(crate) passed: u64,
     /// The processes that had decided the views for which it did so, oldest first.
@@ -73,8 +77,13 @@ impl Provenance {
         &self.moves
     }
 
-    pub fn has_moves_of(&self, other: &Self) -> bool {
-        self.moves.starts_with(&other.moves)
+    /// Whether eras and moves allow a view of this history to replace one of that.
+    pub fn may_replace(&self, other: &Self) -> bool {
+        self.may_follow(other.era, &other.moves)
+    }
+
+    pub(crate) fn may_follow(&self, era: u64, moves: &[Position]) -> bool {
+        self.era > era || (self.era == era && self.moves.starts_with(moves))
     }
 
     pub(crate) fn note_author(&mut self, version: u64, author: Incarnation) {
@@ -116,14 +125,23 @@ impl ViewLabel {
         other.version <= self.version && self.provenance.agrees_with(other.provenance.revision(other.version))
     }
 
-    /// Whether a node that has that view should take this one from a peer. Between two histories with the same moves only the
+    /// Whether a node that has that view should take this one from a peer. Between two histories of one era only the
     /// directory can choose, and it does so by passing the one that it has lost.
     pub fn supersedes(&self, other: &Self) -> bool {
+        self.version > other.version && self.is_later_than(other)
+    }
+
+    /// Whether a node that has that view cannot take this one, and cannot dismiss it either.
+    pub fn disputes(&self, other: &Self) -> bool {
+        !self.supersedes(other) && !other.contains(self) && !other.is_later_than(self)
+    }
+
+    fn is_later_than(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.provenance, &other.provenance);
-        let is_later = self.contains(other)
-            || ours.has_forgotten(other.version)
-            || ours.has_passed(theirs.revision(other.version))
-            || ours.moves.len() > theirs.moves.len();
-        self.version > other.version && ours.has_moves_of(theirs) && is_later
+        ours.may_replace(theirs)
+            && (self.contains(other)
+                || ours.era > theirs.era
+                || ours.has_forgotten(other.version)
+                || ours.has_passed(theirs.revision(other.version)))
     }
 }

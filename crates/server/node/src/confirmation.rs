@@ -16,7 +16,8 @@
 //! | whole payments, the feed, the audit, traces and the list of credentials | a majority's answers within [`LEASE`] |
 //! | anything else: payments, their status, metrics and alarms | those answers, or that the node has tried for them |
 //!
-//! The last row keeps payments going while the directory is down. No token can spend a coin.
+//! The last row keeps payments going while the directory is down. No token can spend a coin. It leaves out a token that a peer
+//! lacks in another history of the directory, unless this node can tell that its own is the later one.
 //!
 //! A directory may be lost for good, and shards that outlive it must still take vouches and show their payments. No token can
 //! be trusted to say so, but whoever may edit the node's settings can: with `trust_saved_credentials`, having tried is enough.
@@ -240,6 +241,8 @@ async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
             let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
             let answer = Answer { asked_at, saved_version: answer.saved_version, start };
             node.confirmation.0.send_modify(|state| _ = state.answers.insert(voter, answer));
+        } else if answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some()) {
+            node.confirmation.0.send_modify(|state| _ = state.answers.remove(&voter));
         }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }

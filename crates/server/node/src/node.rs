@@ -86,7 +86,7 @@ impl Node {
     /// members of the directory made that.
     pub fn publish_view(&self, view: &View) {
         self.view.send_if_modified(|known| {
-            if view.version <= known.version || !view.provenance.has_moves_of(&known.provenance) {
+            if view.version <= known.version || !view.provenance.may_replace(&known.provenance) {
                 return add_revocations(known, &view.revoked);
             }
             let older = std::mem::replace(known, Arc::new(view.clone()));
@@ -128,7 +128,16 @@ impl Node {
     /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,
     /// the retry is told that.
     fn can_stand_by(&self, caller: Caller) -> bool {
-        !self.config.secure || confirmation::has_tried(self) && self.keyring.read().knows(caller.client)
+        !self.config.secure
+            || confirmation::has_tried(self)
+                && self.keyring.read().knows(caller.client)
+                && !self.is_in_dispute(caller)
+    }
+
+    /// Whether a peer's history of the directory lacks the token, and the directory's voters have not confirmed this node's.
+    fn is_in_dispute(&self, caller: Caller) -> bool {
+        let is_disputed = self.keyring.read().is_disputed(caller.client);
+        is_disputed && !confirmation::is_confirmed(self)
     }
 
     fn why_not_now(&self, caller: Caller) -> Option<RetryReason> {
@@ -184,6 +193,7 @@ impl Service for Node {
                 // The token may have arrived with the confirmation.
                 authenticate().or(Err(refusal))
             }
+            (Ok(caller), _) if self.is_in_dispute(caller) => Err(Denied::Unconfirmed),
             (caller, _) => caller,
         }
     }

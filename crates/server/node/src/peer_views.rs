@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{sleep, timeout};
-use tollgate_directory::{View, ViewLabel};
+use tollgate_directory::{TokenPrefix, View, ViewLabel, token_prefix};
 use tollgate_mesh::CallSession;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Incarnation, Membership, NodeId};
@@ -49,6 +49,8 @@ pub struct ViewAnswer {
     view: Option<View>,
     /// In place of a view that is not sent. Whichever history is the true one, these tokens are revoked.
     revoked: BTreeSet<[u8; 32]>,
+    /// The node's tokens, if they differ from the asker's and its view [disputes](ViewLabel::disputes) the asker's.
+    pub rival_tokens: Option<Vec<TokenPrefix>>,
 }
 
 /// `None` for a node of another ledger.
@@ -57,9 +59,9 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
     let saved_version = node.confirmation.saved_version();
     let view = node.view.borrow().clone();
     let label = view.label();
-    let has_access_changed = !query.label.contains(&label)
-        && (credentials_digest(&view) != query.credentials_digest
-            || view.directory.membership != query.directory);
+    let has_other_tokens = credentials_digest(&view) != query.credentials_digest;
+    let has_access_changed =
+        !query.label.contains(&label) && (has_other_tokens || view.directory.membership != query.directory);
     let is_wanted = match query.wants {
         Wanted::Never => false,
         Wanted::IfAccessHasChanged => has_access_changed,
@@ -81,6 +83,8 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         saved_version,
         view: sends_view.then(|| View::clone(&view)),
         revoked,
+        rival_tokens: (has_other_tokens && label.disputes(&query.label))
+            .then(|| view.credentials.iter().map(token_prefix).collect()),
     })
 }
 
@@ -131,6 +135,7 @@ pub async fn ask(
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = node.view.borrow().clone();
     node.update_keyring(&newest);
+    node.keyring.write().note_dispute(answer.node, ours.version, answer.rival_tokens.as_deref());
     Some(answer)
 }
 

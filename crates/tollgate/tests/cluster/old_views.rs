@@ -325,14 +325,18 @@ async fn a_voter_does_not_confirm_a_token_that_only_its_hashes_show_to_be_revoke
     assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
 }
 
+fn add_move(view: &mut View) {
+    let mut provenance = serde_json::to_value(&view.provenance).unwrap();
+    provenance["moves"] = serde_json::json!([{ "term": 1, "index": 1 }]);
+    view.provenance = serde_json::from_value(provenance).unwrap();
+}
+
 /// The validator's view has a move of the directory and an admin's token, both of which the directory has lost. Returns once
 /// the validator has heard of a later revocation.
 async fn revoke_beside_a_lost_move() -> TestCluster {
     let (mut cluster, leaked) = start_with_a_leaked_token().await;
     change_view(&mut cluster, 1, |view| {
-        let mut provenance = serde_json::to_value(&view.provenance).unwrap();
-        provenance["moves"] = serde_json::json!([{ "term": 1, "index": 1 }]);
-        view.provenance = serde_json::from_value(provenance).unwrap();
+        add_move(view);
         view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
     })
     .await;
@@ -348,13 +352,37 @@ async fn a_node_that_knows_of_a_lost_move_of_the_directory_still_learns_of_revoc
 
 #[tokio::test]
 async fn a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked() {
-    let test = async {
-        let cluster = revoke_beside_a_lost_move().await;
-        let is_unknown = code(cluster.admin(0).revoke("lost").await) == "not_found";
-        let works = ask_for_metrics(&cluster, 1, "lost").await == "ok";
-        assert!(!(works && is_unknown), "the token works, and cannot be revoked");
-    };
-    known_bug_async("view-with-a-lost-move", "the token works, and cannot be revoked", test).await;
+    let cluster = revoke_beside_a_lost_move().await;
+    let is_unknown = code(cluster.admin(0).revoke("lost").await) == "not_found";
+    let works = ask_for_metrics(&cluster, 1, "lost").await == "ok";
+    assert!(!(works && is_unknown), "the token works, and cannot be revoked");
+}
+
+#[tokio::test]
+async fn a_node_that_knows_of_a_lost_move_follows_the_directory_once_the_loss_is_accepted() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
+    issue_admin(&cluster, "kept", Some(1)).await;
+    let data = cluster.local.node(0).data_dir();
+    let backup = data.with_extension("backup");
+    cluster.local.node_mut(0).kill();
+    copy(&data, &backup);
+    cluster.local.node_mut(0).start().unwrap();
+    let lost = issue_admin(&cluster, "lost", Some(1)).await;
+    cluster.local.node_mut(0).kill();
+    change_view(&mut cluster, 1, add_move).await;
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&backup, &data).unwrap();
+    cluster.local.node_mut(0).start().unwrap();
+
+    let vouch = VouchHere { seconds: 300, accept_loss: true, ..Default::default() };
+    eventually("the directory", async || {
+        cluster.admin(0).vouch_here(&vouch).await.ok()?;
+        cluster.admin(0).status().await.ok()
+    })
+    .await;
+    let heir = issue_admin(&cluster, "heir", Some(1)).await;
+    wait_for_answer(&cluster, 1, &heir, "ok").await;
+    assert_eq!(ask_for_metrics(&cluster, 1, &lost).await, "credential_revoked");
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.

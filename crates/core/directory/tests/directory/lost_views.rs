@@ -1,0 +1,91 @@
+//! The directory goes back by a move or by many leaders, and one node alone keeps a view of what it has lost.
+
+use tollgate_directory::{Credential, DirectoryCommand, ViewLabel};
+use tollgate_known_bug::known_bug;
+use tollgate_topology::{GroupId, NodeId, Position, Scope, last_term_of_era};
+
+use crate::model::SimulatedCluster;
+
+fn issue(model: &mut SimulatedCluster, name: &str) {
+    model.command(DirectoryCommand::Issue(Credential::new(name, [Scope::Admin], name))).unwrap();
+}
+
+fn make_a_move(model: &mut SimulatedCluster) {
+    model.command(DirectoryCommand::Drain(model.view().directory.leader.unwrap())).unwrap();
+    model.settle();
+}
+
+fn see_64_leaders(model: &mut SimulatedCluster) {
+    for number in 0..64 {
+        let next = model.copy_directory();
+        model.restore_directory(next);
+        issue(model, &format!("shop-{number}"));
+    }
+}
+
+/// Returns once the restored directory has issued a token. The node with the lost view is still down.
+fn lose(changes: fn(&mut SimulatedCluster), is_accepted: bool) -> (SimulatedCluster, NodeId) {
+    let mut model = SimulatedCluster::new(9);
+    let (backup, mut route) = (model.copy_directory(), model.groups[&GroupId::DIRECTORY].route.clone());
+    let holder = *model.agents.keys().rfind(|&&node| route.membership.on(node).is_none()).unwrap();
+    let others = Vec::from_iter((1..=9).filter(|&node| node != holder.0));
+    let older_views = Vec::from_iter(others.iter().map(|&it| (NodeId(it), model.view().clone())));
+    // More than the restored directory will have made.
+    (0..200).for_each(|number| issue(&mut model, &format!("early-{number}")));
+    changes(&mut model);
+    issue(&mut model, "lost");
+    model.run(2);
+
+    (1..=9).for_each(|node| model.stop(node));
+    model.saved_views.extend(older_views);
+    model.restore_directory(backup);
+    if is_accepted {
+        route.term = last_term_of_era(0) + 1;
+        assert!(route.membership.follow_era(0, Position { term: route.term, index: 1 }));
+    }
+    model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route = route;
+    others.into_iter().for_each(|node| model.start(node));
+    issue(&mut model, "heir");
+    (model, holder)
+}
+
+/// The label of the lost view, and that of the directory's.
+fn labels(changes: fn(&mut SimulatedCluster), is_accepted: bool) -> (ViewLabel, ViewLabel) {
+    let (model, holder) = lose(changes, is_accepted);
+    let (lost, restored) = (model.saved_views[&holder].label(), model.view().label());
+    assert!(lost.version > restored.version, "the script needs the lost view to be ahead");
+    (lost, restored)
+}
+
+#[test]
+fn a_view_with_a_lost_move_is_replaced_once_the_loss_is_accepted() {
+    let (mut model, holder) = lose(make_a_move, true);
+    model.start(holder.0);
+    model.run(20);
+    assert!(model.view().credential("lost").is_none());
+    assert!(model.agents.values().flatten().all(|it| it.view().credentials == model.view().credentials));
+}
+
+#[test]
+fn a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders() {
+    for changes in [make_a_move, see_64_leaders] {
+        let (lost, restored) = labels(changes, true);
+        assert!(!lost.supersedes(&restored) && !lost.disputes(&restored));
+        assert!(restored.disputes(&lost), "its node would go on taking the lost token");
+    }
+}
+
+#[test]
+fn a_view_with_a_move_that_was_lost_unnoticed_does_not_spread() {
+    let (lost, restored) = labels(make_a_move, false);
+    assert!(!lost.supersedes(&restored));
+    assert!(restored.disputes(&lost), "its node would go on taking the lost token");
+}
+
+#[test]
+fn a_view_with_64_leaders_that_were_lost_unnoticed_does_not_spread() {
+    let (lost, restored) = labels(see_64_leaders, false);
+    known_bug("view-with-64-lost-leaders", "peers take the lost view", || {
+        assert!(!lost.supersedes(&restored), "peers take the lost view");
+    });
+}
