@@ -129,8 +129,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Whether the checkpoint is of another history, as far as lineages and hashes show.
     pub(super) fn has_forked_from_snapshot(&self, io: &HostContext<D>, header: &CheckpointHeader) -> bool {
+        // The checkpoint must contain what is applied here, and the whole of a log that ends in its own term. It has the hash
+        // of each entry that it has yet to release.
+        let last = self.raft.last_position();
+        let shared = if last.term == header.position.term { last.index } else { self.raft.applied_index() };
         self.would_lose_entries_to(io, &header.lineage)
             || self.differs_at((header.position, header.hashes.last()))
+            || header.hashes.at(shared).zip(self.hash_at(shared)).is_some_and(|(theirs, own)| theirs != own)
     }
 
     pub(super) fn is_installing(&self) -> bool {

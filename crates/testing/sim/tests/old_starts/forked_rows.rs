@@ -98,7 +98,7 @@ fn assert_peach_is_lost_to(mut cluster: Cluster, name: Name) {
 }
 
 /// Takes the leader to a checkpoint, after which a replica that is cut off needs a snapshot.
-fn truncate_the_log(cluster: &mut Cluster) {
+pub fn truncate_the_log(cluster: &mut Cluster) {
     cluster.run(61.0);
     (0..24).for_each(|_| cluster.commit(SHARD, &"b".repeat(4 << 20)));
     cluster.run(5.0);

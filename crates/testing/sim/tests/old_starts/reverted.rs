@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
+use crate::forked_rows::truncate_the_log;
 
 /// Followers drop the messages of a leader whose clock has gone back. That must not be what protects them.
 fn resume(cluster: &mut Cluster, name: Name, memory: Snapshot) {
@@ -134,9 +135,8 @@ fn a_reverted_leader_does_not_count_acknowledgements_of_its_lost_entry() {
     replay_acknowledgements(true);
 }
 
-/// `c` never learns that `apple` is released. No start changes, so only its record shows what the next leader has replaced.
-#[test]
-fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
+/// `c` stores `apple`, and is paused before it learns of the commit. `a` releases it, and is reverted as an outage begins.
+fn revert_beside_a_paused_holder() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let memory = cluster.at("a").past.clone();
     cluster.link_only(&[("a", "c")]);
@@ -147,13 +147,89 @@ fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
 
     cluster.is_archive_down = true;
     resume(&mut cluster, "a", memory);
+    cluster
+}
+
+fn elect_without_c(cluster: &mut Cluster) {
     cluster.run(3.0);
     cluster.links = None;
     cluster.run(3.0);
-    cluster.at("c").is_paused = false;
+}
+
+fn assert_rival_is_held(mut cluster: Cluster) {
     cluster.commit(SHARD, "avocado");
     assert!(cluster.holds("c", SHARD, "avocado"), "the script needs every voter to have the rival");
     assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+}
+
+/// No start changes, so only the record of `c` shows what the next leader has replaced.
+#[test]
+fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
+    let mut cluster = revert_beside_a_paused_holder();
+    elect_without_c(&mut cluster);
+    cluster.at("c").is_paused = false;
+    assert_rival_is_held(cluster);
+}
+
+/// The crash comes when the snapshot is in place, and the old log is not yet cleared.
+#[test]
+fn a_snapshot_that_replaces_a_released_entry_is_remembered_even_through_a_crash() {
+    for crashes in [false, true] {
+        let mut cluster = revert_beside_a_paused_holder();
+        elect_without_c(&mut cluster);
+        truncate_the_log(&mut cluster);
+        let stored = |it: &Cluster| it.processes["c"].disk.drive.borrow().durable_index(SHARD);
+        let before = stored(&cluster);
+        cluster.at("c").is_paused = false;
+        cluster.run_until("a snapshot", |it| stored(it) > before);
+        if crashes {
+            cluster.in_flight.clear();
+            cluster.restart_process("c");
+        }
+        assert_rival_is_held(cluster);
+    }
+}
+
+/// The leader keeps its term, and with it the right to the shortcut.
+#[test]
+fn a_reverted_leader_does_not_replace_its_released_entry_by_a_snapshot() {
+    for restarts in [false, true] {
+        let mut cluster = revert_beside_a_paused_holder();
+        cluster.links = None;
+        write(&mut cluster, "avocado");
+        truncate_the_log(&mut cluster);
+        cluster.at("c").is_paused = false;
+        if restarts {
+            cluster.restart_process("c");
+        }
+        cluster.commit(SHARD, "berry");
+        cluster.run(10.0);
+        assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+    }
+}
+
+/// Both histories have an entry of one term at that index, so their lineages agree.
+#[test]
+fn a_later_leader_does_not_replace_an_applied_entry_of_its_lost_history_by_a_snapshot() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let memory = cluster.at("a").past.clone();
+    cluster.link_only(&[("a", "c")]);
+    write(&mut cluster, "apple");
+    release_apple(&mut cluster);
+    cluster.run_until("c to apply it", |it| it.holds("c", SHARD, "apple"));
+
+    cluster.is_archive_down = true;
+    cluster.in_flight.clear();
+    cluster.link_only(&[("a", "b")]);
+    resume(&mut cluster, "a", memory);
+    write(&mut cluster, "avocado");
+    cluster.order(SHARD, ChangeKind::Lead(node("b")));
+    truncate_the_log(&mut cluster);
+    cluster.links = None;
+    cluster.commit(SHARD, "berry");
+    cluster.run(10.0);
+    assert!(!cluster.is_released(SHARD, "avocado"), "both histories are released");
+    assert!(cluster.status("c").has_forked && cluster.holds("c", SHARD, "apple"));
 }
 
 /// `a` hands over to `b`, and stores its first entry. It is then reverted, and hands the same term to `c`, whose first entry
