@@ -4,6 +4,7 @@ use std::{fs, time::Duration};
 
 use tollgate_admin::{AlarmKind, VouchHere};
 use tollgate_client::{Error, PaymentState};
+use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
@@ -178,8 +179,11 @@ async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_
     eventually("every shard to have a leader and a majority", is_led).await;
 
     let payment = cluster.spend(&coins[..1]);
-    let answer = cluster.via(0).with_deadline(A_WHILE).submit(&payment).await;
-    assert!(matches!(answer, Ok(()) | Err(Error::Rejected(_))), "the payment had no final answer");
+    known_bug_async("restarts-together-in-an-outage", "the payment had no final answer", async {
+        let answer = cluster.via(0).with_deadline(A_WHILE).submit(&payment).await;
+        assert!(matches!(answer, Ok(()) | Err(Error::Rejected(_))), "the payment had no final answer");
+    })
+    .await;
 
     cluster.swap_stores_with_empty_ones();
     cluster.via(0).submit(&payment).await.unwrap();

@@ -7,6 +7,9 @@
 //! A start that continues a [run](Disk::run) needs no round. The earlier one has ended, and has left it all that it had synced,
 //! so the restart is no different from a pause. But a twin may have had its turn between two starts of one run, and only one
 //! voter may have seen it. So replicas count the *breaks* between runs, and pass the count on.
+//!
+//! A run says nothing of copies of the disk, on which the group may have gone on meanwhile. Only the voters that have stayed up
+//! can rule that out. So a replica also counts a break if another voter restarts before it has rejoined, or if it has no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_probe::{Bug, planted, reached};
@@ -31,7 +34,7 @@ pub(crate) struct NewStarts {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Called when the table of starts has risen for `member`, to a start of another run.
+    /// Called when the table of starts has risen for `member`, to a start that is a break.
     pub(super) fn note_new_run(&mut self, member: ReplicaId) {
         if self.other_voters().any(|id| id == member) && !planted(Bug::ShortcutWithNewStart) {
             reached("held: a voter had a new start");

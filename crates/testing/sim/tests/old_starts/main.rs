@@ -13,6 +13,7 @@ mod old_tails;
 mod outages;
 mod paying;
 mod releasing;
+mod restarts;
 mod reverted;
 mod revived_routes;
 mod shortcut;

@@ -149,7 +149,7 @@ fn a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_
 fn a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed() {
     let mut cluster = in_an_outage();
     ["a", "b", "c"].into_iter().for_each(|name| cluster.restart_process(name));
-    assert_releases(&mut cluster, "cherry");
+    known_bug("restarts-together-in-an-outage", HELD, || assert_releases(&mut cluster, "cherry"));
 }
 
 /// `a` sends an entry to `c`, and crashes before it has stored it. It then helps `b` to go on without the entry.
