@@ -80,7 +80,7 @@ impl RaftChecker {
         &self,
         id: GroupId,
         released: Position,
-        is_chosen: impl Fn(NodeId) -> bool,
+        is_chosen: impl Fn(NodeId, u64) -> bool,
     ) -> bool {
         let group = &self.groups[&id];
         self.synced.range((id, released.index + 1, 0)..=(id, u64::MAX, 0)).any(
@@ -90,7 +90,7 @@ impl RaftChecker {
                     group.membership.voters().filter(|it| group.leaders.get(&term) != Some(&it.node));
                 term >= released.term
                     && applied.is_some_and(|(_, &applied_term)| applied_term > term)
-                    && followers.map(|it| it.node).any(|node| nodes.contains(&node) && is_chosen(node))
+                    && followers.map(|it| it.node).any(|node| nodes.contains(&node) && is_chosen(node, index))
             },
         )
     }

@@ -19,8 +19,10 @@ pub struct ReleaseChecker {
     marked: BTreeMap<GroupId, u64>,
     /// The latest term in which a round has written to any store.
     marked_terms: BTreeMap<GroupId, u64>,
-    /// How many runs each node has begun.
-    runs: BTreeMap<NodeId, usize>,
+    /// The last index that a node had synced when it began its present run. Its disk may have forgotten any up to there.
+    forgettable: BTreeMap<(NodeId, GroupId), u64>,
+    /// The nodes that have had two processes, either of which may lack what the other synced.
+    twinned: BTreeSet<NodeId>,
     /// Shards in which a voter has begun a new run since the last round, each with the last index that it had synced.
     unmarked_runs: BTreeMap<GroupId, u64>,
     /// The home of each accepted payment, and an index that was applied before it.
@@ -54,7 +56,8 @@ impl ReleaseChecker {
 
     /// A process starts, and cannot prove that it continues an earlier one. If it `has_twin`, that may go on in its place.
     pub fn began_run(&mut self, node: NodeId, has_twin: bool, raft: &RaftChecker) {
-        *self.runs.entry(node).or_default() += 1;
+        self.forgettable.extend(raft.groups.keys().map(|&id| ((node, id), raft.last_synced(node, id))));
+        self.twinned.extend(has_twin.then_some(node));
         for (&id, group) in raft.groups.iter().filter(|_| !has_twin) {
             let memberships = [&group.membership, &group.earlier_membership];
             if memberships.iter().all(|members| members.voters().any(|voter| voter.node == node)) {
@@ -64,8 +67,9 @@ impl ReleaseChecker {
     }
 
     /// A process that a script has kept hidden goes on in place of its stand-in.
-    pub fn woke_twin(&mut self) {
+    pub fn woke_twin(&mut self, node: NodeId) {
         self.unmarked_runs.clear();
+        self.twinned.insert(node);
     }
 
     /// Call it when a replica applies the payment, before [`Self::watch`] sees the same poll.
@@ -115,9 +119,10 @@ impl ReleaseChecker {
                 continue;
             }
             let before = Position { term: shard.released_term, index: shard.released };
-            let remembers = |node| self.runs.get(&node) == Some(&1);
-            let may_inherit =
-                released.term <= before.term + 1 || !raft.has_overwritten(id, before, remembers);
+            let remembers = |node, index| {
+                !self.twinned.contains(&node) && self.forgettable.get(&(node, id)) < Some(&index)
+            };
+            let may_inherit = released.term == before.term || !raft.has_overwritten(id, before, remembers);
             (shard.released, shard.released_term) = (released.index, released.term);
             let is_marked = self.marked.get(&id) >= Some(&released.index);
             let has_it = |node| {
