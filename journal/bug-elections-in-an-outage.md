@@ -4,7 +4,7 @@
 - **Test:** `a_shard_goes_on_in_an_outage_after_two_elections_in_a_row`. `a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut` and `a_leader_inherits_no_shortcut_beside_a_rival_of_its_term` guard its safety, each with a planted bug.
 - **Cost:** The wire and storage formats have changed, together with those for [restarts](bug-restart-in-an-outage.md).
 
-An election that [overwrites a follower's entry](bug-overwritten-in-an-outage.md) still waits, and must.
+An election that [overwrites a follower's entry](bug-overwritten-in-an-outage.md) still waits.
 
 ## How it showed
 
@@ -53,3 +53,10 @@ The model's rule of inheritance was replaced with the code's. Its searches are t
 
 The simulator used to refuse any release with no round in its term, unless the term before had released an entry. It now refuses that if a follower's entry was overwritten in between.
 It also checks what it did not before: that nothing is released without a round after a voter has begun a new run. It still catches `shortcut-without-round`.
+
+## Review
+
+An independent reviewer read the rule against snapshots, splits, moves and eras. They found [three ways in which a snapshot got past it](bug-snapshot-replaces-a-released-entry.md), which are fixed. They tested nothing new for the other three.
+
+The two renamed tests of the model are as strict. The removed one guarded a step that the code no longer has. The simulator's check had to be relaxed, but it excused more than the rule does: adjacent terms, and every node that had ever rebooted.
+It now excuses only what a node had synced before its present run, and nodes that have had a twin.

@@ -12,3 +12,7 @@ The shard answered nothing, although its third voter could have led.
 ## The fix
 
 The leader chooses the voter that has stored the most. A disk may also hang while the log is idle, so the voter that it tried last comes after the others.
+
+## Review
+
+An independent reviewer read the change, and found no fault. It bears only on who is offered the leadership. The test lost only its marker.

@@ -16,3 +16,7 @@ A trial now writes a file of marks, even if it has nothing new to put in it. An 
 ## Changed tests
 
 The full archive of the bare Raft groups used to refuse each exchange that had a mark. It now refuses trials too, as a real one does.
+
+## Review
+
+An independent reviewer read the change, and found no fault. The changed harness is as strict: it refuses more, and a trial does now write.

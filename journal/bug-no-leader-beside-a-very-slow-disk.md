@@ -17,3 +17,7 @@ A candidate's timeout doubles only twice, to at most 4.2 s. So the quick replica
 
 A voter whose vote waits for a sync says so at once, and the candidate restarts its timer. That promises nothing, and changes only timing. The candidate meanwhile repeats its request to the other voter,
 and steps down as usual if it hears of a later term. So a disk that never finishes does not delay the election once the third replica is back, as a longer timeout would have.
+
+## Review
+
+An independent reviewer read the change, and found no fault. The message only restarts a timer. The test lost only its marker.

@@ -13,4 +13,8 @@ So if the three ack a payment in the first run, they do in the second.
 Now let A go back to T, C fall silent, B wake, and the archive return. A, B and the archive hold nothing from after T. To them this is a crash of C and a restart of A on a sound disk, in which a vouch for A must bring the shard back.
 It then spends the payment's coins again. Only a mark could have told them, so the shard waits for one.
 
-A process that restarts on a machine which has stayed up can prove that it has no such predecessor, and [no longer waits](bug-restart-in-an-outage.md). [A reboot of a majority](bug-reboot-in-an-outage.md) waits for a reason of its own.
+A process that restarts on a machine which has stayed up can prove that it has no such predecessor, and [no longer waits](bug-restart-in-an-outage.md) if the other voters stay up. [A reboot of a majority](bug-reboot-in-an-outage.md) waits for a reason of its own.
+
+## Review
+
+An independent reviewer read the proof, and found it sound, given that a vouch must bring a shard back and that a twin beside an old disk must lose nothing. The renamed test has the same steps as before.

@@ -21,3 +21,7 @@ So it would not help if a mark said where its log's last payment lies: the payme
 
 It takes the revived nodes to be gone, as the runbook and the test have it. While they still run, a majority of them could promise to answer nothing more, and show that they had answered nothing.
 But those are the disks that have already gone back in time, and can forget that promise in the same way. We did not build on their word, and leave the choice to an operator.
+
+## Review
+
+An independent reviewer read the proof, and found it sound for any rule that answers in an outage, once the revived nodes are gone.

@@ -1,16 +1,16 @@
 # After a process had restarted while every store was down, its shards answered nothing
 
 - **Outcome:** Fixed.
-- **Test:** `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin` on real processes. On bare Raft groups, `a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage`,
-  `a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed` and `a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has`.
+- **Test:** On bare Raft groups, `a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage`
+  and `a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has`.
   `a_twin_between_two_starts_of_one_run_takes_the_shortcut_away`, `a_leader_that_crashes_does_not_disown_what_it_has_released` and `a_run_goes_on_through_restarts_and_ends_with_a_restore_or_a_reboot` guard its safety.
 - **Cost:** An envelope grows by about 50 bytes, and a replica's saved record by about 120. The first round after an outage waits for one sync of the leader's log. The wire and storage formats have changed.
 
-A restart that follows [a reboot](bug-one-reboot-in-an-outage.md) still waits, and must.
+A restart that follows [a reboot](bug-one-reboot-in-an-outage.md) still waits, and must. So do [restarts of two voters together](bug-restarts-together-in-an-outage.md).
 
 ## How it showed
 
-That first test restarted every node with no store, and then paid. It passed until answers were held.
+A test on real processes restarted every node with no store, and then paid. It passed until answers were held.
 
 ## The cause
 
@@ -19,7 +19,7 @@ A leader needed a round after each voter's new start, since that may be [the sta
 ## The fix
 
 The file in shared memory already proved that a disk has every write of the earlier start. Each process now also holds a lock on it, so it proves that the earlier one has ended. Such starts form a *run*,
-and the table of starts names each one's run. A restart within a run is no different from a pause, and takes nothing away.
+and the table of starts names each one's run. A restart within a run is no different from a pause, and takes nothing away, [provided that the other voters stay up](bug-stale-proof-of-a-run.md).
 
 Three more things were needed.
 
@@ -30,10 +30,17 @@ Three more things were needed.
 
 The model has restarts within a run, also of a machine that was reverted with its memory. [Its searches](bug-elections-in-an-outage.md#what-was-searched) found no wrong answer.
 
-The independent checker killed a zone in an outage, and later every node. Payments went on after each restart, with the archive still down. Claims still lasted for the 17 s in which [the zone and the archive were both down](bug-voter-and-store-down.md).
+The independent checker killed a zone in an outage, and later every node. Payments went on after each restart, with the archive still down, but a restart of every node now waits again. Claims still lasted for the 17 s in which [the zone and the archive were both down](bug-voter-and-store-down.md).
 
-Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](bug-shortcut-forgotten.md) can do in an outage with a restart what they could already do without one.
+Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](bug-restart-beside-a-reverted-machine.md) can do in an outage with a restart what they could already do without one.
 
 ## Changed tests
 
 `a_shard_goes_on_after_a_follower_has_restarted_in_an_outage` gave the follower no proof, as after a reboot. It is unchanged but for its name, which now says `rebooted`, and belongs to [that entry](bug-one-reboot-in-an-outage.md).
+
+## Review
+
+An independent reviewer found that this fix had [opened a double spend](bug-stale-proof-of-a-run.md) with old disks alone, and narrowed it to one restart at a time. [What is left](bug-restart-beside-a-reverted-machine.md) of the lost protection has a test.
+They also read how a run meets a restored disk, a rebuilt log and a dropped replica, and found nothing more. The lock is on a file in `/dev/shm`, so a network file system does not bear on it. They ran no search of the model.
+
+The renamed test is as strict, since its steps are the same.

@@ -1,6 +1,6 @@
 # Twins that each reach one store stop their shards for good
 
-- **Outcome:** Shown impossible.
+- **Outcome:** Not reached.
 - **Test:** `a_shard_goes_on_after_twins_that_each_reached_one_store`, on bare Raft groups, which is expected to fail. `a_mark_that_is_in_only_one_store_may_stand_for_an_answer` is the run that looks the same.
 - **Cost:** None.
 - **Still open:** If a vouched clone and its original each go on with one other voter and a different store of the archive, their shards stay stopped after everything is back, until an operator chooses a side with `--accept-loss`. Neither side has acked anything, and no answer is wrong.
@@ -25,3 +25,8 @@ The second run now gives no wrong answer. So this wait can end only by opening a
 ## What the proof leaves out
 
 If both twins are still running, each knows that it released nothing, and could say so. Neither can know that there was no third, and one of them exits as soon as they meet. We did not build on that.
+
+## Review
+
+An independent reviewer found that the proof holds only for rounds that write once, and changed the outcome. If a second exchange recorded in every store that a round had passed, before any answer, the sound store would tell the two runs apart.
+That would double every answer's wait for the archive, and has not been tried. The second run [can give a wrong answer](bug-only-store-goes-back.md) if the sound store stays down and C does not know of the commit.

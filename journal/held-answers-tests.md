@@ -15,7 +15,7 @@
 | `urgent-snapshot`, `restarted-sender` | As strict about snapshots. Their preparation demanded unsafe answers, and timed out in 14 seeds. | Two short tests show that cost, under [voter-and-store-down](bug-voter-and-store-down.md). |
 | The scenario `archive-outage` | It demanded unsafe answers, but the new form dropped the fault: no node died while a store was gone. | The new scenario `store-and-node` has that fault. The node's shards must refuse, and must accept again once it is back. Their claims are excused in between, and slow payments throughout. |
 | `true_replicas_that_have_stopped_serve_again_after_a_restart` | A real cost, since the other side has answered no client in that script. | It is back under [restart-does-not-end-a-fork](bug-restart-does-not-end-a-fork.md), beside the new form. |
-| `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive` | A real cost, and the new form did not assert the refusal. | It pays with no store again, with a deadline of 4 s, under [restart-in-an-outage](bug-restart-in-an-outage.md). The same payment must be accepted once the stores are back. |
+| `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive` | A real cost, and the new form did not assert the refusal. | It pays with no store again, with a deadline of 4 s, under [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md). The same payment must be accepted once the stores are back. |
 | `remounted_stores_are_used_while_a_node_of_the_panel_is_dead` | It demanded an unsafe answer. The new form asserts the recovery, and [its bug](bug-dead-panel-nodes.md) names the cost. | Kept. It does not assert the refusal, since its leader may not yet have noticed the remount. |
 | `two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores` | As strict. The payment still waits in a spool while two nodes have the copies. | Kept. |
 | The two tests of claims among slow machines | Unchanged, but for being expected to fail. | Kept. |

@@ -153,9 +153,7 @@ fn a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed() {
 }
 
 /// `a` sends an entry to `c`, and crashes before it has stored it. It then helps `b` to go on without the entry.
-#[test]
-fn a_shard_goes_on_in_an_outage_after_a_followers_entry_is_overwritten() {
-    let mut cluster = in_an_outage();
+fn overwrite_a_followers_entry(cluster: &mut Cluster) {
     cluster.link_only(&[("a", "c")]);
     cluster.at("a").take(Input::HangDisk);
     cluster.at("a").take(Input::Write(SHARD, "lost".into()));
@@ -166,7 +164,21 @@ fn a_shard_goes_on_in_an_outage_after_a_followers_entry_is_overwritten() {
     cluster.run(3.0);
     cluster.commit(SHARD, "cherry");
     cluster.links = None;
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_after_a_followers_entry_is_overwritten() {
+    let mut cluster = in_an_outage();
+    overwrite_a_followers_entry(&mut cluster);
     known_bug("overwritten-in-an-outage", HELD, || assert_releases(&mut cluster, "date"));
+}
+
+#[test]
+fn a_shard_goes_on_with_one_store_after_a_followers_entry_is_overwritten() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    overwrite_a_followers_entry(&mut cluster);
+    assert_releases(&mut cluster, "date");
 }
 
 #[test]

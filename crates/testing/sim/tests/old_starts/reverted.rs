@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -169,6 +170,17 @@ fn a_reverted_leader_that_overwrites_a_released_entry_inherits_no_shortcut() {
     elect_without_c(&mut cluster);
     cluster.at("c").is_paused = false;
     assert_rival_is_held(cluster);
+}
+
+/// The store that answers has gone back to the start, and the one that has the mark of `apple` is down.
+#[test]
+fn a_reverted_leader_releases_no_rival_by_a_store_that_has_gone_back_too() {
+    let mut cluster = revert_beside_a_paused_holder();
+    cluster.archive = Cluster::form(&["a", "b", "c"]).archive;
+    (cluster.is_archive_down, cluster.is_one_store_down) = (false, true);
+    elect_without_c(&mut cluster);
+    cluster.at("c").is_paused = false;
+    known_bug("only-store-goes-back", "both histories are released", || assert_rival_is_held(cluster));
 }
 
 /// The crash comes when the snapshot is in place, and the old log is not yet cleared.
