@@ -177,6 +177,21 @@ fn holders_of_a_move_that_was_given_up_do_not_serve_in_place_of_the_group() {
     assert!(cluster.holds("a", SHARD, "cherry") && cluster.holds("b", SHARD, "date"), "{DELETED}");
 }
 
+/// The group's membership stops them too. But only its lineage shows that it exists, and has an era that they must not rival.
+#[test]
+fn holders_that_have_met_the_later_era_are_not_resumed_by_an_accepted_loss() {
+    let mut cluster = accept_the_loss_of_a_move();
+    let members = cluster.status("b").route.unwrap().membership;
+    cluster.link_only(&[("a", "d"), ("b", "c"), ("b", "d")]);
+    cluster.at("d").host.learn_membership(SHARD, &members);
+    cluster.run(3.0);
+    cluster.link_only(&[("a", "d"), ("b", "c")]);
+    ["a", "d"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLossOf(SHARD)));
+    cluster.run(10.0);
+    assert!(cluster.status("d").has_forked, "it goes on beside a history that it has met");
+    cluster.assert_no_leader_lacks(SHARD, "date");
+}
+
 /// The holders are told that they were removed, by a membership that is older than theirs.
 #[test]
 fn holders_of_a_move_that_was_given_up_do_not_serve_beside_a_group_that_has_dropped_them() {
