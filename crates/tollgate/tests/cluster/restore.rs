@@ -173,7 +173,7 @@ async fn restore_without_a_parent() -> (TestCluster, [SignedPayment; 2], FeedRea
 }
 
 /// The audit of a ledger whose replicas have all replayed the archive.
-async fn audit_after_the_replay(cluster: &TestCluster) -> Audit {
+pub async fn audit_after_the_replay(cluster: &TestCluster) -> Audit {
     let is_whole = |it: &Audit| it.absent.is_empty() && it.claims == 0 && it.problems.len() <= 1;
     cluster.admin(0).audit_until(PATIENCE, is_whole).await.unwrap()
 }

@@ -2,13 +2,14 @@
 
 use std::{fs, time::Duration};
 
-use tollgate_admin::{ShardStatus, VouchHere};
+use tollgate_admin::{Audit, ShardStatus, VouchHere};
 use tollgate_client::PaymentState;
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
 use crate::archive::{copy, spec};
+use crate::restore::audit_after_the_replay;
 use crate::scattered_expiries::{prepare_machines, shift_clock};
 use crate::support::*;
 
@@ -190,6 +191,35 @@ async fn a_replay_after_a_long_stop_does_not_wait_for_other_shards_to_catch_up_w
     cluster.restore_alone(restored).await;
     cluster.assert_accepted(&[minted]).await;
     cluster.audit().await;
+}
+
+/// Returns the cluster and an acked payment that its home has lost. The shard of its input has lost nothing, and has stayed up.
+async fn lose_a_payment_at_its_home_alone() -> (TestCluster, SignedPayment) {
+    let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
+    let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
+    cluster.back_up().await;
+    let links = cluster.block_empty_stream(&home).await;
+    let lost = cluster.spend_at(&home, coin);
+    cluster.via(kept).submit(&lost).await.unwrap();
+    // A claim that outlived the loss would be released. A fix may keep it, so the test goes on even if it stays.
+    let is_settled = |it: &Audit| it.problems.is_empty();
+    cluster.admin(kept).audit_until(PATIENCE, is_settled).await.unwrap();
+    cluster.wait_until_term_is_marked(restored, &home).await;
+
+    cluster.local.node_mut(restored).kill();
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    cluster.restore_alone(restored).await;
+    assert_eq!(cluster.via(kept).status(lost.id()).await.unwrap(), PaymentState::NotFound);
+    (cluster, lost)
+}
+
+#[tokio::test]
+async fn a_payment_that_its_home_alone_has_lost_destroys_no_money() {
+    let (cluster, _) = lose_a_payment_at_its_home_alone().await;
+    let Audit { unspent, minted, .. } = audit_after_the_replay(&cluster).await;
+    known_bug("partial-loss-destroys-money", "holds 0 of the 10 that were minted", || {
+        assert!(unspent == minted, "the ledger holds {unspent} of the {minted} that were minted")
+    });
 }
 
 /// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.
