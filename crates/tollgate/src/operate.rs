@@ -182,7 +182,7 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
     eprintln!("{VOUCH_RISK}\n");
     ensure!(args.accept_risk, "nothing was done; to go ahead, add --accept-risk");
     let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
-    let mut vouched = Vec::new();
+    let (mut vouched, mut running) = (Vec::new(), 0);
     if args.here {
         // The variable usually lists the whole cluster, and says nothing of which disks the operator has checked.
         let is_named = std::env::args_os().any(|arg| arg.as_encoded_bytes().starts_with(b"--endpoint"));
@@ -214,10 +214,18 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
             "nothing was vouched for: it took so long to find the running processes that some may be newer than this \
              command. Try again, with --endpoints of a node that answers"
         );
+        running = starts.len();
         vouched = admin.vouch(&Vouch { starts, seconds }).await?;
     }
     let duration = humantime::format_duration(args.duration);
     println!("Vouched for {}: for {duration}, or until the process ends.", vouched.join(", "));
+    if running > vouched.len() {
+        println!(
+            "That leaves out {} of the {running} running nodes. Such a node has replicas in doubt or did not answer, and may have \
+             taken the vouch for its other replicas all the same. A restart ends that.",
+            running - vouched.len()
+        );
+    }
     Ok(())
 }
 

@@ -157,3 +157,23 @@ async fn a_vouch_that_fails_says_what_it_has_vouched_for() {
     let said = refusal(&["--shards", &format!("{sound},{damaged}")]).await;
     assert!(said.contains(&format!("vouched for {sound} at ")) && !said.contains("in force"), "{said}");
 }
+
+#[tokio::test]
+async fn a_vouch_for_all_says_that_a_node_which_it_leaves_out_may_have_taken_it() {
+    let mut cluster = TestCluster::start().await;
+    let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
+    cluster.local.kill_all();
+    flip(&files[0]);
+    (0..2).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    eventually("both nodes", async || cluster.admin(1).starts(None).await.ok().filter(|it| it.len() == 2))
+        .await;
+
+    let vouch = async || {
+        let mut command = cluster.local.command();
+        command.args(["vouch", "--all", "--accept-risk", "--endpoints", &cluster.local.endpoints()[1]]);
+        let said = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        said.contains("1 of the 2 running nodes").then_some(said)
+    };
+    let said = eventually("a vouch that leaves the damaged node out", vouch).await;
+    assert!(said.contains("may have taken the vouch"), "{said}");
+}
