@@ -34,7 +34,7 @@ An independent reviewer found two ways in which a node did not get a peer's revo
 - A node whose view had a move that the directory had lost heard of no revocation from anybody, until it next read the archive. Revocations now pass whatever the moves are. That gives a revived directory no new power, since its nodes
   already write its revocations to the archive. The test is `a_node_that_knows_of_a_lost_move_of_the_directory_still_learns_of_revocations`.
 
-Both tests failed before these changes. The other facts of a lost view could still spread, [by a lost move](bug-view-with-a-lost-move.md), which has since been fixed, or [by 64 lost leaders](bug-view-with-64-lost-leaders.md).
+Both tests failed before these changes. The other facts of a lost view could still spread, [by a lost move](bug-view-with-a-lost-move.md) or [by 64 lost leaders](bug-view-with-64-lost-leaders.md). Both have since been fixed.
 
 A second reviewer read those two changes for an answer that confirms a token without its revocation, and for a hash that is dropped when a view is refused, and ran no new case. They found no fault. A voter whose view is older
 than the asker's sends only the hashes of tokens that it lists itself, so it may keep back a later token's. But it is then not among the voters that saved that revocation, or has restarted, which makes the asker read the archive or hear from all the others.

@@ -29,3 +29,12 @@ We had planned to count only an era whose vouch names the directory, to protect 
 [follow that era](bug-lost-move-stops-the-group.md). Views that stayed behind would have no directory at all. Revocations are kept in either case.
 
 A node that hears from nobody of the other history still goes by what it has, [as for a revocation](bug-revoked-token-pays.md). A view that has seen 64 more leaders is [a separate bug](bug-view-with-64-lost-leaders.md).
+
+## Review
+
+An independent reviewer read the rules for a move, a split, a node that lags or catches up in several updates, and a directory that is down. They found no valid token refused within one history, and no way for a revoked token to return.
+They found two lasting stalls, reproduced both, and both are fixed: [a node that cannot take a peer's view had no address for the directory](bug-other-history-has-no-address.md), and
+[nodes did not return after a mistaken `--accept-loss`](bug-two-directories-in-one-era.md). That command at former members does take over all views until the operator chooses the true ones.
+
+By reading, a directory that goes back to before an era and begins none, which needs [an archive that has gone back too](bug-everything-goes-back.md), serves no node that knows of that era.
+`a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked` has only lost its marker.

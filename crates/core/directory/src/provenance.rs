@@ -6,7 +6,7 @@
 //!
 //! 1. A later [era](tollgate_topology::era()) prevails, as it does between replicas, since an operator has given the other history up.
 //! 2. Within an era, a view is never replaced by one from a history that lacks one of its moves. That is what former members have
-//!    forgotten.
+//!    forgotten. The exception is a history that began an era of that number later, by the version of the directory's membership.
 //! 3. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
 //!    It records whose views those were, since a higher version alone does not show which of two histories is the later one.
 
@@ -14,9 +14,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{Incarnation, Position};
+use tollgate_topology::{Incarnation, Membership, Position, era};
 
-/// A view that is older than all of these is taken for one of another history, which only costs sending every fact again.
+/// A view that is older than all of these is taken for one of another history, so it waits for the directory to send every fact again.
 const TENURES_KEPT: usize = 64;
 /// A view by any other author waits for the directory itself, and takes only revocations from its peers.
 const PASSED_AUTHORS_KEPT: usize = 64;
@@ -43,6 +43,16 @@ impl LostViews {
     }
 }
 
+/// An era of the directory's log. Two histories that have not seen each other's marks may each begin one of the same number.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize,
+)]
+pub struct Era {
+    number: u64,
+    /// The version of the first membership that was recorded in it. Former members begin at a lower one than the true members.
+    first_membership: u32,
+}
+
 /// It may reach beyond the view that holds it, while that is catching up.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Provenance {
@@ -51,7 +61,7 @@ pub struct Provenance {
     /// The entries of the directory's log that removed its own voters.
     moves: Vec<Position>,
     /// That of the directory's log, as of its last recorded membership.
-    pub(crate) era: u64,
+    pub(crate) era: Era,
     /// The directory has moved every fact beyond this version.
     pub(crate) passed: u64,
     /// The processes that had decided the views for which it did so, oldest first.
@@ -69,7 +79,7 @@ impl Provenance {
         other.version == 0 || (other.author.is_some() && self.revision(other.version) == other)
     }
 
-    pub(crate) fn has_forgotten(&self, version: u64) -> bool {
+    fn has_forgotten(&self, version: u64) -> bool {
         self.tenures.len() == TENURES_KEPT && self.revision(version).author.is_none()
     }
 
@@ -82,8 +92,17 @@ impl Provenance {
         self.may_follow(other.era, &other.moves)
     }
 
-    pub(crate) fn may_follow(&self, era: u64, moves: &[Position]) -> bool {
-        self.era > era || (self.era == era && self.moves.starts_with(moves))
+    pub(crate) fn may_follow(&self, era: Era, moves: &[Position]) -> bool {
+        let is_later_within_era =
+            self.moves.starts_with(moves) || self.era.first_membership > era.first_membership;
+        self.era.number > era.number || (self.era.number == era.number && is_later_within_era)
+    }
+
+    pub(crate) fn note_era(&mut self, members: &Membership) {
+        let number = era(members.made_by.term);
+        if number > self.era.number {
+            self.era = Era { number, first_membership: members.version };
+        }
     }
 
     pub(crate) fn note_author(&mut self, version: u64, author: Incarnation) {
@@ -131,8 +150,15 @@ impl ViewLabel {
         self.version > other.version && self.is_later_than(other)
     }
 
-    /// Whether a node that has that view cannot take this one, and cannot dismiss it either.
+    /// Whether a node that has that view cannot take this one, and cannot dismiss it either. It dismisses one that is too old to
+    /// compare, or a node that has been away for long would cast doubt on every newer token.
     pub fn disputes(&self, other: &Self) -> bool {
+        let theirs = &other.provenance;
+        self.may_rival(other) && !(theirs.may_replace(&self.provenance) && theirs.has_forgotten(self.version))
+    }
+
+    /// Whether neither view is known to be the later one.
+    pub fn may_rival(&self, other: &Self) -> bool {
         !self.supersedes(other) && !other.contains(self) && !other.is_later_than(self)
     }
 
@@ -140,8 +166,7 @@ impl ViewLabel {
         let (ours, theirs) = (&self.provenance, &other.provenance);
         ours.may_replace(theirs)
             && (self.contains(other)
-                || ours.era > theirs.era
-                || ours.has_forgotten(other.version)
+                || ours.era.number > theirs.era.number
                 || ours.has_passed(theirs.revision(other.version)))
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_topology::{Incarnation, NodeId, era};
+use tollgate_topology::{Incarnation, NodeId};
 
 use crate::{
     CommandError, Genesis, View,
@@ -84,7 +84,7 @@ impl DirectoryState {
             if voters.into_iter().any(|voter| members.has_removed(voter)) {
                 self.view.provenance.note_move(members.made_by);
             }
-            self.view.provenance.era = self.view.provenance.era.max(era(members.made_by.term));
+            self.view.provenance.note_era(members);
         }
         self.joined.extend(entry.joined);
         self.receipts.extend(entry.receipt);

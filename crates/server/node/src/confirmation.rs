@@ -111,7 +111,12 @@ impl Confirmation {
 
 /// Whether a majority of the directory's voters have lately had no newer credentials.
 pub fn is_confirmed(node: &Node) -> bool {
-    has_majority(node, |answer| answer.asked_at.elapsed() < LEASE) || is_excused(node)
+    is_confirmed_by_voters(node) || is_excused(node)
+}
+
+/// The same, whatever `trust_saved_credentials` says.
+pub fn is_confirmed_by_voters(node: &Node) -> bool {
+    has_majority(node, |answer| answer.asked_at.elapsed() < LEASE)
 }
 
 /// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.

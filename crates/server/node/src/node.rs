@@ -1,6 +1,6 @@
 //! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
 use std::time::Instant;
 
@@ -49,6 +49,8 @@ pub struct Node {
     pub confirmation: Confirmation,
     /// Set once another node has answered the search for the directory.
     pub has_compared_views: OnceLock<()>,
+    /// Addresses from peers whose views this node cannot take. They count for nodes that its own lacks, until the directory answers.
+    pub hinted_addresses: RwLock<BTreeMap<NodeId, String>>,
     pub admission: Admission,
     pub spent: RwLock<SpentCoins>,
     pub backpressure: RwLock<Backpressure>,

@@ -2,7 +2,7 @@
 //!
 //! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,8 +12,9 @@ use tokio::time::{sleep, timeout};
 use tollgate_directory::{TokenPrefix, View, ViewLabel, token_prefix};
 use tollgate_mesh::CallSession;
 use tollgate_payment::LedgerId;
-use tollgate_topology::{Incarnation, Membership, NodeId};
+use tollgate_topology::{Incarnation, Membership, NodeId, Route};
 
+use crate::confirmation;
 use crate::node::{Node, PeerCall};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
@@ -51,6 +52,39 @@ pub struct ViewAnswer {
     revoked: BTreeSet<[u8; 32]>,
     /// The node's tokens, if they differ from the asker's and its view [disputes](ViewLabel::disputes) the asker's.
     pub rival_tokens: Option<Vec<TokenPrefix>>,
+    /// For an asker that searches for the directory and cannot take the view.
+    directions: Option<Directions>,
+}
+
+/// All that a node needs of a view to reach the directory, which then sends it the rest.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Directions {
+    directory: Route,
+    addresses: BTreeMap<NodeId, String>,
+}
+
+impl Directions {
+    fn of(view: &View) -> Self {
+        let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
+        let addresses = members.map(|it| (it.id, it.profile.peer_address.clone())).collect();
+        Self { directory: view.directory.clone(), addresses }
+    }
+
+    fn follow(self, node: &Node) {
+        // Otherwise the lanes find the leader by themselves, and the route may be that of a lost history.
+        let needs_route = self.directory.membership.nodes().any(|id| node.view.borrow().node(id).is_none());
+        let mut has_news = false;
+        for (id, address) in self.addresses {
+            let is_unknown = node.view.borrow().node(id).is_none();
+            has_news |=
+                is_unknown && node.hinted_addresses.write().insert(id, address.clone()) != Some(address);
+        }
+        // The task that follows the view also writes the address book.
+        node.view.send_if_modified(|_| has_news);
+        if needs_route {
+            node.lanes.redirect(&self.directory);
+        }
+    }
 }
 
 /// `None` for a node of another ledger.
@@ -76,6 +110,14 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         // An asker with the same credentials counts this answer as confirming them. There are usually none of these.
         view.credentials.iter().map(|it| it.token_sha256).filter(|it| view.revoked.contains(it)).collect()
     };
+    // A node that the voters confirm has not merely been away, however old its view seems to the asker.
+    let is_rival = || {
+        label.disputes(&query.label)
+            || (label.may_rival(&query.label) && confirmation::is_confirmed_by_voters(node))
+    };
+    let sends_directions = query.wants == Wanted::IfNewer
+        && label.may_rival(&query.label)
+        && label.provenance.may_replace(&query.label.provenance);
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
         incarnation: node.incarnation,
@@ -83,8 +125,9 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         saved_version,
         view: sends_view.then(|| View::clone(&view)),
         revoked,
-        rival_tokens: (has_other_tokens && label.disputes(&query.label))
+        rival_tokens: (has_other_tokens && is_rival())
             .then(|| view.credentials.iter().map(token_prefix).collect()),
+        directions: sends_directions.then(|| Directions::of(&view)),
     })
 }
 
@@ -132,6 +175,9 @@ pub async fn ask(
         node.lanes.set_view_version(view.version);
         answer.has_access_changed = !node.view.borrow().label().contains(&view.label());
     }
+    if let Some(directions) = answer.directions.take() {
+        directions.follow(node);
+    }
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = node.view.borrow().clone();
     node.update_keyring(&newest);
@@ -146,6 +192,8 @@ pub async fn search_for_directory(node: Arc<Node>) {
     for turn in node.id.0 as usize.. {
         sleep(SEARCH_EVERY).await;
         if !node.lanes.stats().await.is_directory_silent {
+            let hints = std::mem::take(&mut *node.hinted_addresses.write());
+            node.view.send_if_modified(|_| !hints.is_empty());
             continue;
         }
         let view = node.view.borrow().clone();

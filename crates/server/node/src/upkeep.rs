@@ -72,7 +72,8 @@ fn adopt(node: &Node, view: &View) {
     let members = view.nodes.iter().filter(|it| {
         !it.lifecycle.is_retired() || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
     });
-    node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())));
+    let hints = node.hinted_addresses.read().clone().into_iter().filter(|&(id, _)| view.node(id).is_none());
+    node.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())).chain(hints));
     trust(&node.identity, view);
     node.update_keyring(view);
 }

@@ -331,6 +331,28 @@ fn add_move(view: &mut View) {
     view.provenance = serde_json::from_value(provenance).unwrap();
 }
 
+/// Each of them has made one change, of which the directory knows nothing.
+fn add_leaders(view: &mut View, count: u64) {
+    let mut provenance = serde_json::to_value(&view.provenance).unwrap();
+    view.version += 1000;
+    provenance["tenures"] = (1..=count).map(|it| serde_json::json!([view.version + it, it])).collect();
+    view.version += count;
+    view.provenance = serde_json::from_value(provenance).unwrap();
+}
+
+#[tokio::test]
+async fn a_confirmed_voter_disputes_a_token_that_was_lost_with_a_move_and_64_leaders() {
+    let (mut cluster, kept) = start_with_a_leaked_token().await;
+    change_view(&mut cluster, 1, |view| {
+        add_move(view);
+        add_leaders(view, 64);
+        view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
+    })
+    .await;
+    wait_for_answer(&cluster, 1, &kept, "ok").await;
+    wait_for_answer(&cluster, 1, "lost", "directory_unavailable").await;
+}
+
 /// The validator's view has a move of the directory and an admin's token, both of which the directory has lost. Returns once
 /// the validator has heard of a later revocation.
 async fn revoke_beside_a_lost_move() -> TestCluster {
@@ -409,8 +431,7 @@ async fn a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost() {
     assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Ok);
 }
 
-#[tokio::test]
-async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
+async fn return_after_every_disk_is_replaced(change: impl FnOnce(&mut View)) {
     let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
     let (away, away_id) = (3, NodeId(4));
     cluster.local.node_mut(away).kill();
@@ -426,6 +447,7 @@ async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
         eventually("the new disk to be filled", async || is_settled(&admin).await).await;
     }
 
+    change_view(&mut cluster, away, change).await;
     cluster.local.start().await.unwrap();
     let is_up = async || {
         cluster.admin(0).status().await.ok()?.nodes.iter().find(|it| it.id == away_id && it.up).map(drop)
@@ -433,6 +455,17 @@ async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
     eventually("the node to report", is_up).await;
     let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
     cluster.via(away).submit(&mint).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
+    return_after_every_disk_is_replaced(|_| ()).await;
+}
+
+/// It can take no peer's view, as after following a revived directory, or after missing 64 leaders.
+#[tokio::test]
+async fn a_node_with_a_view_of_another_history_finds_a_directory_whose_members_it_does_not_know() {
+    return_after_every_disk_is_replaced(|view| add_leaders(view, 1)).await;
 }
 
 #[tokio::test]

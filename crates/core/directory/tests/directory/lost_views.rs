@@ -1,8 +1,8 @@
 //! The directory goes back by a move or by many leaders, and one node alone keeps a view of what it has lost.
 
-use tollgate_directory::{Credential, DirectoryCommand, ViewLabel};
+use tollgate_directory::{Agent, Credential, DirectoryCommand, ViewLabel};
 use tollgate_known_bug::known_bug;
-use tollgate_topology::{GroupId, NodeId, Position, Scope, last_term_of_era};
+use tollgate_topology::{GroupId, NodeId, Position, Route, Scope, last_term_of_era};
 
 use crate::model::SimulatedCluster;
 
@@ -23,6 +23,11 @@ fn see_64_leaders(model: &mut SimulatedCluster) {
     }
 }
 
+fn begin_an_era(route: &mut Route) {
+    route.term = last_term_of_era(0) + 1;
+    assert!(route.membership.follow_era(0, Position { term: route.term, index: 1 }));
+}
+
 /// Returns once the restored directory has issued a token. The node with the lost view is still down.
 fn lose(changes: fn(&mut SimulatedCluster), is_accepted: bool) -> (SimulatedCluster, NodeId) {
     let mut model = SimulatedCluster::new(9);
@@ -40,8 +45,7 @@ fn lose(changes: fn(&mut SimulatedCluster), is_accepted: bool) -> (SimulatedClus
     model.saved_views.extend(older_views);
     model.restore_directory(backup);
     if is_accepted {
-        route.term = last_term_of_era(0) + 1;
-        assert!(route.membership.follow_era(0, Position { term: route.term, index: 1 }));
+        begin_an_era(&mut route);
     }
     model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route = route;
     others.into_iter().for_each(|node| model.start(node));
@@ -85,7 +89,48 @@ fn a_view_with_a_move_that_was_lost_unnoticed_does_not_spread() {
 #[test]
 fn a_view_with_64_leaders_that_were_lost_unnoticed_does_not_spread() {
     let (lost, restored) = labels(see_64_leaders, false);
-    known_bug("view-with-64-lost-leaders", "peers take the lost view", || {
-        assert!(!lost.supersedes(&restored), "peers take the lost view");
+    assert!(!lost.supersedes(&restored), "peers take the lost view");
+}
+
+#[test]
+fn a_node_with_64_lost_leaders_doubts_its_tokens_though_its_peers_are_unconfirmed() {
+    let (lost, restored) = labels(see_64_leaders, false);
+    known_bug("holder-of-64-lost-leaders", "its node goes on taking the lost token", || {
+        assert!(restored.disputes(&lost), "its node goes on taking the lost token");
     });
+}
+
+/// The loss is accepted at former members by mistake, and their directory makes a move. The operator then chooses the true
+/// members, which begin an era of the same number.
+#[test]
+fn nodes_return_to_the_true_directory_after_a_loss_was_accepted_at_former_members() {
+    let mut model = SimulatedCluster::new(9);
+    let copy = |model: &mut SimulatedCluster| {
+        let mut route = model.groups[&GroupId::DIRECTORY].route.clone();
+        begin_an_era(&mut route);
+        (model.copy_directory(), route)
+    };
+    let former = copy(&mut model);
+    (0..2).for_each(|_| make_a_move(&mut model));
+    let chosen = copy(&mut model);
+    for (name, (directory, route)) in [("mistaken", former), ("chosen", chosen)] {
+        assert!(route.membership.version > model.view().directory.membership.version);
+        // A directory always hears its own node. In this model, that takes a view of its own history.
+        let leader = route.leader.unwrap();
+        model.stop(leader.0);
+        model.saved_views.insert(leader, directory.view().clone());
+        model.start(leader.0);
+        model.restore_directory(directory);
+        model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route = route;
+        model.run(20);
+        if name == "mistaken" {
+            issue(&mut model, name);
+            make_a_move(&mut model);
+        }
+        let has_followed = |it: &Agent| it.view().credentials == model.view().credentials;
+        assert!(
+            model.agents.values().flatten().all(has_followed),
+            "nodes do not follow the {name} directory"
+        );
+    }
 }
