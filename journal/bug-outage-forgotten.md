@@ -1,10 +1,10 @@
 # Voters that forget together are not noticed while the archive is out
 
 - **Outcome:** Shown impossible.
-- **Test:** `voters_that_forget_an_answer_of_an_outage_are_noticed` and `machines_that_are_all_reverted_release_no_rival_in_an_outage`, which are expected to fail.
+- **Test:** `voters_that_forget_an_answer_of_an_outage_are_noticed`, `machines_that_are_all_reverted_release_no_rival_in_an_outage` and `machines_that_are_all_reverted_release_no_rival_beside_a_slow_archive`, which are expected to fail.
 - **Cost:** None.
-- **Still open:** While every store of the archive fails, or takes over half a second for a round, a payment that every voter has is acked without a mark. If all three voters forget it before the mark is written, or two do and are vouched for or reverted with their memory,
-  its coins can be spent again. Machines that are all reverted with their memory can also lose an older payment, if the archive is out when they resume.
+- **Still open:** While a lane's rounds fail in every store of the archive, or take over half a second, a payment that every voter has is acked without a mark. If all three voters forget it before the mark is written, or two do and are vouched for or reverted with their memory,
+  its coins can be spent again. Machines that are all reverted with their memory can also lose an older payment, if the archive is out or that slow when they resume.
 
 ## How it showed
 
@@ -24,9 +24,20 @@ A store that does not answer in time cannot be told from one that is down, so so
 **Recording that the shortcut is in use does not help.** The aim would be to demand `--accept-loss` of a vouch. But no store takes the record in an outage, and a voter that goes back to T forgets it with the payment.
 The first round after the outage needs no such record, since it marks the payments themselves.
 
-**Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut.
+**Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut. But the model has no case in which [the stores swap](bug-mark-in-one-store.md) as every voter forgets.
 
 ## Two tests that could meet it
 
 `a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shards_spool` spent its coin twice in one run on a loaded machine. It kills a shard's only node two seconds after a start, and the restored disk met no later mark. We take that for this case,
 though the log does not say whether the archive was out. That test and `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` are about the replay, so they now wait for a mark before the kill.
+
+## Review
+
+An independent reviewer agrees with the three cases, and added the test beside a slow archive. There every round passes, after 700 ms, and the rival is released before the first has ended.
+
+By reading, a lane's exchange can also be late while a store works:
+
+- It waits up to 3 s for a store that hangs if one of the lane's shards lacks a voter, and so needs every store. The lane's other shards take the shortcut meanwhile.
+- It may hang on a connection that a revert has broken.
+
+The proof above does not cover these two. A second exchange beside the late one would reach the store that works. That is [a fix to try](bug-reverted-into-an-outage.md#a-fix-to-try).

@@ -1,9 +1,11 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
 - **Outcome:** Partly fixed.
-- **Test:** `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, which is expected to fail. `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` passes.
-- **Cost:** None.
-- **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive was out, they answer without it until their next exchange has ended, or for 300 ms if they begin none. A coin that was spent after the snapshot can be spent again in that time.
+- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once`, which is expected to fail. `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
+  and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass.
+- **Cost:** In an outage whose exchanges fail quickly, each answer waits for one or two of them, and a busy lane tries the archive as often as it does when the archive works.
+- **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, they answer without it until their next exchange has ended, or for 300 ms if they begin none.
+  A coin that was spent after the snapshot can be spent again in that time.
 
 ## The cause
 
@@ -11,9 +13,18 @@ A lane remembers that the archive is [out](../docs/replication.md#when-the-archi
 
 ## The fix so far
 
-Before [marks came first](bug-shortcut-forgotten.md), such machines never read the marks. Now the verdict lapses unless exchanges go on failing. An exchange that hung at the snapshot may hang on for its 10 s.
+Before [marks came first](bug-shortcut-forgotten.md), such machines never read the marks. Now the verdict lapses unless exchanges go on failing.
+
+Where they fail within 300 ms, the verdict alone releases nothing. An entry takes the shortcut only once an exchange has failed that began after the entry was applied, and a read likewise. A failure from before the snapshot thus covers only entries
+that were committed by then, which the later history has too. Anything newer meets the archive first.
+
+That covers a directory that is gone or full. An object store that refuses connections is tried three times for each request, and may well take longer to fail.
 
 ## A fix to try
 
-Let each answer give the archive a chance of its own: it takes the shortcut only once an exchange that began after it has failed, or has been late. Beside a store that fails at once, that costs little.
-Beside one that hangs, each step of each payment would take half a second, and a lane would need several exchanges under way.
+Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. With several exchanges under way it would wait half a second, at each step of each payment.
+No fix can cost less than a round of a working archive, since until then the two look alike. So any fix gives up the quick answers that `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands.
+
+## Review
+
+The rule for quick failures is an independent reviewer's. Its first test was expected to fail until then, and is otherwise unchanged. The test of reads was not run without the rule.

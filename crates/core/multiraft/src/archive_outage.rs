@@ -3,14 +3,24 @@
 //! An answer that takes the shortcut has no mark yet and has met none, so voters that forget it together go unnoticed. The
 //! verdict is therefore slow to be reached and quick to lapse. Only exchanges that go on failing or being late keep it up.
 //!
+//! A snapshot of the machine has the verdict too. So where exchanges fail quickly, each answer also waits for the failure of
+//! one that began after it. Where they hang, that wait would be too long.
+//!
 //! Time is counted in the ticks that the host has taken. A process that was paused, or resumed from a snapshot, has not
 //! given the archive a chance meanwhile, however far its clock has moved.
 
-use crate::timeouts::{FAILING_TICKS, FORGET_FAILURE_TICKS, LATE_ROUND_TICKS, OUTAGE_LAPSES_TICKS};
+use crate::timeouts::{
+    FAILING_TICKS, FORGET_FAILURE_TICKS, LATE_ROUND_TICKS, LOG_OUTAGE_EVERY_TICKS, OUTAGE_LAPSES_TICKS,
+    QUICK_FAILURE_TICKS,
+};
 
 #[derive(Default)]
 pub(crate) struct ArchiveOutage {
     is_out: bool,
+    /// The last exchange took too long for each answer to wait for one.
+    was_slow: bool,
+    /// The tick until which the verdict is not logged again.
+    quiet_until: u64,
     ticks: u64,
     /// The tick at which the last exchange began, or at which it ended if it is over.
     since: u64,
@@ -25,6 +35,11 @@ impl ArchiveOutage {
         self.is_out
     }
 
+    /// Whether it is out, and answers cannot wait for exchanges of their own.
+    pub fn is_unresponsive(&self) -> bool {
+        self.is_out && (self.was_slow || (self.under_way.is_some() && self.is_late()))
+    }
+
     pub fn tick(&mut self) {
         self.ticks += 1;
         match self.under_way {
@@ -32,6 +47,13 @@ impl ArchiveOutage {
             None => self.is_out &= self.ticks - self.since <= OUTAGE_LAPSES_TICKS,
         }
         self.failures.take_if(|(_, last)| self.ticks - *last > FORGET_FAILURE_TICKS);
+        if self.is_out && self.ticks >= self.quiet_until {
+            self.quiet_until = self.ticks + LOG_OUTAGE_EVERY_TICKS;
+            let cause = if self.failures.is_some() { "fail" } else { "take over half a second" };
+            tracing::warn!(
+                "rounds in the archive {cause}, so answers that every voter has are given without a mark"
+            );
+        }
     }
 
     pub fn begin_exchange(&mut self, writes: bool) {
@@ -49,7 +71,7 @@ impl ArchiveOutage {
             self.failures.take_if(|_| has_written);
             self.is_out = self.is_late();
         }
-        self.since = self.ticks;
+        (self.was_slow, self.since) = (self.ticks - self.since > QUICK_FAILURE_TICKS, self.ticks);
     }
 
     fn is_late(&self) -> bool {

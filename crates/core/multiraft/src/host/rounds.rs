@@ -46,8 +46,10 @@ pub struct RoundOutcome {
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub(super) fn round_due(&self) -> Option<Now> {
         let earliest = self.next_round?;
-        let wanted =
-            self.replicas.values().filter_map(|it| it.wants_search().then_some(Now::ZERO).or(it.round_due()));
+        let wanted = self
+            .replicas
+            .values()
+            .filter_map(|it| it.wants_search().then_some(Now::ZERO).or(it.round_due(&self.io)));
         Some(wanted.chain(self.io.archive.trial_due()).min()?.max(earliest))
     }
 
@@ -60,7 +62,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
             RoundRequest { needs_every_store: self.io.archive.is_asked(), is_trial, ..Default::default() };
         for replica in self.replicas.values_mut() {
             request.searched.extend(replica.begin_search().then_some(replica.group));
-            if replica.round_due().is_some_and(|due| due <= now + JOIN_ROUND_WITHIN) {
+            if replica.round_due(&self.io).is_some_and(|due| due <= now + JOIN_ROUND_WITHIN) {
                 let (mark, nodes, is_lacked) = replica.begin_round(&mut self.io);
                 request.marks.raise(mark.map(|mark| (replica.group, mark)));
                 request.nodes.extend(nodes);

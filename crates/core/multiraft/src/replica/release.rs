@@ -72,6 +72,7 @@ pub(super) struct Releaser {
     half_checked: Option<u64>,
     /// The token of the last round that found no mark against this log.
     last_clear: u64,
+    last_failed: Covered,
     last_ended: Now,
     last_passed: Option<Now>,
     has_failed: bool,
@@ -93,8 +94,16 @@ enum Inherits {
     Yes,
 }
 
+/// The entries and the reads that came before some round began.
+#[derive(Default, Clone, Copy)]
+struct Covered {
+    applied: u64,
+    token: u64,
+}
+
 struct Round {
     token: u64,
+    applied: u64,
     /// `None` if the round only reads.
     written: Option<u64>,
     /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
@@ -120,6 +129,7 @@ impl Releaser {
             last_mark: None,
             half_checked: None,
             last_clear: 0,
+            last_failed: Covered::default(),
             last_ended: now,
             last_passed: None,
             has_failed: false,
@@ -137,11 +147,19 @@ impl Releaser {
             || self.inherits == Inherits::Yes
             || planted(Bug::ShortcutWithoutRound)
     }
-}
 
-/// Whether a leader that has the right to the shortcut uses it now.
-fn is_shortcut_open<D>(io: &HostContext<D>) -> bool {
-    io.outage.is_out() || planted(Bug::ShortcutWithoutOutage)
+    /// What may take the shortcut now, if every voter has it.
+    fn open_to_shortcut<D>(&self, io: &HostContext<D>) -> Covered {
+        if !self.may_take_shortcut() {
+            Covered::default()
+        } else if io.outage.is_unresponsive() || planted(Bug::ShortcutWithoutOutage) {
+            Covered { applied: u64::MAX, token: u64::MAX }
+        } else if io.outage.is_out() {
+            self.last_failed
+        } else {
+            Covered::default()
+        }
+    }
 }
 
 /// Keeps the oldest applied index that is beyond `reached`, with the time at which it was first seen to be.
@@ -246,8 +264,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 releaser.has_failed = false;
                 (releaser.checked, releaser.last_passed) = (index.max(releaser.checked), Some(io.now));
             }
-            let by_shortcut =
-                if releaser.may_take_shortcut() && is_shortcut_open(io) { everywhere } else { 0 };
+            let by_shortcut = everywhere.min(releaser.open_to_shortcut(io).applied);
             if by_shortcut > released.max(releaser.checked) {
                 reached("held: an entry took the shortcut");
             }
@@ -318,7 +335,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) -> bool {
         let Some(releaser) = &self.releaser else { return true };
         let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
-        (is_unanimous && releaser.may_take_shortcut() && is_shortcut_open(io))
+        (is_unanimous && releaser.open_to_shortcut(io).token > token)
             || releaser.last_clear > token
             || planted(Bug::ReadWithoutRound)
     }
@@ -331,7 +348,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// When this leader wants a round, if it does and has none under way.
-    pub fn round_due(&self) -> Option<Now> {
+    pub fn round_due(&self, io: &HostContext<D>) -> Option<Now> {
         let releaser = self.releaser().filter(|it| it.round.is_none())?;
         let Some(serving) = self.lifecycle.serving() else {
             return Some(releaser.last_ended + READ_MARKS_AGAIN_AFTER);
@@ -339,6 +356,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let heard = self.other_voters().map(|id| serving.last_heard(id)).min();
         let (applied, again) = (self.raft.applied_index(), releaser.last_ended + READ_MARKS_AGAIN_AFTER);
         let read = serving.read_asked().filter(|&(token, _)| token > releaser.last_clear);
+        let open = releaser.open_to_shortcut(io);
+        let is_closed = open.applied.max(self.released().index) < applied
+            || read.is_some_and(|(token, _)| open.token < token);
+        // Either outcome of a round would let these be answered, so there is no pause after a failure.
+        if io.outage.is_out() && releaser.may_take_shortcut() && is_closed {
+            return Some(Now::ZERO);
+        }
         let is_unchecked = releaser.checked < releaser.shortcut_from.min(applied);
         let is_awaited = releaser.unreleased.is_some() || read.is_some() || releaser.is_round_wanted;
         let is_untried = releaser.last_mark.is_none_or(|last| last.position.index < applied);
@@ -359,6 +383,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_lacked =
             self.voter_missing_from().is_some_and(|from| from <= io.now) || self.is_dropping_voter();
         let (state, released) = (self.state().expect("it leads"), self.released());
+        let applied = state.applied.index;
         // A fork that began before the last change may have its marks with the node that left. Once a round has covered the
         // change, that fork meets its mark instead.
         let nodes = state
@@ -368,7 +393,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             .collect();
         // A term's first entry may have been committed under the members from before a change. A mark would bind the group to
         // an entry that too few of the present ones hold.
-        let has_it = |id| id == self.id || self.raft.matched(id) >= state.applied.index;
+        let has_it = |id| id == self.id || self.raft.matched(id) >= applied;
         let is_held =
             state.membership.has_quorum(|node| state.membership.on(node).is_some_and(|it| has_it(it.id)));
         let releaser = self.releaser.as_mut().expect("it wanted a round");
@@ -378,8 +403,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let mark = mark.map(|mark| releaser.last_mark.filter(is_of_use).unwrap_or(mark));
         releaser.last_mark = mark.or(releaser.last_mark);
         let written = mark.map(|mark| mark.position.index);
-        releaser.round =
-            Some(Round { token: io.token(), written, read: None, missing: BTreeSet::new(), holders: None });
+        releaser.round = Some(Round {
+            token: io.token(),
+            applied,
+            written,
+            read: None,
+            missing: BTreeSet::new(),
+            holders: None,
+        });
         releaser.is_round_wanted &= written.is_none();
         (mark.filter(|_| !planted(Bug::RoundWithoutWrite)), nodes, is_lacked && written.is_some())
     }
@@ -398,6 +429,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             }
             None => {
                 reached("held: a round failed");
+                releaser.last_failed = Covered { applied: round.applied, token: round.token };
                 releaser.awaited_holders.clear();
                 (releaser.round, releaser.has_failed, releaser.last_ended) = (None, true, io.now);
             }
@@ -435,6 +467,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             read: Some((ref marks, is_from_every_store)),
             ref missing,
             ref holders,
+            ..
         }) = round
         else {
             return;

@@ -221,12 +221,98 @@ fn machines_that_are_all_reverted_release_no_rival_in_an_outage() {
 
 #[test]
 fn machines_that_are_reverted_to_an_outage_release_no_rival_at_once() {
+    let mut cluster = Cluster::form(&ALL);
+    cluster.is_archive_down = true;
+    release(&mut cluster, "berry");
+    let memories = memories(&mut cluster);
+    forget_apple(&mut cluster, memories);
+    propose_rival(&mut cluster, 0.1);
+    assert_no_rival(cluster);
+}
+
+/// The snapshot is taken just after an answer of the outage.
+fn reverted_into(outage: fn(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::form(&ALL);
+    outage(&mut cluster);
+    release(&mut cluster, "berry");
+    let memories = memories(&mut cluster);
+    forget_apple(&mut cluster, memories);
+    cluster
+}
+
+/// The archive is back, and its rounds take 100 ms.
+fn answer_after_a_moment(cluster: &mut Cluster) {
+    cluster.with_hung_archive = ALL.into();
+    cluster.run(0.1);
+    cluster.with_hung_archive.clear();
+}
+
+#[test]
+fn machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once() {
+    let mut cluster = reverted_into(|it| it.is_archive_down = true);
+    cluster.at("a").take(Input::Read(SHARD));
+    answer_after_a_moment(&mut cluster);
+    cluster.run(3.0);
+    assert_eq!(cluster.at("a").host.machine(SHARD).unwrap().answered_reads, 0, "a read has missed `apple`");
+}
+
+#[test]
+fn machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once() {
     known_bug("reverted-into-an-outage", RIVALS, || {
-        let mut cluster = Cluster::form(&ALL);
-        cluster.is_archive_down = true;
-        release(&mut cluster, "berry");
-        let memories = memories(&mut cluster);
-        forget_apple(&mut cluster, memories);
+        let mut cluster = reverted_into(|it| it.with_hung_archive = ALL.into());
+        propose_rival(&mut cluster, 0.0);
+        answer_after_a_moment(&mut cluster);
+        assert_no_rival(cluster);
+    });
+}
+
+/// Every round passes, after 700 ms.
+#[test]
+fn machines_that_are_all_reverted_release_no_rival_beside_a_slow_archive() {
+    known_bug("outage-forgotten", RIVALS, || {
+        let mut cluster = all_reverted();
+        cluster.with_hung_archive = ALL.into();
+        propose_rival(&mut cluster, 0.7);
+        cluster.with_hung_archive.clear();
+        assert_no_rival(cluster);
+    });
+}
+
+/// One store is down while `apple` is released. As the machines go back, it returns and the other goes down.
+fn forget_as_the_stores_swap(go_back: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = Cluster::form(&ALL);
+    let second_store = cluster.archive.clone();
+    cluster.is_one_store_down = true;
+    go_back(&mut cluster);
+    cluster.archive = second_store;
+    cluster
+}
+
+#[test]
+fn disks_that_go_back_as_the_stores_swap_are_noticed() {
+    known_bug("mark-in-one-store", RIVALS, || {
+        let mut cluster = forget_as_the_stores_swap(|cluster| {
+            let backups = ALL.map(|name| (name, cluster.image(name)));
+            release(cluster, "apple");
+            cluster.run(60.0);
+            backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+        });
+        cluster.run(10.0);
+        if let Some(leader) = cluster.leader(SHARD) {
+            cluster.at(leader).take(Input::Write(SHARD, "avocado".into()));
+        }
+        cluster.run(5.0);
+        assert!(!cluster.is_released(SHARD, "avocado"), "{RIVALS}");
+    });
+}
+
+#[test]
+fn machines_that_are_reverted_as_the_stores_swap_release_no_rival() {
+    known_bug("mark-in-one-store", RIVALS, || {
+        let mut cluster = forget_as_the_stores_swap(|cluster| {
+            let memories = memories(cluster);
+            forget_apple(cluster, memories);
+        });
         propose_rival(&mut cluster, 0.1);
         assert_no_rival(cluster);
     });
