@@ -1,7 +1,7 @@
-# Every answer waits for the archive, and five attacks miss their limits beside a slow one
+# Every answer waits for the archive, and ten attacks miss their limits beside a slow one
 
 - **Outcome:** Shown impossible.
-- **Test:** `answers_keep_their_limits_beside_any_archive`, which is expected to fail. It runs the attacks `slow-leader`, `lost-offers`, `rings`, `rivals` and `rivals-amid-handovers` as they were.
+- **Test:** `answers_keep_their_limits_beside_any_archive`, which is expected to fail. It runs the attacks `slow-leader`, `lost-offers`, `rings`, `rivals` and `rivals-amid-handovers` as they were, and the five that the review names.
   `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` passes.
 - **Cost:** This is the cost of [marks first](bug-shortcut-forgotten.md).
 - **Still open:** Each step of a payment, and each read, waits for one or two rounds in the archive. So beside an archive whose rounds take some hundred milliseconds, a payment can take a second and a contested one several. No answer is wrong.
@@ -19,3 +19,16 @@ We keep the fix, since the old bug was a double spend.
 ## Changed tests
 
 The five attacks run with rounds that take no time, and keep their limits, loads and seeds. Their old forms are the test above.
+
+## Review
+
+An independent reviewer found that five more attacks had been given quick rounds, and that their old forms ran nowhere. The test now runs those too. It also stopped at the first complaint, so a late answer could hide a wrong one.
+Each of the ten now runs all of its usual eight seeds. After a listed complaint the run goes on to the closing checks and audits, and any other failure fails the test.
+
+| attack | seeds that complain | of what |
+| --- | --- | --- |
+| `crowded-crash`, `crowded-step-down`, `crowded-split` | about 1 in 5 | The payments are not in place after 150 ms, or a rival has to ask again. Or a link of a chain overtakes its parent, for which a validator waits only 100 ms. The shard then parks it. |
+| `slow-log` | 19 of 300 | The payment is not at its step in time. |
+| `twin-as-new-member` | 14 of 400 | The script's payment times out. The reviewer did not check that the planner is the cause. |
+
+In 300 or more seeds of each of the ten, no check of safety failed. The reviewer saw no way to make the old forms pass, since their seeds draw rounds that are longer than the time which the scripts allow.

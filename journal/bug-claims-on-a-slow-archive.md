@@ -43,3 +43,8 @@ and failed seed 5 with 10.8 s after an unrelated change.
 ## A fix to try
 
 Let a lane's rounds overlap, and list the node's folder outside the writer's lock. No such change helps once a few rounds take 10 s by themselves.
+
+## Review
+
+An independent reviewer read the renewal of claims that are only asked for, and found no fault. A renewal counts only for a ticket whose Claim the leader has applied, so an early one does nothing. It cannot keep a claim beyond
+`resolve_after`, and a dead validator sends none. The two tests with 200 seeds are as strict as before: they begin with the old seeds, whose forms beside a sound archive must still pass.

@@ -6,7 +6,8 @@
 - **Cost:** Every answer [waits for a round in the archive](bug-answers-wait-for-the-archive.md), reads included. The first answers of an outage wait up to half a second. An idle shard makes one round every 5 s, for the entry that logs the time,
   since `expired` and the feed's watermark rest on it. No format has changed.
 
-This fixes every answer that is given while a store works. What is answered [while the archive is out](bug-outage-forgotten.md) can still be forgotten.
+This fixes every answer that is given while every store makes its rounds promptly. What is answered [while the archive is out or slow](bug-outage-forgotten.md) can still be forgotten, and so can an answer whose mark is
+[in one store only](bug-mark-in-one-store.md), if that store is then down.
 
 ## The cause
 
@@ -23,7 +24,7 @@ Marks come first. A leader has the right to the shortcut as before, but uses it 
 | --- | --- |
 | A machine resumes from a snapshot with dead connections, or with a clock that has jumped. | One failure does not open the shortcut, and lateness is counted in the ticks that the lane has taken. |
 | It resumes with a probe that its later life has replaced, so it distrusts a directory for up to a second and all its rounds fail. | After a failed exchange, a node reads the marks in any store that can be read. They only stop a leader. That covers a full archive too. |
-| It resumes with the verdict that the archive is out. | The verdict ends with the first prompt exchange, or after 300 ms without any. [Until then it stands.](bug-reverted-into-an-outage.md) |
+| It resumes with the verdict that the archive is out. | Where exchanges failed quickly, each answer waits for one of its own. Otherwise the verdict [stands](bug-reverted-into-an-outage.md) until the first prompt exchange, or for 300 ms without any. |
 | One of two stores is down, or hangs. | The other's round counts once every voter has the entry. A store that hangs delays one exchange by 350 ms, and is then left out. |
 | One store is slower than the other. | A round used to wait 50 ms for it. It now waits until 350 ms have passed, so that both have the mark. |
 | The archive is slow. | Half a second is about the most that the claim protocol bears. With rounds of 500 ms, the longest contest of 12 seeds took 8.4 s of its 10 s. |
@@ -47,8 +48,23 @@ The model's ignored test `marks_first_holds_in_wider_searches` has not been run.
 
 - `a_new_shard_does_not_begin_in_a_history_that_cannot_release_its_split` stopped the archive once the split was applied, and counted on the 50 ms for which a leader waited before a round. It now stops the archive before it orders the split.
 - The attacks `crowded-crash`, `crowded-step-down`, `crowded-split` and `slow-log` must bring their payments to a certain step before an election can interfere. They failed in that preparation when a seed drew a slow archive, which no payment
-  used to wait for. Their rounds now take no time, and their checks are the same.
-- In `twin-as-new-member` the planner undid the script's second move, in 4 seeds of 100. Its rounds now take at most 150 ms.
+  used to wait for. Their rounds now take no time, and their checks are the same. Their old forms are kept too.
+- In `twin-as-new-member` the planner undid the script's second move, in 4 seeds of 100. Its rounds now take at most 150 ms, and its old form is kept too.
 - Five attacks [miss their limits on time](bug-answers-wait-for-the-archive.md). Their old forms are kept, and are expected to fail.
 - Three tests of a reverted leader's acknowledgements and reads now also run in an outage. The marks would otherwise make up for the rules that they test, and two planted bugs went unnoticed.
 - In the model of moves, a round reads the removed node's file only until a round has covered the removal, as the code does.
+
+## Review
+
+An independent reviewer read the change, and found that this entry claimed too much: every answer "while a store works". The cases that it left out now have tests that are expected to fail, under
+[a slow archive](bug-outage-forgotten.md) and [a mark in one store](bug-mark-in-one-store.md). Nothing showed an operator that a slow archive had opened the shortcut. Each lane now logs a warning, once a minute.
+
+The reviewer found no fault in reading a removed node's marks only until a round has covered the removal. A fork from before the removal reads the folder of the leader that made that round, or has to make a round for a change of its own first.
+
+| changed test | verdict |
+| --- | --- |
+| The split that cannot be released | As strict. It still needs a split that is applied and not released. With the old timing the split is now released, so a new shard rightly begins. |
+| `crowded-crash`, `crowded-step-down`, `crowded-split`, `slow-log`, `twin-as-new-member` | Eased, and their old forms ran nowhere. [They run again.](bug-answers-wait-for-the-archive.md#review) |
+| The five attacks with limits on time | Their old forms stopped at the first late answer, before the closing checks. They now go on. |
+| A reverted leader's acknowledgements and reads | Stricter, since the old cases are kept. |
+| The model of moves | It matches the code. A history stops at its first answer there, so only a fork from after a covered removal meets the new rule. |

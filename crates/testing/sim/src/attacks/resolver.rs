@@ -34,7 +34,7 @@ pub fn slow_log(script: &mut AttackScript) {
     script.wait(6 * MOMENT);
 
     assert!(script.has_reached("resolver: settled"), "the resolver must have asked");
-    assert_eq!(script.world.no_claims(), Ok(()));
+    assert_eq!(script.world.no_claims(), Ok(()), "all must be over by now");
     // A Claim and a Settle for each far input, the Commit and one Abort.
     assert_eq!(writes(script) - before, 2 * u64::from(INPUTS) + 2, "writes for one payment");
 }

@@ -1,45 +1,84 @@
-//! The attacks that count on answers coming within a few hops and syncs. Every answer waits for a round in the archive, and
-//! some seeds draw one whose rounds take a second. So these attacks run with rounds that take no time.
+//! The attacks that count on answers coming quickly. Every answer waits for a round in the archive, and some seeds draw one
+//! whose rounds take a second. So these attacks run with quick rounds, and the test here runs them beside any archive.
+
+use std::time::Duration;
 
 use super::Attack;
+use super::script::MOMENT;
 
 impl Attack {
-    pub(super) fn leaves_no_time_for_rounds(self) -> bool {
-        // These must have brought their payments to a certain step before an election can interfere.
-        let is_hurried =
-            matches!(self, Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit | Self::SlowLog);
-        is_hurried || self.limit_on_answers().is_some()
+    pub(super) fn longest_round(self) -> Option<Duration> {
+        self.need_for_quick_rounds().map(|(longest, _)| longest)
     }
 
-    /// How the attack complains of a late answer, if it has such a limit.
-    fn limit_on_answers(self) -> Option<&'static str> {
-        match self {
-            Self::SlowLeader => Some("though its messages and syncs need only"),
+    /// The longest round that the script bears, and how it complains of slower ones.
+    fn need_for_quick_rounds(self) -> Option<(Duration, &'static [&'static str])> {
+        Some(match self {
+            Self::SlowLeader => (Duration::ZERO, &["though its messages and syncs need only"]),
             Self::LostOffers | Self::Rings | Self::Rivals | Self::RivalsAmidHandovers => {
-                Some("took longer than")
+                (Duration::ZERO, &["took longer than"])
             }
-            _ => None,
-        }
+            // These must have brought their payments to a certain step before an election can interfere.
+            Self::CrowdedCrash | Self::CrowdedStepDown | Self::CrowdedSplit => (
+                Duration::ZERO,
+                &[
+                    "all rivals but one must wait behind it",
+                    "the links must have gone in order",
+                    "those who waited must not have to ask again",
+                ],
+            ),
+            Self::SlowLog => (Duration::ZERO, &["the resolver must have asked", "all must be over by now"]),
+            // Its payment must come before the planner undoes the second move.
+            Self::TwinAsNewMember => (MOMENT, &["timed out waiting for a payment"]),
+            _ => return None,
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
     use clap::ValueEnum;
     use tollgate_known_bug::known_bug;
 
     use super::*;
+    use crate::attacks::script::AttackScript;
+    use crate::report::judge;
     use crate::world::World;
 
-    /// Each stops at the first seed that shows it.
+    /// Every attack is run on these.
+    const USUAL_SEEDS: u64 = 8;
+    const MOST_SEEDS: u64 = 400;
+
+    /// Returns the script's complaint, if it is one of these. The run goes on after it, to the closing checks and audits, and
+    /// fails for anything else.
+    fn play_beside_any_archive(attack: Attack, seed: u64, complaints: &[&str]) -> Option<String> {
+        let mut complaint = None;
+        let report = judge(seed, World::new(seed, |rng| attack.mix(rng)), |world| {
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| attack.play_script(world))) {
+                let text =
+                    panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+                match text.filter(|text| complaints.iter().any(|it| text.contains(it))) {
+                    Some(text) => complaint = Some(text.to_owned()),
+                    None => resume_unwind(panic),
+                }
+            }
+            AttackScript { world }.clear();
+        });
+        assert_eq!(report.failures, [], "{attack:?}");
+        complaint
+    }
+
     #[test]
     fn answers_keep_their_limits_beside_any_archive() {
         for &attack in Attack::value_variants() {
-            let Some(symptom) = attack.limit_on_answers() else { continue };
-            known_bug("answers-wait-for-the-archive", symptom, || {
-                for seed in 0..200 {
-                    attack.play_beside_any_archive(&mut World::new(seed, |rng| attack.mix(rng)));
-                }
+            let Some((_, complaints)) = attack.need_for_quick_rounds() else { continue };
+            let play = |seed| play_beside_any_archive(attack, seed, complaints);
+            let usual = Vec::from_iter((0..USUAL_SEEDS).filter_map(play));
+            let first = usual.into_iter().next().or_else(|| (USUAL_SEEDS..MOST_SEEDS).find_map(play));
+            known_bug("answers-wait-for-the-archive", "needs quick rounds", || {
+                assert_eq!(first, None, "{attack:?} needs quick rounds");
             });
         }
     }
