@@ -7,16 +7,22 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
 - [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
+- [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
+- [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
+- [A machine that is reverted with its memory hides the loss of its marks](bug-reverted-machine-refills-its-marks.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
+- [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](bug-unreleased-fork-needs-an-operator.md)
-- [A node that knows of a move which the directory has lost never follows the directory again](bug-view-with-a-lost-move.md)
 
 ## Tried and failed
 
 - [A hung process that reaches only a new shard can still take its stand-in with it](bug-both-twins-exit-after-a-cut.md)
+- [A payment that was given up can come back if the archive has no trace of that restore](bug-given-up-payment-leaves-no-trace.md)
 - [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
 - [A clock that no other node can outvote keeps a shard from catching up](bug-one-clock-of-three.md)
+- [The only store that answers can go back in time together with one voter](bug-only-store-goes-back.md)
+- [Money vanishes when a payment's home loses it and the shards of its inputs do not](bug-partial-loss-destroys-money.md)
 - [A replay can refuse statuses and payments for more than 10 s](bug-replay-outlasts-the-limits.md)
 - [A restore can leave more money than was minted](bug-restore-creates-money.md)
 - [Valid rivals have no winner for over 10 s on slow disks](bug-rivals-on-slow-disks.md)
@@ -29,6 +35,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
+- [A node whose view has 64 lost leaders takes its lost tokens while the directory's voters are down](bug-holder-of-64-lost-leaders.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
@@ -38,24 +45,26 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [After all clocks were ahead, payments expire at once](bug-all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
-- [Every answer waits for the archive, and five attacks miss their limits beside a slow one](bug-answers-wait-for-the-archive.md)
+- [Every answer waits for the archive, and ten attacks miss their limits beside a slow one](bug-answers-wait-for-the-archive.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
 - [A machine that is paused with its clock can call an old replica current](bug-current-with-a-stopped-clock.md)
 - [A file that every store damages or loses between two reads is lost](bug-damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](bug-dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
+- [Nothing notices if every store loses the last second's marks](bug-last-marks-lost-everywhere.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](bug-one-reboot-in-an-outage.md)
 - [Voters that forget together are not noticed while the archive is out](bug-outage-forgotten.md)
-- [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
+- [A restart in an outage does not stop two machines that have gone back in time](bug-restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](bug-restart-does-not-end-a-fork.md)
+- [After two voters have restarted together while every store is down, a shard answers nothing](bug-restarts-together-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
-- [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [Two clocks alone cannot show that a shard is hours behind](bug-two-clocks-after-outage.md)
 - [A shard that lacks a voter answers nothing while a store is down](bug-voter-and-store-down.md)
 
 ## Fixed
 
+- [The accepted loss of whole disks revived a shard that had moved away](bug-accepted-loss-revives-a-moved-shard.md)
 - [A few tokens kept every admin out of a node](bug-admin-locked-out.md)
 - [One token filled a node's memory by announcing long messages](bug-announced-length.md)
 - [Strangers filled a small node's memory](bug-anonymous-memory.md)
@@ -65,6 +74,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A hung process and its stand-in could both exit](bug-both-twins-exit.md)
 - [The scenarios' checker passed five broken histories](bug-checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](bug-checkpoint-restarts-snapshot.md)
+- [The comparison of the stores made a node's marks seem lost](bug-comparison-loses-empty-marks.md)
 - [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
 - [A cursor that had been cut short was taken for a whole one](bug-cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](bug-damage-costs-every-replica.md)
@@ -77,6 +87,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A sound voter was dropped before its successor was whole](bug-dropped-before-successor.md)
 - [Two elections in a row stopped a shard while the archive was down](bug-elections-in-an-outage.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](bug-failed-read-taken-for-damage.md)
+- [A vouch that failed did not say what it had vouched for](bug-failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](bug-false-archive-alarm.md)
 - [Late answers made a replica say that it is current](bug-false-current.md)
 - [`feed --since now` skipped payments that were made after it began](bug-feed-since-now.md)
@@ -131,11 +142,13 @@ Older bugs are in [bugs.md](bugs.md).
 - [One lost file of the archive lost acked payments](bug-one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](bug-one-very-slow-follower.md)
 - [A claim never ended if its shard's leader could not reach the home](bug-only-leaders-resolve-claims.md)
+- [A node with a view of another history never found a directory on newer nodes](bug-other-history-has-no-address.md)
 - [A payment that waited for a held coin was told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](bug-oversized-update.md)
 - [Spool pages waited for the disk in a queue with no bound](bug-page-backlog.md)
 - [A stranger at the peer port stopped the cluster](bug-peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](bug-poisoned-torn-write.md)
+- [A provisional replica stopped a first shard that had partly moved](bug-provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](bug-python-fork.md)
 - [A read that raced with two purges marked a sound disk as damaged](bug-read-during-purges.md)
 - [A removal counted on a shard that contradicted the archive](bug-removal-counts-rolled-back-shard.md)
@@ -172,7 +185,9 @@ Older bugs are in [bugs.md](bugs.md).
 - [A snapshot never arrived if each of its pieces took over 500 ms](bug-snapshot-floods-a-slow-link.md)
 - [A snapshot of a lost history replaced entries that were acked during its fetch](bug-snapshot-over-later-entries.md)
 - [A snapshot and the state beside it overwrote each other's spool pages](bug-snapshot-overwrites-pages.md)
+- [A snapshot could replace a released entry unnoticed, in an outage](bug-snapshot-replaces-a-released-entry.md)
 - [A snapshot could use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
+- [Voters that restarted together on old disks answered without a round](bug-stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](bug-stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](bug-stale-word-of-a-saved-revocation.md)
 - [A move never ended among starved nodes](bug-starved-move.md)
@@ -187,6 +202,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](bug-twin-beside-an-old-disk.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](bug-two-clocks-ahead.md)
 - [A last write that was lost together with its copy cost a node all its replicas](bug-two-damaged-files-cost-every-replica.md)
+- [After a loss was accepted at former members by mistake, nodes never returned to the true directory](bug-two-directories-in-one-era.md)
 - [In a group of four, one old disk could give a term two leaders](bug-two-of-four.md)
 - [Nothing bounded the number of splits](bug-unbounded-splits.md)
 - [One zone could hold half of the archive's panel](bug-uneven-panel.md)
@@ -195,5 +211,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Damaged rows that nobody read stayed damaged for long](bug-unread-damage.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](bug-unseen-end-of-log.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](bug-up.md)
+- [A view with 64 leaders that the directory had lost unnoticed could spread](bug-view-with-64-lost-leaders.md)
+- [A node that knew of a move which the directory had lost never followed the directory again](bug-view-with-a-lost-move.md)
 - [A vouch for a clone forked the shard when the first process woke](bug-vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](bug-waiting-behind-a-hung-round.md)
