@@ -2,7 +2,7 @@
 
 - **Decision:** The core of [the rule](held-answers.md) stands. It needs additions for two stores, moves, splits and old marks, which are below. One restart with a voter down
   can be cured: a leader that hears of a voter's new start needs a round over a new entry before it takes the shortcut again.
-- **Status:** Argued and modelled by an independent reviewer. The cure is not built.
+- **Status:** Argued and modelled by an independent reviewer. The cure was tried and not kept, since it [adds a double spend](bug-restart-stall.md#why-every-cure-adds-a-double-spend).
 - **Key figure:** With the cure, the model finds no wrong answer with two old disks. Nor does it with a twin beside an old disk, where the rule alone spends a coin twice.
 - **What lost:** One named store; the handover; four weaker forms of the cure; any cure for two restarts with the third voter down, which is impossible.
 

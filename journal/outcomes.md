@@ -6,10 +6,9 @@ Older bugs are in [bugs.md](bugs.md).
 ## Not reached
 
 - [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
-- [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
+- [A reverted leader can lead an old disk past its fence](bug-fence-without-a-hash.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
-- [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [A machine that is reverted with its memory hides the loss of its marks](bug-reverted-machine-refills-its-marks.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
@@ -50,6 +49,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A machine that is paused with its clock can call an old replica current](bug-current-with-a-stopped-clock.md)
 - [A file that every store damages or loses between two reads is lost](bug-damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](bug-dead-panel-nodes.md)
+- [One empty disk and one restart stall a shard, with every node running](bug-empty-disk-and-restart.md)
 - [Nothing notices if the archive goes back in time together with the disks](bug-everything-goes-back.md)
 - [Nothing notices if every store loses the last second's marks](bug-last-marks-lost-everywhere.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](bug-one-reboot-in-an-outage.md)
@@ -57,6 +57,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
 - [A restart in an outage does not stop two machines that have gone back in time](bug-restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](bug-restart-does-not-end-a-fork.md)
+- [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
 - [After two voters have restarted together while every store is down, a shard answers nothing](bug-restarts-together-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](bug-revoked-token-pays.md)
 - [Two clocks alone cannot show that a shard is hours behind](bug-two-clocks-after-outage.md)

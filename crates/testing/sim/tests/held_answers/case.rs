@@ -83,6 +83,8 @@ pub enum Rejoin {
     /// The same, but the replica then records its start in the archive, and every recovery round reads the marks and
     /// the recorded starts.
     RecordedPartner,
+    /// As [`Self::SettledPartner`], but only for a start that continues a run.
+    PartnerInRun,
     /// Or any one voter. This is a vouch that is always given, and that no doubt voids.
     Vouched,
 }

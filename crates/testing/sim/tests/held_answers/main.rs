@@ -11,6 +11,7 @@ mod log;
 mod marks_first;
 mod model;
 mod moves;
+mod one_partner;
 mod outputs;
 mod process;
 mod reviewed;

@@ -9,7 +9,7 @@ use crate::model::{ONE_SPENDER, Step::*};
 use crate::reviewed::{answers, round};
 use crate::*;
 
-const MARKS_FIRST: Rules = Rules { is_marks_first: true, ..AS_BUILT };
+pub const MARKS_FIRST: Rules = Rules { is_marks_first: true, ..AS_BUILT };
 
 /// Images may be taken in the outage or after it, and only the answers that rounds release must last.
 fn after_an_outage(case: Case) -> Case {

@@ -131,9 +131,11 @@ impl Case {
         let (has_all, are_settled) = (asked.len() == 2, answers().all(|it| it.is_settled()));
         let reached = answers().map(|it| it.log.last()).fold(own.log.last(), Ord::max);
         let term = answers().map(|it| it.term).max()?;
+        let continues_run = own.hearsay.runs[self.node(process)] < own.starts[self.node(process)];
         let mut fence = match self.rejoin {
             _ if has_all => reached,
             Rejoin::SettledPartner | Rejoin::RecordedPartner if are_settled => reached,
+            Rejoin::PartnerInRun if are_settled && continues_run => reached,
             Rejoin::Vouched => own.log.last(),
             _ => return None,
         };

@@ -4,6 +4,7 @@
 
 mod cluster;
 mod far_behind;
+mod fences;
 mod forked_rows;
 mod four_voters;
 mod moved_away;

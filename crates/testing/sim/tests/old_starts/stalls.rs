@@ -31,6 +31,17 @@ fn two_of_three_serve_after_one_has_restarted() {
 }
 
 #[test]
+fn two_of_three_serve_after_one_process_has_restarted() {
+    known_bug("restart-stall", STALLED, || {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        cluster.processes.remove("a");
+        cluster.restart_process("b");
+        cluster.assert_serves("berry");
+    });
+}
+
+#[test]
 fn two_of_three_serve_after_a_power_cut() {
     known_bug("restart-stall", STALLED, || {
         let mut cluster = Cluster::form(&["a", "b", "c"]);
@@ -52,6 +63,42 @@ fn a_shard_serves_after_one_empty_disk_and_one_restart() {
         cluster.restart("b");
         cluster.assert_serves("berry");
     });
+}
+
+/// All three store `apple` in an outage, so it has no mark. Then `a` dies, `c` is reverted with its memory to before the outage,
+/// `b` goes back as the caller says, and the archive returns.
+fn forget_an_answer_of_an_outage(take_b_back: impl FnOnce(&mut Cluster, DiskImage, Snapshot)) -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let disk_of_b = cluster.image("b");
+    let [memory_of_b, memory_of_c] = ["b", "c"].map(|name| cluster.at(name).past.clone());
+    cluster.is_archive_down = true;
+    cluster.commit(SHARD, "apple");
+    assert!(cluster.is_released(SHARD, "apple"), "the script needs apple to be released");
+
+    cluster.processes.clear();
+    cluster.in_flight.clear();
+    cluster.processes.insert("c", Process::resume(memory_of_c));
+    take_b_back(&mut cluster, disk_of_b, memory_of_b);
+    cluster.is_archive_down = false;
+    cluster.run(30.0);
+    cluster
+}
+
+/// To `b`, `c` and the archive this is a crash of `a` and a reboot of `b`. So whatever ends that stall fails here.
+#[test]
+fn an_old_disk_does_not_rejoin_with_a_reverted_machine_alone() {
+    forget_an_answer_of_an_outage(|cluster, disk, _| cluster.start("b", disk))
+        .assert_no_leader_lacks(SHARD, "apple");
+}
+
+/// The same for a restart of the process, since the proof of its run goes back with the machine.
+#[test]
+fn a_restart_on_a_reverted_machine_does_not_rejoin_with_another_alone() {
+    let mut cluster = forget_an_answer_of_an_outage(|cluster, _, memory| {
+        cluster.processes.insert("b", Process::resume(memory));
+        cluster.restart_process("b");
+    });
+    cluster.assert_no_leader_lacks(SHARD, "apple");
 }
 
 /// The candidate is told again and again that the vote of `b` will follow, and it never does.
