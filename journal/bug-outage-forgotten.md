@@ -2,6 +2,7 @@
 
 - **Outcome:** Shown impossible.
 - **Test:** `voters_that_forget_an_answer_of_an_outage_are_noticed`, `machines_that_are_all_reverted_release_no_rival_in_an_outage` and `machines_that_are_all_reverted_release_no_rival_beside_a_slow_archive`, which are expected to fail.
+  So are `a_machine_that_a_shard_has_left_releases_no_rival_by_waking_beside_a_reverted_one` and `a_clone_with_its_memory_loses_no_answer_beside_an_old_disk`, in which a twin that wakes is one of the voters that forget.
 - **Cost:** None.
 - **Still open:** While a lane's rounds fail in every store of the archive, or take over half a second, a payment that every voter has is acked without a mark. If all three voters forget it before the mark is written, or two do and are vouched for or reverted with their memory,
   its coins can be spent again. Machines that are all reverted with their memory can also lose an older payment, if the archive is out or that slow when they resume.

@@ -4,7 +4,7 @@
 - **Test:** `a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed`, and the first payment of `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin`, which are expected to fail.
   `two_machines_that_a_shard_has_left_release_no_rival_beside_a_voter_that_was_cut_off` is the run that looks the same.
 - **Cost:** None beyond that of [held answers](held-answers.md#the-price).
-- **Still open:** While every store of the archive is down, a shard takes no payment if a voter restarts before another has rejoined, or if its only voter restarts. It goes on when any store returns. No answer is false.
+- **Still open:** While every store of the archive is down, a shard takes no payment if a voter restarts before another has rejoined, if one rejoins by a vouch, or if its only voter restarts. It goes on when any store returns. No answer is false.
 
 ## Why answering would be unsafe
 

@@ -1,7 +1,7 @@
 # A snapshot could replace a released entry unnoticed, in an outage
 
 - **Outcome:** Fixed.
-- **Test:** `a_reverted_leader_does_not_replace_its_released_entry_by_a_snapshot`, `a_later_leader_does_not_replace_an_applied_entry_by_a_snapshot` and `a_snapshot_that_replaces_a_released_entry_is_remembered_even_through_a_crash`, on bare Raft groups.
+- **Test:** `a_reverted_leader_does_not_replace_its_released_entry_by_a_snapshot`, `a_later_leader_does_not_replace_an_applied_entry_of_its_lost_history_by_a_snapshot` and `a_snapshot_that_replaces_a_released_entry_is_remembered_even_through_a_crash`, on bare Raft groups.
 - **Cost:** None.
 
 ## How it showed
@@ -20,3 +20,7 @@ The shortcut relies on C to object, or to remember [what it has given up](bug-el
 ## The fix
 
 A checkpoint has the hash of each entry that it has yet to release. A follower now compares that at its applied entry, or at its last one if that is of the checkpoint's term, and stops if they differ. A restart records the end of a log that it clears.
+
+## Review
+
+A second independent reviewer read the fix for a sound follower that it would stop, and for a history that it would miss, and found neither. They did not run its tests without it.

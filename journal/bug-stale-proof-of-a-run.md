@@ -20,9 +20,16 @@ The file in shared memory proves that this disk has all that this machine wrote.
 
 ## The fix
 
-A restart keeps the shortcut only if the other voters stay up until it has rejoined. A replica that learns of another's restart before then counts a break, as for a reboot. So does one that has no other voter.
+A restart keeps the shortcut only if the other voters stay up until it has rejoined. A replica that learns of another's restart before then counts a break, as for a reboot. So does one that has no other voter, or that rejoins by a vouch.
 [One case](bug-restart-beside-a-reverted-machine.md) stays open. The model does not have this rule, which only refuses more.
 
 ## Changed tests
 
 `a_shard_goes_on_in_an_outage_after_all_its_processes_have_crashed`, and the first payment of `a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin`, are now expected to fail. They are otherwise unchanged.
+
+## Review
+
+A second independent reviewer found that the fix missed machines that start in turn. The first rejoins by a vouch, and counts no break. The second counts some, but had stopped earlier, so its count stays below the others'.
+They released a rival, with no machine reverted. A rejoin by a vouch now counts a break, so a shard needs a store after one. `two_machines_that_a_shard_has_left_release_no_rival_by_starting_in_turn` failed without that.
+
+The two changed tests keep their steps and checks, and the one on real processes still makes its later checks. The simulator's new check for overwritten entries covers every node and term that the old one did, and more.

@@ -9,7 +9,8 @@
 //! voter may have seen it. So replicas count the *breaks* between runs, and pass the count on.
 //!
 //! A run says nothing of copies of the disk, on which the group may have gone on meanwhile. Only the voters that have stayed up
-//! can rule that out. So a replica also counts a break if another voter restarts before it has rejoined, or if it has no other.
+//! can rule that out. So a replica also counts a break if another voter restarts before it has rejoined, if it rejoins
+//! by a vouch, or if it has no other.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_probe::{Bug, planted, reached};
