@@ -1,19 +1,29 @@
-# The only store that answers can go back in time together with one voter
+# The only store that answered could go back in time together with one voter
 
-- **Outcome:** Tried and failed.
-- **Test:** `a_reverted_leader_releases_no_rival_by_a_store_that_has_gone_back_too`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If one store of the archive is put back to an earlier copy while the other is down, and one voter goes back in time too, a payment that a second voter lacked can be lost, and its coins spent again. Bring the other store back before you restore one.
+- **Outcome:** Fixed.
+- **Test:** `a_reverted_leader_releases_no_rival_by_a_store_that_has_gone_back_too` and `a_reverted_leader_answers_no_stale_read_by_a_store_that_has_gone_back_too`, on bare Raft groups. Both failed without the fix.
+- **Cost:** While a store is down, [an election that overwrites an entry stops a shard](bug-overwritten-with-a-store-down.md), and a read waits for every voter. The first round after that store is back waits for one sync of the leader's log.
 
 ## How it showed
 
 On bare Raft groups, A releases a payment with C and a mark in both stores. A is reverted, the first store loses the mark, and the second goes down. A and B elect a leader, which overwrites C's copy.
-Its round passes in the first store, and counts since every voter has the marked entry.
+Its round passed in the first store, and counted since every voter had the marked entry. If A still led, it answered a read that lacked the payment, on B's confirmation and that store's marks.
 
 The bare groups have no [register](../docs/replication.md#missing-marks). But that goes back with its store, and rounds do not read it. We did not try this on real nodes, where a store that has been replaced is not believed at once.
 
-## Attempts that failed
+## The cause
 
-We let the voters make up for a store only if none has had an entry overwritten above the released position. The test then passes. But `a_shard_goes_on_with_one_store_after_a_followers_entry_is_overwritten` fails:
-a leader's crash can stop its shard for as long as either store is down. That takes two ordinary faults, and the loss takes three of which two are restores, so we did not keep it.
-It could be kept once [an ordinary crash overwrites nothing that counts](bug-overwritten-in-an-outage.md).
+The voters made up for the store that was down only in that they all had the new entry. Nobody asked whether one of them had given up an older one, and a read did not ask them all.
+
+## The fix
+
+If any voter has had an entry overwritten above the released position, a term's first release needs every store. A read that has only some stores' marks needs every voter's confirmation.
+
+A crashed leader's own entries would nearly always count as overwritten. So it now makes its [promise on disk](bug-restart-in-an-outage.md#the-fix) as soon as a round misses any store, and not only when all are down.
+Such a round releases only what every voter has, as the shortcut does. `a_shard_goes_on_with_one_store_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has` shows that this crash costs nothing.
+
+The model does not have these rules.
+
+## Changed tests
+
+`a_shard_goes_on_with_one_store_after_a_followers_entry_is_overwritten` is now expected to fail. Its steps and its check are the same. It then goes on to check that the wait ends when the store is back.

@@ -29,4 +29,4 @@ If both twins are still running, each knows that it released nothing, and could 
 ## Review
 
 An independent reviewer found that the proof holds only for rounds that write once, and changed the outcome. If a second exchange recorded in every store that a round had passed, before any answer, the sound store would tell the two runs apart.
-That would double every answer's wait for the archive, and has not been tried. The second run [can give a wrong answer](bug-only-store-goes-back.md) if the sound store stays down and C does not know of the commit.
+That would double every answer's wait for the archive, and has not been tried. The second run [used to give a wrong answer](bug-only-store-goes-back.md) if the sound store stayed down and C did not know of the commit.

@@ -21,6 +21,8 @@ pub(crate) enum ArchiveReach {
 #[derive(Default)]
 pub(crate) struct ArchiveContact {
     is_down: bool,
+    /// Some store had no part in the last exchange that wrote or failed.
+    has_missed_a_store: bool,
     sound_until: Option<Now>,
     /// A stalled leader has asked how this host would fare, since the last exchange ended.
     is_asked: bool,
@@ -41,8 +43,8 @@ impl ArchiveContact {
         self.under_way_since.is_some_and(|began| now >= began + ROUND_HUNG_AFTER)
     }
 
-    pub fn is_failing(&self, now: Now) -> bool {
-        self.is_down || self.is_hung(now)
+    pub fn misses_a_store(&self, now: Now) -> bool {
+        self.has_missed_a_store || self.is_hung(now)
     }
 
     pub fn note_round(&mut self, began: Now, now: Now, outcome: Option<&RoundOutcome>) {
@@ -54,6 +56,7 @@ impl ArchiveContact {
         let sound_until = is_sound.then_some(now + READ_MARKS_AGAIN_AFTER + ALIVE_FOR);
         *self = Self {
             is_down: outcome.is_none(),
+            has_missed_a_store: outcome.is_none_or(|it| !it.is_from_every_store),
             sound_until,
             is_asked: false,
             last_ended: now,

@@ -13,7 +13,8 @@
 //!
 //! A deposed leader leaves out the entries that it made and had not applied. Only it could have counted its own copy of those.
 //! After a crash it does not know how far it had got, so it may leave them out only if it had saved that before it released
-//! anything by a round. It keeps a promise to that effect on disk while the archive is down, which is when it matters.
+//! anything by a round. It keeps a promise to that effect on disk while any store is down, which is when it matters. A round that
+//! misses a store keeps the promise, since it releases only what every voter has.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::Message;
@@ -112,10 +113,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.inheritance.overwritten = self.inheritance.overwritten.max(entry);
     }
 
-    /// Makes the promise not to release by rounds while they fail, and takes it back when one `has_answer`.
+    /// Whether nothing of this term is released yet, and some voter has given up an entry that an earlier round may have released.
+    pub(super) fn may_have_overwritten_released(&self) -> bool {
+        self.released().term < self.raft.term() && self.inheritance.overwritten > self.released()
+    }
+
+    /// Makes the promise while rounds miss a store, and takes it back when one `has_answer` from all of them.
     pub(super) fn update_use_of_rounds(&mut self, io: &mut HostContext<D>, has_answer: bool) {
         let leads = self.raft.role() == StateRole::Leader && self.holds_answers();
-        let uses_rounds = leads && (has_answer || !io.archive.is_failing(io.now));
+        let uses_rounds = leads && (has_answer || !io.archive.misses_a_store(io.now));
         if self.is_active() && uses_rounds != self.inheritance.uses_rounds_from.is_some() {
             self.inheritance.uses_rounds_from = uses_rounds.then_some(io.sequence);
             self.save(io);

@@ -11,9 +11,11 @@
 //!   the archive is [out](crate::archive_outage), and goes on trying rounds meanwhile.
 //!
 //! Two rounds must meet. So one that only some of the archive's stores have answered counts only once every voter has the
-//! marked entry, and not at all for the entry that drops a voter. And a group changes its members only after a round has covered the last change.
+//! marked entry. It does not count at all for the entry that drops a voter, or while an overwritten entry may have been released,
+//! since the store that answers may have gone back in time. And a group changes its members only after a round has covered the last change.
 //!
-//! A read needs a reading of the marks that began after it, or else every voter's confirmation while the shortcut is open.
+//! A read needs a reading of the marks that began after it, in every store. If every voter confirms it, one store is enough, or
+//! none while the shortcut is open.
 //!
 //! A leader that meets a mark which it lacks stops serving, and so does one that finds [marks missing](super::missing_marks). It stays Raft's leader, since an election would only put new marks
 //! above those of the true history.
@@ -72,6 +74,8 @@ pub(super) struct Releaser {
     half_checked: Option<u64>,
     /// The token of the last round that found no mark against this log.
     last_clear: u64,
+    /// The same, for a round that every store has answered.
+    last_clear_everywhere: u64,
     last_failed: Covered,
     last_ended: Now,
     last_passed: Option<Now>,
@@ -129,6 +133,7 @@ impl Releaser {
             last_mark: None,
             half_checked: None,
             last_clear: 0,
+            last_clear_everywhere: 0,
             last_failed: Covered::default(),
             last_ended: now,
             last_passed: None,
@@ -213,9 +218,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
+    fn needs_every_store(&self) -> bool {
+        self.is_dropping_voter() || self.may_have_overwritten_released()
+    }
+
     /// How far the voters make up for a store that a round has missed.
     fn spares_a_store_up_to(&self) -> u64 {
-        if self.is_dropping_voter() { 0 } else { self.stored_by_all() }
+        if self.needs_every_store() { 0 } else { self.stored_by_all() }
     }
 
     /// Takes away the shortcut until a round has met the new voters. A voter that is dropped with no successor could still
@@ -246,7 +255,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let had_shortcut = self.meet_new_starts();
         let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
-        self.update_use_of_rounds(io, round.is_some_and(|it| it.written.is_some() && it.read.is_some()));
+        let has_answer = |it: &Round| it.written.is_some() && matches!(it.read, Some((_, true)));
+        self.update_use_of_rounds(io, round.is_some_and(has_answer));
         self.judge_round(io);
         let first_of_starts = self.first_entry_of_starts();
         let (applied, everywhere) = (self.raft.applied_index(), self.stored_by_all());
@@ -336,7 +346,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let Some(releaser) = &self.releaser else { return true };
         let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
         (is_unanimous && releaser.open_to_shortcut(io).token > token)
-            || releaser.last_clear > token
+            || (is_unanimous && releaser.last_clear > token)
+            || releaser.last_clear_everywhere > token
             || planted(Bug::ReadWithoutRound)
     }
 
@@ -381,7 +392,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn begin_round(&mut self, io: &mut HostContext<D>) -> (Option<Mark>, Vec<NodeId>, bool) {
         let mark = self.mark(io);
         let is_lacked =
-            self.voter_missing_from().is_some_and(|from| from <= io.now) || self.is_dropping_voter();
+            self.voter_missing_from().is_some_and(|from| from <= io.now) || self.needs_every_store();
         let (state, released) = (self.state().expect("it leads"), self.released());
         let applied = state.applied.index;
         // A fork that began before the last change may have its marks with the node that left. Once a round has covered the
@@ -473,7 +484,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         };
         let (lacked, mut is_pending) = self.compare_marks(marks.iter().copied());
-        is_pending |= written.is_some() && !self.may_release_by_round(io);
+        is_pending |= written.is_some() && is_from_every_store && !self.may_release_by_round(io);
         if is_pending && lacked.is_none() {
             return;
         }
@@ -497,6 +508,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         (releaser.last_clear, releaser.has_read_marks) = (token, true);
+        if is_from_every_store {
+            releaser.last_clear_everywhere = token;
+        }
         match written {
             Some(index) if is_from_every_store => {
                 reached("held: a round passed");

@@ -161,6 +161,8 @@ pub struct Cluster {
     /// While they do, no mark can be read either.
     pub do_reads_fail: bool,
     pub is_one_store_down: bool,
+    /// It takes part only in the rounds that need it.
+    pub is_one_store_slow: bool,
     /// No mark is written, but a round that has none to write passes.
     pub is_archive_full: bool,
     /// The rounds of these processes fail, while those of the others pass.
@@ -238,7 +240,8 @@ impl Cluster {
                         marks.raise(nodes.iter().filter_map(|it| self.archive.get(it)).flat_map(Marks::iter));
                         RoundOutcome {
                             marks,
-                            is_from_every_store: !self.is_one_store_down,
+                            is_from_every_store: !self.is_one_store_down
+                                && (request.needs_every_store || !self.is_one_store_slow),
                             holders: match self.is_one_store_down {
                                 true => BTreeMap::new(),
                                 false => request.search(&self.archive),

@@ -133,15 +133,19 @@ fn a_shard_goes_on_through_a_rolling_restart_of_its_processes_in_an_outage() {
     assert!(cluster.is_released(UPPER, "pear"));
 }
 
-#[test]
-fn a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has() {
-    let mut cluster = in_an_outage();
+fn crash_with_an_entry_of_its_own(cluster: &mut Cluster) {
     cluster.link_only(&[("b", "c")]);
     cluster.at("a").take(Input::Write(SHARD, "lost".into()));
     cluster.run(0.05);
     cluster.restart_process("a");
     cluster.run(3.0);
     cluster.links = None;
+}
+
+#[test]
+fn a_shard_goes_on_in_an_outage_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has() {
+    let mut cluster = in_an_outage();
+    crash_with_an_entry_of_its_own(&mut cluster);
     assert_releases(&mut cluster, "cherry");
 }
 
@@ -178,6 +182,30 @@ fn a_shard_goes_on_with_one_store_after_a_followers_entry_is_overwritten() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     cluster.is_one_store_down = true;
     overwrite_a_followers_entry(&mut cluster);
+    known_bug("overwritten-with-a-store-down", HELD, || assert_releases(&mut cluster, "date"));
+    cluster.is_one_store_down = false;
+    assert_releases(&mut cluster, "elder");
+    cluster.is_one_store_down = true;
+    assert_releases(&mut cluster, "fig");
+}
+
+#[test]
+fn a_shard_goes_on_with_one_store_after_its_leader_has_crashed_with_an_entry_that_nobody_else_has() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    assert_releases(&mut cluster, "apple");
+    crash_with_an_entry_of_its_own(&mut cluster);
+    assert_releases(&mut cluster, "cherry");
+}
+
+/// The second store is too slow for a round that does not ask for it.
+#[test]
+fn a_shard_waits_for_its_slow_store_after_a_followers_entry_is_overwritten() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    overwrite_a_followers_entry(&mut cluster);
+    cluster.run(3.0);
+    (cluster.is_one_store_down, cluster.is_one_store_slow) = (false, true);
     assert_releases(&mut cluster, "date");
 }
 

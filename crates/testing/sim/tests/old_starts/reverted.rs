@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use tollgate_known_bug::known_bug;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -180,7 +179,25 @@ fn a_reverted_leader_releases_no_rival_by_a_store_that_has_gone_back_too() {
     (cluster.is_archive_down, cluster.is_one_store_down) = (false, true);
     elect_without_c(&mut cluster);
     cluster.at("c").is_paused = false;
-    known_bug("only-store-goes-back", "both histories are released", || assert_rival_is_held(cluster));
+    assert_rival_is_held(cluster);
+}
+
+/// The same, but `a` still leads its term, and is asked before it has written anything.
+#[test]
+fn a_reverted_leader_answers_no_stale_read_by_a_store_that_has_gone_back_too() {
+    for is_holder_paused in [true, false] {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        let (memory, old_store) = (cluster.at("a").past.clone(), cluster.archive.clone());
+        cluster.link_only(&[("a", "c")]);
+        write(&mut cluster, "apple");
+        release_apple(&mut cluster);
+
+        cluster.in_flight.clear();
+        (cluster.links, cluster.at("c").is_paused) = (None, is_holder_paused);
+        (cluster.archive, cluster.is_one_store_down) = (old_store, true);
+        resume(&mut cluster, "a", memory);
+        assert!(!cluster.reads("a") || cluster.holds("a", SHARD, "apple"), "a has answered a stale read");
+    }
 }
 
 /// The crash comes when the snapshot is in place, and the old log is not yet cleared.
