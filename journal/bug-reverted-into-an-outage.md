@@ -28,3 +28,4 @@ No fix can cost less than a round of a working archive, since until then the two
 ## Review
 
 The rule for quick failures is an independent reviewer's. Its first test was expected to fail until then, and is otherwise unchanged. The test of reads was not run without the rule.
+With the rule, the independent checker's elections in an outage kept every promise. Its flickering archive gave no wrong answer, and a claim of 13.7 s after a zone's power cut in the outage, against 13.5 s before marks came first.
