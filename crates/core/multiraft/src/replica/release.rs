@@ -587,7 +587,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         };
         let (now, is_hung) = (io.now, io.archive.is_hung(io.now));
         let waits = releaser.unreleased.into_iter().chain(serving.read_asked());
-        (releaser.has_failed || is_hung) && waits.into_iter().any(|(_, since)| now >= since + STALLED_AFTER)
+        // A read that only some stores have cleared waits for every voter.
+        let lacks_a_store = serving
+            .read_asked()
+            .is_some_and(|(token, _)| releaser.last_clear > token && releaser.last_clear_everywhere < token);
+        (releaser.has_failed || is_hung || lacks_a_store)
+            && waits.into_iter().any(|(_, since)| now >= since + STALLED_AFTER)
     }
 
     /// Whether its rounds reach the archive, and wait only for other nodes. Another leader would fare no better.

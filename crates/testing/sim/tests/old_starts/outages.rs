@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_known_bug::known_bug;
+use tollgate_multiraft::Hold;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -196,6 +197,18 @@ fn a_shard_goes_on_with_one_store_after_its_leader_has_crashed_with_an_entry_tha
     assert_releases(&mut cluster, "apple");
     crash_with_an_entry_of_its_own(&mut cluster);
     assert_releases(&mut cluster, "cherry");
+}
+
+/// The shard is idle, so the silent voter has every entry and no round fails.
+#[test]
+fn a_leader_says_that_a_read_waits_for_a_voter_or_a_store() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    assert_releases(&mut cluster, "apple");
+    (cluster.is_one_store_down, cluster.at("c").is_paused) = (true, true);
+    assert!(!cluster.reads("a"));
+    assert_eq!(cluster.status("a").hold, Some(Hold::Archive { missing: vec![node("c")] }));
+    (cluster.is_one_store_down, cluster.is_one_store_slow) = (false, true);
+    assert!(cluster.reads("a"));
 }
 
 /// The second store is too slow for a round that does not ask for it.
