@@ -20,7 +20,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A payment that was given up can come back if the archive has no trace of that restore](bug-given-up-payment-leaves-no-trace.md)
 - [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
 - [A clock that no other node can outvote keeps a shard from catching up](bug-one-clock-of-three.md)
-- [The only store that answers can go back in time together with one voter](bug-only-store-goes-back.md)
+- [An election that overwrites an entry stops a shard while one store is down](bug-overwritten-with-a-store-down.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](bug-partial-loss-destroys-money.md)
 - [A replay can refuse statuses and payments for more than 10 s](bug-replay-outlasts-the-limits.md)
 - [A restore can leave more money than was minted](bug-restore-creates-money.md)
@@ -143,6 +143,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [One lost file of the archive lost acked payments](bug-one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](bug-one-very-slow-follower.md)
 - [A claim never ended if its shard's leader could not reach the home](bug-only-leaders-resolve-claims.md)
+- [The only store that answered could go back in time together with one voter](bug-only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](bug-other-history-has-no-address.md)
 - [A payment that waited for a held coin was told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](bug-oversized-update.md)
