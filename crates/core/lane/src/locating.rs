@@ -1,6 +1,7 @@
 //! Asking a payment's home where the payment itself is kept: still in the spool, or in the archive by now.
 //!
-//! Any replica may answer, from however old a state, since the answer only says where to look.
+//! A replica may answer from however old a state, but not from a history that its group has given up. There the payment may have
+//! had another serial and timestamp.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, Shard, ShardState, SpoolSlice, SpoolStart};
@@ -50,13 +51,15 @@ pub struct SpoolRead {
 pub(crate) fn locate<'a, H: History + 'a>(
     home: Option<&Shard<H>>,
     shards: impl Iterator<Item = (GroupId, &'a ShardState<H>)>,
+    may_read: impl Fn(GroupId) -> bool,
     payment: PaymentId,
     caller: LocateCaller,
 ) -> Result<SpoolRead, RecordPlace> {
     let serial = home.and_then(|home| home.released_serial(&payment)).ok_or(RecordPlace::Unlisted)?;
     // These are the home and its ancestors, and a later shard has a higher ID.
     let holders = shards.filter(|(_, state)| state.spool().front().may_precede(&payment, serial));
-    let read = holders.max_by_key(|&(group, _)| group).and_then(|(group, state)| {
+    let holder = holders.max_by_key(|&(group, _)| group).filter(|&(group, _)| may_read(group));
+    let read = holder.and_then(|(group, state)| {
         Some(SpoolRead {
             caller,
             group,

@@ -10,7 +10,7 @@ use tollgate_node::DataDir;
 use tollgate_payment::{Input, SignedPayment};
 
 use crate::archive::copy;
-use crate::support::{TestCluster, eventually, with_home};
+use crate::support::{PATIENCE, TestCluster, eventually, with_home};
 
 /// A shard that had wrongly rejoined would have answered by then.
 const A_WHILE: Duration = Duration::from_secs(4);
@@ -142,6 +142,14 @@ async fn contradict_the_archive() -> (TestCluster, [SignedPayment; 2]) {
 async fn with_old_marks_a_shard_that_finds_the_archive_ahead_of_it_refuses() {
     let (cluster, rivals) = contradict_the_archive().await;
     assert_refuses(&cluster, &rivals).await;
+}
+
+#[tokio::test]
+async fn the_feed_follows_the_archive_and_not_a_shard_that_contradicts_it() {
+    let (cluster, [first, _]) = contradict_the_archive().await;
+    let mut reader = cluster.reader(Default::default());
+    let reading = async { while reader.next().await.unwrap().iter().all(|it| it.id != first.id()) {} };
+    tokio::time::timeout(PATIENCE, reading).await.expect("the feed left out an archived payment");
 }
 
 /// The stopped node may have the only disk with the payments that the others have forgotten.

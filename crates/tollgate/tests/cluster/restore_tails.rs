@@ -1,9 +1,10 @@
-//! An accepted loss that leaves the lead to a replica whose log ends in entries that were never committed.
+//! An accepted loss that leaves the lead to a replica whose log ends in entries that were never committed, or that
+//! leaves a replica with payments that were given up.
 
 use std::fs;
 
 use tollgate_client::PaymentState;
-use tollgate_client::feed::FeedCursor;
+use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, SignedPayment};
 
@@ -74,4 +75,44 @@ async fn payments_that_a_deposed_leader_never_committed_do_not_outlive_their_arc
     assert_exactly(&fed, coins.iter().map(|it| it.coin.payment).chain(rivals.iter().map(|it| it.id())));
     cluster.assert_spent(&coins).await;
     cluster.assert_spendable(&Vec::from_iter(rivals.iter().map(|it| it.payment().spend(0)))).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_has_stopped_for_a_fork_gives_the_feed_none_of_its_payments() {
+    let mut cluster = TestCluster::start().await;
+    let shard = cluster.shards().await.remove(0);
+    let links = cluster.block_empty_stream(&shard).await;
+    // After a restart the third node would know of later starts than the backups do, and could supersede the restored nodes.
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.pause());
+    cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("backup")));
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.resume());
+    for _ in 0..10 {
+        cluster.coin_on(&shard, &cluster.alice).await;
+    }
+    // It keeps its memory, and so knows that those payments are released.
+    cluster.local.node_mut(2).pause();
+    (0..2).for_each(|number| cluster.local.node_mut(number).kill());
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    for node in &mut cluster.local.nodes_mut()[..2] {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        copy(&node.dir().join("backup"), &node.data_dir());
+        node.start().unwrap();
+    }
+    cluster.accept_loss(&cluster.local.endpoints()[..2].join(",")).await;
+    let accepted = cluster.coin_on(&shard, &cluster.alice).await.coin.payment;
+
+    cluster.local.node_mut(2).resume();
+    let stopped = format!("another history than its group, and stops group={}", shard.group);
+    let has_stopped = async || cluster.local.node(2).log_tail(1_000).contains(&stopped).then_some(());
+    eventually("the fork to be noticed", has_stopped).await;
+    let only_there = [cluster.endpoints[2].clone()];
+    let mut reader = FeedReader::new(only_there, FeedCursor::default(), OwnerFilter::default()).unwrap();
+    let mut fed = Vec::new();
+    let reading = async {
+        while fed.is_empty() {
+            fed.extend(reader.next().await.unwrap().iter().map(|it| it.id));
+        }
+    };
+    tokio::time::timeout(PATIENCE, reading).await.expect("the feed gave nothing");
+    assert_eq!(fed, [accepted], "the feed gave a payment that is lost");
 }

@@ -37,7 +37,7 @@ pub(super) enum SpoolAnswer {
     },
 }
 
-/// Any replica will do, however far behind, since what it has applied is committed.
+/// Any replica that has rejoined its group will do, however far behind, since it gives only what is released.
 pub(super) async fn read_here(
     node: &Node,
     place: FeedPlace,
