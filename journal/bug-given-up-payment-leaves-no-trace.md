@@ -9,6 +9,7 @@
 ## The cause
 
 [The two checks](bug-given-up-payment-returns.md) were the attempt. Each needs something that the first restore has left in the archive: a mark of its era, or a watermark that is later than the payment. A clock that was behind also spoils the second.
+Without marks, such a clock can also [hide a spend](bug-second-restore-skips-spends.md) from the second replay, if the shard's own stream has no record from the time in between. The test does not show that form.
 
 ## A fix to try
 

@@ -21,3 +21,13 @@ An accepted loss begins the era after that of the highest mark. So a log whose t
 
 Without the marks the era is used again, and none is skipped. So the replay also looks at the watermark that an idle stream has promised, and undoes the spool if its first payment is not later than that.
 [One case is left](bug-given-up-payment-leaves-no-trace.md), in which both signs are missing.
+
+## Review
+
+An independent reviewer read the change, and found two gaps. Both are closed.
+
+- The watermark of the stream's last segment is the same promise as an idle one, but was not compared. Without marks, a payment that it ruled out was kept, out of the order of timestamps.
+  `a_released_payment_is_undone_if_the_last_segment_has_promised_a_later_watermark` failed before the fix.
+- The second replay [could pass over spends](bug-second-restore-skips-spends.md).
+
+Neither watermark can undo a payment within one history, since an upload waits for its entry's release, and every later payment has a later timestamp.

@@ -30,3 +30,8 @@ We did not build the other idea, in which each grant carries its shard's era. A 
 ## Changed tests
 
 The Commits that tests build now have the initial token.
+
+## Review
+
+An independent reviewer read the change, and found no fault. They followed the token through offers, dry runs, splits, a deposed home and a Commit that is queued behind a fence, which is judged again when it is applied. Before the first
+replay every token is zero, so nothing is refused. A replay repeats its fence every 5 s while a home's upload does not come, and each one costs that home's attempts one more round, as raising the floor did. The changed tests only gain the field.

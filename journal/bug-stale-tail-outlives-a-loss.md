@@ -44,3 +44,13 @@ and so does one with splits in the lost history and a power cut after the vouch.
 ## Changed tests
 
 `a_segment_that_contradicts_the_spool_is_not_replayed` expects the position of the contradiction, where it expected `None`.
+
+## Review
+
+An independent reviewer read the change, and ran its tests. They found no way to an undo without an era, and none to an era without an accepted loss of the shard or of its source. An undo stops at the spool's front, and the stream is
+read to its end before the shard resumes, so no archived payment is lost. An input that an undo frees is deleted again in the second pass, if a rival has spent it. They found [one case](bug-second-restore-skips-spends.md) in which that pass began too late.
+
+Two narrow cases were seen by reading, and not run. A replica that knows a split to be committed stops as another history, if the two others drop that split and elect a leader. And a replica that applies an old split only after its
+source has begun an era takes the new shard into an era too, although that shard may have lost nothing.
+
+The changed test is as strict: it still demands that no write is made, and now also the position.

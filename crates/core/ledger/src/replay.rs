@@ -109,6 +109,10 @@ impl ReplayOutcome {
         if let Some(agreeing) = segment.records().zip(spooled).position(|(stored, ours)| stored != *ours) {
             return Self::Contradicts(segment.header.start.position + agreeing as u64);
         }
+        let (start, end) = (segment.header.start.position, segment.header.end.position);
+        if is_ruled_out(spooled.get((end - start) as usize), segment.header.watermark) {
+            return Self::Contradicts(end);
+        }
         let step = |record| match record {
             Record::Payment(Accepted { serial, timestamp, signed, .. }) => {
                 let payment = Payment::of_valid_bytes(signed);
@@ -125,12 +129,12 @@ impl ReplayOutcome {
         Self::Writes(writes)
     }
 
-    /// For a stream that was idle at the position `end`, from which these records are `spooled`. It has promised that no further
-    /// payment is as early as its watermark, so another history has gone on without one that is.
+    /// For a stream that was idle at the position `end`, from which these records are `spooled`.
     pub fn of_idle_stream(end: u64, watermark: Timestamp, spooled: &[Record]) -> Self {
-        match spooled.first() {
-            Some(Record::Payment(first)) if first.timestamp <= watermark.0 => Self::Contradicts(end),
-            _ => Self::StreamEnded(watermark),
+        if is_ruled_out(spooled.first(), watermark.0) {
+            Self::Contradicts(end)
+        } else {
+            Self::StreamEnded(watermark)
         }
     }
 
@@ -151,6 +155,11 @@ impl ReplayOutcome {
         }
         Some(if writes.is_empty() { Self::Kept } else { Self::Writes(writes) })
     }
+}
+
+/// A stream promises that its next payment is later than its watermark. If the spool's is not, another history has gone on without it.
+fn is_ruled_out(next: Option<&Record>, watermark: u64) -> bool {
+    matches!(next, Some(Record::Payment(it)) if it.timestamp <= watermark)
 }
 
 /// The coins of `range` that the segment's payments have spent, if those are later than `since` and have another home.

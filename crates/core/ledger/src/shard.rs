@@ -310,7 +310,12 @@ impl<H: History> Shard<H> {
     /// Whether the archive has shown accepted payments that this state lacks, or has yet to be replayed into it. A leader
     /// then seals nothing, and says nothing about coins.
     pub fn has_diverged(&self) -> bool {
-        self.state.is_replaying() || self.uploader.has_diverged(self.state.spool())
+        self.state.is_replaying() || self.contradicts_archive()
+    }
+
+    /// Whether an upload has found other records in the archive than the spool has.
+    pub fn contradicts_archive(&self) -> bool {
+        self.uploader.has_diverged(self.state.spool())
     }
 
     /// What a leader that has diverged must tell its followers, or each would serve until its own first upload.

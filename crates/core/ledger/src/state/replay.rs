@@ -20,6 +20,7 @@ use crate::StreamRead;
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReplayProgress {
     /// The last watermark before the replay that is known to be released. A payment whose claim this shard has forgotten has a later timestamp.
+    /// It is zero if an earlier restore has come between, since that history may have granted claims at any lower watermark.
     pub since: Timestamp,
     /// The stream's next record, if that is a split. Only the Raft group can carry it out.
     pub split: Option<Split>,
@@ -83,7 +84,8 @@ impl<H> ShardState<H> {
     }
 
     pub(crate) fn give_up_spool(&mut self) {
-        self.totals.replay.as_mut().expect("an era has just begun").is_spool_given_up = true;
+        let progress = self.totals.replay.as_mut().expect("an era has just begun");
+        (progress.is_spool_given_up, progress.since) = (true, Timestamp::ZERO);
     }
 
     /// Whether the stream in the archive may be ahead of this state. The ledger time stands still, and nothing is uploaded.
@@ -125,6 +127,9 @@ impl<H: History> ShardState<H> {
             ReplayStep::Accept { ref payment, serial, timestamp } => {
                 if serial == self.totals.accepted + 1 && self.range.contains(&payment.id()) {
                     reached("replay: a payment");
+                    if timestamp <= progress.since {
+                        progress.since = Timestamp::ZERO;
+                    }
                     self.inputs_here(payment).for_each(|(_, input)| self.spend(&input));
                     self.create_outputs(payment, &self.output_tags(payment));
                     self.totals.time.raise_watermark(timestamp);
@@ -135,6 +140,9 @@ impl<H: History> ShardState<H> {
             ReplayStep::ExpectSplit(split) => {
                 if self.range.split(split.at).is_some() {
                     progress.split = Some(split);
+                    if split.watermark < progress.since.0 {
+                        progress.since = Timestamp::ZERO;
+                    }
                     self.totals.time.raise_watermark(Timestamp(split.watermark));
                 }
             }

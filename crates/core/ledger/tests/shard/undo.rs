@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use tollgate_archive_rules::{Record, Segment};
+use tollgate_archive_rules::{Record, Segment, Split};
 use tollgate_known_bug::known_bug;
-use tollgate_ledger::{
-    LedgerTuning, Op, Read, ReplayOutcome, ReplayRead, ReplayTask, ShardReply, SpoolStart, Write,
-};
+use tollgate_ledger::{LedgerTuning, Op, Read, ReplayRead, ReplayTask, ShardReply, SpoolStart, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Input, Payment};
 use tollgate_topology::Timestamp;
@@ -154,19 +152,76 @@ fn a_tail_that_has_moved_the_watermark_hides_no_spend_from_the_replay() {
     }
     assert!(leader.shard.state().watermark().seconds() > 50);
     begin_era(&mut leader, false);
-    while leader.shard.state().resumption().is_none() {
-        leader.read_clocks(60);
-        if let Some(ReplayTask::Read(asked, _)) = leader.shard.poll_replay(Duration::ZERO) {
-            leader.shard.finish_replay_read(asked, asked, ReplayOutcome::StreamEnded(Timestamp::ZERO));
+    assert!(start_of_second_pass(&mut leader, None).seconds() <= 50);
+}
+
+/// Replays the shard's own stream, and returns the time up to which the payments of other streams are passed over.
+fn start_of_second_pass(leader: &mut TestLeader, segment: Option<&Segment>) -> Timestamp {
+    for steps in 0.. {
+        if leader.shard.state().resumption().is_some() {
+            break;
         }
-        leader.round();
+        assert!(steps < 20, "the first pass has not ended");
+        // A leader pauses after it has ordered a split, and the time stands still here.
+        if steps == 5 {
+            elect(leader);
+        }
+        step(leader, segment, &[]);
     }
-    let Some(ReplayTask::Read(_, ReplayRead::Spends { since, .. })) =
-        leader.shard.poll_replay(Duration::ZERO)
-    else {
-        panic!("the shard reads no other stream")
-    };
-    assert!(since.seconds() <= 50);
+    match leader.shard.poll_replay(Duration::ZERO) {
+        Some(ReplayTask::Read(_, ReplayRead::Spends { since, .. })) => since,
+        _ => panic!("the shard reads no other stream"),
+    }
+}
+
+/// A mint is accepted at the start of time, and the log notes a release at 50 s. An earlier restore of an older disk, under
+/// clocks that were behind, has since granted claims at 1 ms. `later_record` is what that history added to the stream.
+fn start_after_another_restore(has_missed_era: bool, later_record: Option<Record>) -> Timestamp {
+    let mut leader = TestLeader::new();
+    leader.mint(1);
+    for second in 50..57 {
+        leader.read_clocks(second);
+        leader.send(Op::Write(Write::RaiseFloor(ticket(second))), true);
+        leader.round();
+        leader.wait(1_000);
+    }
+    let segment = first_segment(&[records(&leader), Vec::from_iter(later_record)].concat());
+    begin_era(&mut leader, false);
+    if has_missed_era {
+        leader.shard.note_missed_era();
+    }
+    start_of_second_pass(&mut leader, Some(&segment))
+}
+
+#[test]
+fn a_replay_passes_over_what_is_older_than_its_log_if_no_other_restore_has_come_between() {
+    assert!(start_after_another_restore(false, None).seconds() >= 50);
+}
+
+#[test]
+fn a_log_that_has_missed_an_era_reads_spends_that_are_earlier_than_its_watermark() {
+    assert_eq!(start_after_another_restore(true, None), Timestamp::ZERO);
+}
+
+#[test]
+fn a_log_whose_stream_went_on_below_its_watermark_reads_spends_that_are_earlier_than_that() {
+    for record in [later(&mint(2), 2), Record::Split(Split { at: 1 << 31, watermark: 1_000 })] {
+        assert_eq!(start_after_another_restore(false, Some(record)), Timestamp::ZERO);
+    }
+}
+
+#[test]
+fn a_released_payment_is_undone_if_the_last_segment_has_promised_a_later_watermark() {
+    for (margin, is_kept) in [(0, false), (1, true)] {
+        let (mut leader, coins, _) = with_tail();
+        let spooled = records(&leader);
+        let mut segment = first_segment(&spooled[..1]);
+        segment.header.watermark = spooled[1].highest_watermark_before() + 1 - margin;
+        begin_era(&mut leader, true);
+        replay(&mut leader, Some(&segment), &[]);
+        assert!(matches!(coin(&mut leader, coins[0]), ShardReply::Present { .. }));
+        assert_eq!(status(&mut leader, &mint(2)) == ShardReply::Accepted, is_kept);
+    }
 }
 
 #[test]
