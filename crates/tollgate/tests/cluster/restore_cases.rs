@@ -224,6 +224,11 @@ async fn a_payment_that_its_home_alone_has_lost_destroys_no_money() {
 
 /// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.
 async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> PaymentState {
+    status_beside_a_rival(keeps_marks, keeps_watermark, false).await
+}
+
+/// A late rival is sent only once the second restore is over.
+async fn status_beside_a_rival(keeps_marks: bool, keeps_watermark: bool, is_late: bool) -> PaymentState {
     let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
     let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
     cluster.wait_until_archived().await;
@@ -242,7 +247,11 @@ async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> 
     copy(&cluster.local.node(restored).data_dir(), &newer);
 
     cluster.restore().await;
-    cluster.via(kept).submit(&rival).await.unwrap();
+    if is_late {
+        cluster.audit().await;
+    } else {
+        cluster.via(kept).submit(&rival).await.unwrap();
+    }
     let watermark = links[0].join("watermark");
     eventually("the home's idle watermark", async || watermark.exists().then_some(())).await;
 
@@ -259,6 +268,10 @@ async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> 
     fs::remove_dir_all(&backup).unwrap();
     fs::rename(newer, backup).unwrap();
     cluster.restore_alone(restored).await;
+    if is_late {
+        audit_after_the_replay(&cluster).await;
+        cluster.via(kept).submit(&rival).await.unwrap();
+    }
     cluster.assert_accepted(&[rival]).await;
     let status = cluster.via(kept).status(first.id()).await.unwrap();
     if status == PaymentState::NotFound {
@@ -289,6 +302,14 @@ async fn a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_l
 async fn a_payment_that_was_given_up_does_not_come_back_although_the_archive_has_no_trace_of_the_first_restore()
  {
     let status = status_after_two_restores(false, false).await;
+    known_bug("given-up-payment-leaves-no-trace", "spent twice", || {
+        assert!(status == PaymentState::NotFound, "the coin was spent twice")
+    });
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_without_a_trace_does_not_come_back_while_its_coin_is_free() {
+    let status = status_beside_a_rival(false, false, true).await;
     known_bug("given-up-payment-leaves-no-trace", "spent twice", || {
         assert!(status == PaymentState::NotFound, "the coin was spent twice")
     });

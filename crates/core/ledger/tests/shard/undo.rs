@@ -295,3 +295,16 @@ fn a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied() {
         assert!(!has_stopped, "the replay has stopped")
     });
 }
+
+#[test]
+fn a_replay_ends_although_a_payment_before_an_unarchived_split_is_not_known_to_be_released() {
+    let (mut leader, ..) = with_tail();
+    _ = leader.shard.split(1 << 31);
+    begin_era(&mut leader, true);
+    (0..20).for_each(|_| step(&mut leader, None, &[]));
+    let has_stopped = leader.shard.has_diverged();
+    assert!(!has_stopped || leader.shard.doubts_split(), "the new shard would serve");
+    known_bug("applied-split-stops-the-replay", "the replay has stopped", || {
+        assert!(!has_stopped, "the replay has stopped")
+    });
+}
