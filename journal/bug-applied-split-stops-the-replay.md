@@ -1,9 +1,10 @@
 # A replay stops at a split that was applied, and that the lost history never had
 
 - **Outcome:** Not reached.
-- **Test:** `a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied` is expected to fail.
+- **Test:** `a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied` and `a_replay_ends_although_a_payment_before_an_unarchived_split_is_not_known_to_be_released`
+  are expected to fail.
 - **Cost:** None.
-- **Still open:** If a replica has applied a split that its group went on without, and leads after `vouch --accept-loss`, the replay stops with `archive_mismatch`. Both halves then answer nothing, and other shards' replays wait for them.
+- **Still open:** If a replica has applied a split that its group went on without, and leads after `vouch --accept-loss`, the replay stops with `archive_mismatch`. It can also stop if the surviving log ends within about 200 ms of a split that is not archived. Both halves then answer nothing, and other shards' replays wait for them.
 
 ## How it showed
 
@@ -19,3 +20,7 @@ A replay undoes payments, but the coins of a split have gone to another Raft gro
 ## A fix to try
 
 Put each replica back on its last checkpoint before the split, which the new shard pins only until it has a checkpoint of its own. A new shard that awaits its split would have to write none.
+
+For the second case alone, a leader could hold back writes until all are released, and only then propose the split. The split would then count as the note of their release. Every split would pause its shard for that long.
+
+It is not safe simply to keep the payments before an applied split. The split shows that they were committed, but not that they were released. A majority may have forgotten them unnoticed, and let rivals spend their coins.

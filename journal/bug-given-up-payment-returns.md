@@ -31,3 +31,5 @@ An independent reviewer read the change, and found two gaps. Both are closed.
 - The second replay [could pass over spends](bug-second-restore-skips-spends.md).
 
 Neither watermark can undo a payment within one history, since an upload waits for its entry's release, and every later payment has a later timestamp.
+
+A second reviewer read both checks again, and found no fault. A repeated vouch skips no era, since the new era follows from the marks and the log's last entry, and not from the replica's term.

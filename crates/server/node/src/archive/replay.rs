@@ -1,12 +1,10 @@
 //! Carrying out the reads of a shard that replays the archive.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Error, Mirrors, Record, Writer};
+use tollgate_archive::{Error, Mirrors, Writer};
 use tollgate_lane::{Keep, ReplayOutcome, ReplayRead, SpoolSlice, StreamRead, Upload, spent_from_elsewhere};
-use tollgate_payment::Payment;
 use tollgate_topology::{GroupId, IdRange, Now, Timestamp};
 
 use super::health::Work;
@@ -63,16 +61,12 @@ async fn read_own(node: &Node, group: GroupId, spool: Upload) -> Result<ReplayOu
     let Some(segment) = stores.next_segment(&from).await? else {
         let idle = stores.idle_mark_in(from.epoch, from.shard()).await?;
         let watermark = Timestamp(idle.map_or(0, |it| it.watermark));
-        let Some(spooled) = load_records(node, group, spool.slice).await else {
-            return Ok(ReplayOutcome::Failed);
-        };
-        if let Some(first) = first_with_a_rival(stores, &spooled).await? {
-            return Ok(ReplayOutcome::Contradicts(from.position + first as u64));
-        }
         if idle.is_none_or(|it| it.at != from) {
             return Ok(ReplayOutcome::StreamEnded(watermark));
         }
-        return Ok(ReplayOutcome::of_idle_stream(from.position, watermark, &spooled));
+        let spooled = load_records(node, group, spool.slice).await;
+        let judge = |it: Vec<_>| ReplayOutcome::of_idle_stream(from.position, watermark, &it);
+        return Ok(spooled.map_or(ReplayOutcome::Failed, judge));
     };
     let Some(spooled) = load_records(node, group, spool.slice).await else {
         return Ok(ReplayOutcome::Failed);
@@ -82,37 +76,6 @@ async fn read_own(node: &Node, group: GroupId, spool: Upload) -> Result<ReplayOu
     _ = stores.append(writer, (from, spool.horizon), records, segment.header.watermark).await?;
     let outcome = spawn_blocking(move || ReplayOutcome::of_segment(&segment, &spooled)).await;
     Ok(outcome.expect("it does not panic"))
-}
-
-/// The first of these records whose input another payment in the archive has spent.
-async fn first_with_a_rival(stores: &Mirrors, spooled: &[Record]) -> Result<Option<usize>, Error> {
-    let (mut spenders, mut since) = (HashMap::new(), u64::MAX);
-    for (place, record) in spooled.iter().enumerate() {
-        if let Record::Payment(it) = record {
-            let payment = Payment::of_valid_bytes(it.signed.clone());
-            spenders.extend(payment.inputs().map(|input| (input.coin, (place, it.id))));
-            since = since.min(it.timestamp);
-        }
-    }
-    let any = stores.any().ok_or(Error::Untrusted)?;
-    let (mut streams, mut first) = (any.roots(), None);
-    while let Some(mut cursor) = streams.pop().filter(|_| !spenders.is_empty()) {
-        let later = stores.skip_until(&cursor, since).await?;
-        if let Some((start, origins)) = later.as_deref().and_then(<[_]>::split_first) {
-            cursor = *start;
-            streams.extend(origins);
-        }
-        while let Some(segment) = stores.segment_at(&cursor).await? {
-            for other in &segment.payments {
-                let payment = Payment::of_valid_bytes(other.signed.clone());
-                let ours = payment.inputs().filter_map(|input| spenders.get(&input.coin));
-                first = ours.filter(|it| it.1 != other.id).map(|it| it.0).chain(first).min();
-            }
-            streams.extend(segment.header.new_stream(any.ledger()).map(|it| it.0));
-            cursor = segment.header.end;
-        }
-    }
-    Ok(first)
 }
 
 async fn read_spool_end(
