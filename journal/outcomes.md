@@ -176,6 +176,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A replaced store was never given the list of revoked tokens](bug-revocations-not-copied.md)
 - [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
 - [A losing fork's payments counted on a node that never noticed the fork](bug-rows-of-a-lost-history.md)
+- [A second restore, of a newer disk, could pass over spends that followed the first](bug-second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](bug-shared-files-cost-every-replica.md)
 - [A shop's feed was complete, and lacked the payments of its orders](bug-shop-feed.md)
@@ -196,6 +197,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Queries that no follower could answer crowded out those that one could](bug-statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
+- [A replica that had stopped for another history went on serving the feed](bug-stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](bug-store-loses-marks.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](bug-tickets-pile-up.md)
 - [A payment was accepted with a timestamp past its expiry](bug-timestamp-past-expiry.md)
