@@ -345,8 +345,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     ) -> bool {
         let Some(releaser) = &self.releaser else { return true };
         let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
-        (is_unanimous && releaser.open_to_shortcut(io).token > token)
-            || (is_unanimous && releaser.last_clear > token)
+        (is_unanimous && (releaser.open_to_shortcut(io).token > token || releaser.last_clear > token))
             || releaser.last_clear_everywhere > token
             || planted(Bug::ReadWithoutRound)
     }
