@@ -31,3 +31,11 @@ These scripts give up a history whose holders are silent and are no members, so 
 - `a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again`, which takes the names from the alarms. It could fail before too, if a shard split after the backup and was therefore provisional.
 - The tests that share `accept_the_loss_of_a_move`.
 - The two that go back to before a split behind a cut. They name only the shards from before the backup, so the new shard still gets only the vouch for the whole disk.
+
+## Review
+
+An independent reviewer read the fix for holders that have handed the shard on, have been restored too or have lost their marks, and found no way past the wait. But a slow search [made the archive count as out](bug-start-counts-as-an-outage.md) for the lane's other shards, which is fixed.
+
+The changed tests keep their faults and assertions, and the stronger vouch is the one that the runbook now asks for. The one that follows the alarms also checks that they name every shard that waits.
+
+By reading, a register that every store has lost is never complete again in that epoch. Every search then waits for a node that does not exist, so each such shard needs a vouch that names it. That costs commands, and no wrong answer.

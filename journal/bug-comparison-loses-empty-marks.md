@@ -16,3 +16,7 @@ The comparison found no mark to copy, so it wrote no file to the other store. Bu
 ## The fix
 
 It writes a file wherever the node has none.
+
+## Review
+
+An independent reviewer read the fix, and found nothing. The empty file is written only when no store says that the node's marks are missing, so it hides no loss.

@@ -17,3 +17,7 @@ The third node was a member of both shards, so the first one's leader wrote to i
 A provisional replica tells nobody that they have been removed. To the first shard it is a silent replica, and it is deleted once that shard has dropped it.
 
 A provisional leader that waited for other nodes also took that for an outage of the archive, and handed over every few seconds. So the alarm that names the shard came and went on each node. It now keeps the lead, and tells its partners when it meets the first shard, so that they can give way.
+
+## Review
+
+An independent reviewer read the fix, and found nothing. The notice to the partners is not passed on, so it cannot circle, and a leader whose round fails still hands over.
