@@ -27,18 +27,9 @@ The first round after the outage needs no such record, since it marks the paymen
 
 **Only giving up the promise closes these.** In the model, no fault gives a wrong answer without the shortcut. But the model has no case in which [the stores swap](bug-mark-in-one-store.md) as every voter forgets.
 
-## Two tests that could meet it
-
-`a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shards_spool` spent its coin twice in one run on a loaded machine. It kills a shard's only node two seconds after a start, and the restored disk met no later mark. We take that for this case,
-though the log does not say whether the archive was out. That test and `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` are about the replay, so they now wait for a mark before the kill.
-
 ## Review
 
 An independent reviewer agrees with the three cases, and added the test beside a slow archive. There every round passes, after 700 ms, and the rival is released before the first has ended.
 
-By reading, a lane's exchange can also be late while a store works:
-
-- It waits up to 3 s for a store that hangs if one of the lane's shards lacks a voter, and so needs every store. The lane's other shards take the shortcut meanwhile.
-- It may hang on a connection that a revert has broken.
-
-The proof above does not cover these two. A second exchange beside the late one would reach the store that works. That is [a fix to try](bug-reverted-into-an-outage.md#a-fix-to-try).
+A lane could also take the archive to be out [while a store worked](bug-start-counts-as-an-outage.md), which is fixed. By reading, one such case is left: an exchange may hang on a connection that a revert has broken.
+The proof above does not cover that. A second exchange beside the late one would reach the store that works. That is [a fix to try](bug-reverted-into-an-outage.md#a-fix-to-try).

@@ -7,7 +7,7 @@
 //! one that began after it. Where they hang, that wait would be too long.
 //!
 //! Time is counted in the ticks that the host has taken. A process that was paused, or resumed from a snapshot, has not
-//! given the archive a chance meanwhile, however far its clock has moved.
+//! given the archive a chance meanwhile, however far its clock has moved. Nor has one whose thread for the archive is not running.
 
 use crate::timeouts::{
     FAILING_TICKS, FORGET_FAILURE_TICKS, LATE_ROUND_TICKS, LOG_OUTAGE_EVERY_TICKS, OUTAGE_LAPSES_TICKS,
@@ -21,6 +21,8 @@ pub(crate) struct ArchiveOutage {
     was_slow: bool,
     /// The tick until which the verdict is not logged again.
     quiet_until: u64,
+    /// The caller is making no progress with the exchange for reasons of its own.
+    pub is_caller_stalled: bool,
     ticks: u64,
     /// The tick at which the last exchange began, or at which it ended if it is over.
     since: u64,
@@ -41,6 +43,9 @@ impl ArchiveOutage {
     }
 
     pub fn tick(&mut self) {
+        if self.is_caller_stalled && self.under_way.is_some() {
+            return;
+        }
         self.ticks += 1;
         match self.under_way {
             Some(_) => self.is_out |= self.is_late(),
@@ -60,8 +65,9 @@ impl ArchiveOutage {
         (self.under_way, self.since) = (Some(writes), self.ticks);
     }
 
+    /// Only the first call for an exchange counts.
     pub fn end_exchange(&mut self, has_failed: bool) {
-        let has_written = self.under_way.take() == Some(true);
+        let Some(has_written) = self.under_way.take() else { return };
         if has_failed {
             let first = self.failures.map_or(self.ticks, |(first, _)| first);
             self.failures = Some((first, self.ticks));

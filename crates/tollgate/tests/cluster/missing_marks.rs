@@ -40,8 +40,7 @@ impl TestCluster {
         })
     }
 
-    /// Waits until the marks of a shard's only replica show its present term. Just after a start the archive may count as out, and
-    /// a disk that goes back then is not noticed (`journal/bug-outage-forgotten.md`).
+    /// Waits until the marks of a shard's only replica show its present term.
     pub async fn wait_until_term_is_marked(&self, node: usize, shard: &ShardStatus) {
         let log = self.local.node(node).log_tail(1_000);
         let (_, rest) = log.rsplit_once(&format!("leading group={} term=", shard.group)).unwrap();

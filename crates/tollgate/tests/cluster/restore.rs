@@ -230,7 +230,6 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
     let streams = cluster.block_empty_stream(home).await;
     let [first, rival] = [home, of_coin].map(|it| cluster.sign(&with_home(it, cluster.draft(&[coin]))));
     cluster.via(kept).submit(&first).await.unwrap();
-    cluster.wait_until_term_is_marked(restored, of_coin).await;
 
     let node = cluster.local.node_mut(restored);
     node.kill();

@@ -17,7 +17,7 @@ use crate::support::*;
 type Host = (usize, ShardStatus);
 
 /// Two nodes with one replica of each shard. The first that is returned has the directory.
-async fn two_hosts() -> (TestCluster, [Host; 2]) {
+pub async fn two_hosts() -> (TestCluster, [Host; 2]) {
     let cluster = TestCluster::start_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
     let first = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
@@ -164,7 +164,6 @@ async fn a_shard_whose_clock_is_behind_still_waits_for_a_payment_in_another_shar
     }
     let first = cluster.spend_at(&home, coin);
     cluster.via(kept).submit(&first).await.unwrap();
-    cluster.wait_until_term_is_marked(restored, &of_coin).await;
 
     cluster.local.node_mut(restored).kill();
     shift_clock(&cluster, restored, -600);

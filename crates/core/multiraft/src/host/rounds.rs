@@ -85,6 +85,17 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         self.replicas.values_mut().for_each(|replica| replica.notice_marks(&mut self.io, marks));
     }
 
+    /// Call it before [`Self::finish_round`] as soon as some store is known to work. However the exchange goes on, it
+    /// then opens no shortcut.
+    pub fn excuse_round(&mut self) {
+        self.io.outage.end_exchange(false);
+    }
+
+    /// Time in which the thread that makes the exchange does not run says nothing about the archive.
+    pub fn set_round_stalled(&mut self, is_stalled: bool) {
+        self.io.outage.is_caller_stalled = is_stalled;
+    }
+
     /// `None` if no store has finished.
     pub fn finish_round(&mut self, now: Now, outcome: Option<RoundOutcome>) {
         self.io.now = now;

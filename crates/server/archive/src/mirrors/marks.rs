@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::{TryFutureExt, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout_at};
 use tollgate_archive_rules::names;
@@ -54,18 +54,23 @@ impl Reading {
 }
 
 impl Mirror {
+    fn is_believable(&self) -> bool {
+        self.is_confirmed() && !self.is_write_only()
+    }
+
     /// Adds to the marks of this start of a node, and deletes the node's files that are no longer needed. Call it regularly.
     ///
     /// It fails as [`Error::MarksMissing`] while this store has lost the marks of earlier starts, and no other has given them.
     pub async fn raise_marks(&self, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
         self.marks.add(marks);
         let began = Instant::now();
-        self.check_unchanged().await?;
-        self.call(|store| async move {
+        let write = self.call(|store| async move {
             self.marks.prepare(store, own.0, !self.is_write_only()).await?;
             self.marks.write_and_tidy(store, own).await
-        })
-        .await?;
+        });
+        let written = self.check_unchanged().and_then(|()| write).await;
+        self.is_hung.store(false, Relaxed);
+        written?;
         self.is_late.fetch_and(began.elapsed() > PROMPT_WITHIN, Relaxed);
         Ok(())
     }
@@ -114,7 +119,31 @@ impl Mirrors {
         of: &[NodeId],
         patience: Duration,
     ) -> Result<(Marks, bool)> {
-        self.exchange(own, marks, of, |_| false, || Instant::now() + patience).await
+        self.exchange_marks_and_tell(own, marks, of, patience, || ()).await
+    }
+
+    /// The same, and it calls `tell` as soon as one store has finished. A store that has outlasted the `patience` is not waited
+    /// for again until it has answered the regular write.
+    pub async fn exchange_marks_and_tell(
+        &self,
+        own: (NodeId, Incarnation),
+        marks: &Marks,
+        of: &[NodeId],
+        patience: Duration,
+        tell: impl Fn(),
+    ) -> Result<(Marks, bool)> {
+        let has_other = self.stores.iter().any(|it| !it.is_hung.load(Relaxed) && it.is_believable());
+        let is_spare = |store: &Mirror| has_other && store.is_hung.load(Relaxed);
+        let deadline = || {
+            tell();
+            Instant::now() + patience
+        };
+        self.exchange(own, marks, of, is_spare, deadline, |store| store.is_hung.store(true, Relaxed)).await
+    }
+
+    /// Whether a call that needs every store would wait in vain.
+    pub fn has_hung_store(&self) -> bool {
+        self.stores.iter().any(|store| store.is_hung.load(Relaxed))
     }
 
     /// The same, for a caller that can do without some stores. It still uses every store that answers promptly. One that has
@@ -125,14 +154,11 @@ impl Mirrors {
         marks: &Marks,
         of: &[NodeId],
     ) -> Result<(Marks, bool)> {
-        let has_prompt = self
-            .stores
-            .iter()
-            .any(|it| !it.is_late.load(Relaxed) && it.is_confirmed() && !it.is_write_only());
+        let has_prompt = self.stores.iter().any(|it| !it.is_late.load(Relaxed) && it.is_believable());
         let is_spare = |store: &Mirror| has_prompt && store.is_late.load(Relaxed);
         let prompt_until = Instant::now() + PROMPT_WITHIN;
-        self.exchange(own, marks, of, is_spare, || prompt_until.max(Instant::now() + SPARE_STORES_WITHIN))
-            .await
+        let deadline = || prompt_until.max(Instant::now() + SPARE_STORES_WITHIN);
+        self.exchange(own, marks, of, is_spare, deadline, |_| ()).await
     }
 
     /// `deadline` is asked when the first store has finished. Nobody waits for a spare one.
@@ -143,6 +169,7 @@ impl Mirrors {
         of: &[NodeId],
         is_spare: impl Fn(&Mirror) -> bool,
         deadline: impl Fn() -> Instant,
+        give_up_on: impl Fn(&Mirror),
     ) -> Result<(Marks, bool)> {
         let mut awaited = Vec::from_iter(self.stores.iter().filter(|store| !is_spare(store)));
         let mut exchanges = FuturesUnordered::new();
@@ -167,14 +194,20 @@ impl Mirrors {
             match read {
                 Ok(read) => {
                     store.is_late.store(false, Relaxed);
+                    store.is_hung.store(false, Relaxed);
                     read.iter().for_each(|(&node, marks)| all.add(store, node, marks));
                     finished += 1;
                     give_up_at = all.is_enough().then(|| give_up_at.unwrap_or_else(&deadline));
                 }
+                // That store works, which matters more to the caller than that another is down.
+                Err(_) if matches!(failure, Error::MarksMissing) => {}
                 Err(error) => failure = error,
             }
         }
-        awaited.iter().for_each(|store| store.is_late.store(true, Relaxed));
+        for store in awaited {
+            store.is_late.store(true, Relaxed);
+            give_up_on(store);
+        }
         let is_from_every_store = finished == self.stores.len();
         let is_final = all.is_enough() || (all.has_believed_store && is_from_every_store);
         is_final.then_some((all.marks, is_from_every_store)).ok_or(failure)

@@ -60,6 +60,10 @@ pub struct Mirror {
     marks: MarkFiles,
     /// An exchange of marks has gone on without it, and it has not taken marks promptly since.
     is_late: AtomicBool,
+    /// An exchange that needed it has given up on it, and no regular write of marks has ended since.
+    is_hung: AtomicBool,
+    /// The store was there at the last look, but without the confirmed probe.
+    has_changed: AtomicBool,
 }
 
 /// A probe that this node has left in a store.
@@ -89,6 +93,11 @@ impl Mirror {
         self.confirmed.lock().is_some()
     }
 
+    /// Whether it cannot be used until it has been [confirmed](Self::confirm), for the first time or again.
+    pub fn needs_confirming(&self) -> bool {
+        !self.is_confirmed() || self.has_changed.load(Relaxed)
+    }
+
     fn is_write_only(&self) -> bool {
         self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
@@ -104,6 +113,7 @@ impl Mirror {
             archive.clear_caches();
         }
         *self.confirmed.lock() = Some(Arc::new(probe));
+        self.has_changed.store(false, Relaxed);
     }
 
     /// Stops all use of the store until it is confirmed again.
@@ -123,12 +133,15 @@ impl Mirror {
             return Ok(());
         }
         if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
+            self.has_changed.store(false, Relaxed);
             return Ok(());
         }
         // The true store may be back before the next check, which would then keep what was read from this one.
         archive.clear_caches();
         self.doubted.notify_one();
-        archive.check_present().await.and(Err(Error::Untrusted))
+        let presence = archive.check_present().await;
+        self.has_changed.store(presence.is_ok(), Relaxed);
+        presence.and(Err(Error::Untrusted))
     }
 
     fn trusted(&self) -> Result<(&Archive, Arc<LeftProbe>)> {

@@ -1,5 +1,6 @@
 //! Exchanges of marks that can do without some stores, as those of a leader with every voter can.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,15 +24,20 @@ async fn exchange(node: &Mirrors, index: u64) -> (u128, bool) {
     (began.elapsed().as_millis(), is_from_every_store)
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_slower_store_is_waited_for_and_one_that_hangs_only_once() {
+/// A node, and its links to the two stores.
+async fn node_with_links() -> (Mirrors, [Arc<ThrottledStore<InMemory>>; 2]) {
     let links = [(); 2].map(|()| Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())));
     let stores = links.clone().map(|link| Store::new(link));
     for store in &stores {
         let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
         Archive::create(store, manifest, &[IdRange::ALL]).await.unwrap();
     }
-    let node = node_on(1, &stores).await;
+    (node_on(1, &stores).await, links)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slower_store_is_waited_for_and_one_that_hangs_only_once() {
+    let (node, links) = node_with_links().await;
     let delay =
         |store: usize, ms| links[store].config_mut(|it| it.wait_put_per_call = Duration::from_millis(ms));
 
@@ -52,6 +58,29 @@ async fn a_slower_store_is_waited_for_and_one_that_hangs_only_once() {
     delay(0, 20_000);
     delay(1, 0);
     assert_eq!([exchange(&node, 6).await, exchange(&node, 7).await], [(400, false), (0, false)]);
+}
+
+/// The lane's other shards wait for this exchange too, and must not take its length for an outage.
+#[tokio::test(start_paused = true)]
+async fn an_exchange_that_needs_every_store_tells_of_the_first_and_waits_once_for_one_that_hangs() {
+    let (node, links) = node_with_links().await;
+    let delay = |ms| links[1].config_mut(|it| it.wait_put_per_call = Duration::from_millis(ms));
+    let needing_all = async |index| {
+        let (began, told, own) = (Instant::now(), Cell::new(None), marks(index, index, 0));
+        let tell = || told.set(Some(began.elapsed().as_millis()));
+        let exchange = node.exchange_marks_and_tell(OWN, &own, &[], Duration::from_secs(3), tell);
+        let (_, is_from_every_store) = exchange.await.unwrap();
+        assert_eq!(told.get(), Some(0));
+        (began.elapsed().as_millis(), is_from_every_store)
+    };
+    exchange(&node, 0).await;
+    delay(2_000);
+    assert_eq!([needing_all(1).await, needing_all(2).await], [(2_000, true); 2]);
+    delay(20_000);
+    assert_eq!([needing_all(3).await, needing_all(4).await], [(3_000, false), (0, false)]);
+    delay(2_000);
+    node.stores()[1].raise_marks(OWN, &Marks::default()).await.unwrap();
+    assert_eq!(needing_all(5).await, (2_000, true));
 }
 
 /// The later life of the machine has replaced the probes that its memory names.

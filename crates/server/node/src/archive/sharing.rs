@@ -19,7 +19,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -49,7 +49,8 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc<Genesis>) {
-    let NodeArchive { stores, locations, known, health, .. } = &*node.archive;
+    let NodeArchive { stores, locations, known, awaited, health, .. } = &*node.archive;
+    awaited.begin(number, Instant::now());
     let (mut pause, mut was_alone) = (FIRST_RETRY, false);
     loop {
         let (result, is_alone) = check(&node, number, &genesis, pause == LONGEST_RETRY).await;
@@ -65,6 +66,7 @@ pub(super) async fn keep_confirming(node: Arc<Node>, number: usize, genesis: Arc
             pause = (pause * 3 / 2).min(LONGEST_RETRY);
             continue;
         }
+        awaited.note_passed(number);
         health.note_over(Work::Connect(number));
         if stores.are_all_confirmed() {
             known.save(locations);
@@ -85,6 +87,7 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    node.archive.awaited.note_probe(number, probed.is_ok(), Instant::now());
     let is_new = || probed.as_ref().is_ok_and(|left| node.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
     let answers = match node.archive.discards() {
@@ -95,6 +98,9 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
         node.archive.known.note_reported_new(number);
     }
     let is_replaced = is_new();
+    if probed.is_ok() && !is_replaced && answers.blind.is_empty() && !answers.is_down_for_some {
+        node.archive.awaited.note_no_objection(number, Instant::now());
+    }
     let result = match probed {
         Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
@@ -179,6 +185,8 @@ struct Answers {
     seeing: usize,
     /// One of those has yet to compare the store with one that it knew.
     is_new_to_some: bool,
+    /// One of the silent ones is up, and cannot use its store.
+    is_down_for_some: bool,
     /// The names of those that have a store that works, and no such probe in it.
     blind: Vec<String>,
     silent: Vec<String>,
@@ -230,6 +238,8 @@ async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: 
     while (needs_all || !answers.is_confirmed())
         && let Some((name, answer)) = asked.next().await
     {
+        answers.is_down_for_some |= answer == Some(None);
+        let answer = answer.flatten();
         answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
         match answer {
             Some(Sight::Sees | Sight::SeesInConfirmedStore | Sight::SeesInNewStore) => answers.seeing += 1,
@@ -252,7 +262,7 @@ async fn ask_everybody(node: &Node, number: usize, probe: Probe) -> bool {
     let (is_known, size, mut seeing) = (node.archive.known.identity(number).is_some(), peers.len(), 0);
     let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(node, peer, number, Some(probe))));
     let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
-    while let Some(answer) = answers.next().await {
+    while let Some(answer) = answers.next().await.map(Option::flatten) {
         seeing += usize::from(matches!(answer, Some(Sight::Sees | Sight::SeesInNewStore)));
         if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
             return true;
@@ -261,14 +271,15 @@ async fn ask_everybody(node: &Node, number: usize, probe: Probe) -> bool {
     false
 }
 
-async fn ask(node: &Node, peer: &NodeRecord, number: usize, probe: Option<Probe>) -> Option<Sight> {
+/// `None` if the peer does not answer, and `Some(None)` if its store does not work.
+async fn ask(node: &Node, peer: &NodeRecord, number: usize, probe: Option<Probe>) -> Option<Option<Sight>> {
     if peer.id == node.id {
-        return probe.map(|_| Sight::Sees);
+        return Some(probe.map(|_| Sight::Sees));
     }
     let request = borsh::to_vec(&PeerCall::CheckProbe(number as u32, probe)).expect("it is in memory");
     let call =
         tollgate_mesh::call(&node.identity, node.config.peer_ip(), &peer.profile.peer_address, &request);
-    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()?
+    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
 }
 
 /// What a node whose store works makes of another's probe.

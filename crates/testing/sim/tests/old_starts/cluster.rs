@@ -46,6 +46,8 @@ pub enum Input {
     Marks(NodeId, Option<Marks>),
     RoundOver(Option<RoundOutcome>),
     NoticeMarks(Marks),
+    ExcuseRound,
+    StallRounds(bool),
 }
 
 /// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
@@ -120,6 +122,8 @@ impl Process {
             Input::NonMembers(nodes) => self.host.set_non_members(nodes),
             Input::Marks(of, marks) => self.host.take_marks(self.now, of, marks),
             Input::NoticeMarks(marks) => self.host.notice_marks(self.now, &marks),
+            Input::ExcuseRound => self.host.excuse_round(),
+            Input::StallRounds(is_stalled) => self.host.set_round_stalled(is_stalled),
             Input::HangDisk => self.is_disk_hung = true,
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {
@@ -167,6 +171,8 @@ pub struct Cluster {
     pub is_archive_full: bool,
     /// The rounds of these processes fail, while those of the others pass.
     pub without_archive: Vec<Name>,
+    /// The nodes know that the archive is not to blame for rounds that fail or hang.
+    pub are_rounds_excused: bool,
     /// The rounds of these processes never end.
     pub with_hung_archive: Vec<Name>,
 }
@@ -226,6 +232,9 @@ impl Cluster {
                 for of in mem::take(&mut process.mark_reads) {
                     let marks = self.archive.get(&of).cloned().unwrap_or_default();
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
+                }
+                if self.are_rounds_excused && process.round.is_some() {
+                    process.take(Input::ExcuseRound);
                 }
                 if let Some(request @ RoundRequest { marks: own, nodes, .. }) = &process.round
                     && !self.with_hung_archive.contains(&name)

@@ -332,3 +332,38 @@ fn a_shard_goes_on_once_its_voter_is_back_although_the_archive_is_full() {
     cluster.run(10.0);
     assert!(cluster.is_released(SHARD, "apple"), "apple {HELD}");
 }
+
+/// Rounds fail until a node's stores are confirmed, and are late while it searches every node's marks.
+#[test]
+fn rounds_that_fail_or_are_late_beside_a_working_archive_open_no_shortcut() {
+    for hangs in [false, true] {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        cluster.are_rounds_excused = true;
+        *(if hangs { &mut cluster.with_hung_archive } else { &mut cluster.without_archive }) =
+            vec!["a", "b", "c"];
+        cluster.commit(SHARD, "berry");
+        cluster.run(2.0);
+        assert!(!cluster.is_released(SHARD, "berry"), "it was answered without a mark");
+        (cluster.are_rounds_excused, cluster.is_archive_down) = (false, true);
+        cluster.with_hung_archive.clear();
+        assert_releases(&mut cluster, "cherry");
+    }
+}
+
+#[test]
+fn a_round_is_not_late_while_its_thread_does_not_run() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    cluster.with_hung_archive = vec!["a", "b", "c"];
+    let stall = |cluster: &mut Cluster, is_stalled| {
+        ["a", "b", "c"].map(|name| cluster.at(name).take(Input::StallRounds(is_stalled)))
+    };
+    stall(&mut cluster, true);
+    cluster.commit(SHARD, "berry");
+    cluster.run(1.2);
+    assert!(!cluster.is_released(SHARD, "berry"), "it was answered without a mark");
+    stall(&mut cluster, false);
+    cluster.run(1.0);
+    assert!(cluster.is_released(SHARD, "berry"), "berry {HELD}");
+}
