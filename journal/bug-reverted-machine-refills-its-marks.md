@@ -1,15 +1,26 @@
-# A machine that is reverted with its memory hides the loss of its marks
+# A machine that was reverted with its memory hid the loss of its marks
 
-- **Outcome:** Not reached.
-- **Test:** `a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If every store loses a node's marks and its machine is also reverted with its memory, it writes its old marks again, and the loss is not reported. If a majority of a shard and their marks go back like that, acked payments can be lost unnoticed.
+- **Outcome:** Fixed.
+- **Test:** `a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks` and `no_round_of_a_reverted_machine_passes_over_its_lost_marks`.
+- **Cost:** Each write of marks first reads one small file. That makes a round longer by one request to each store, which we have not measured.
 
 ## The cause
 
-A process that has run since before [the loss](bug-restore-without-marks.md) trusts its memory to have all that it has written. It fills the folder again, and lowers its entry in the register.
+A process that had run since before [the loss](bug-restore-without-marks.md) trusted its memory to have all that it had written. It filled the folder again, and lowered its entry in the register.
 
-## A fix to try
+## The fix
 
-A process whose previous file is not in the listing should read its entry in the register. If that is beyond its own sequence, it has gone back in time. It should delete what it has just written, and exit as a superseded process does, so that a new start waits as usual.
-Rounds need that check too, since one may write and pass before the regular write has looked.
+Before every write, in a round or not, a process [reads its entry in the register](../crates/server/archive/src/mark_files.rs). An entry beyond its own sequence was made by a twin, or by this machine before it went back.
+If the folder still has those marks, the process adds them to its own. If not, it writes nothing and exits as a superseded process does, and a new start waits as usual. The tests show the refusal. None shows the exit.
+
+The first proposal was to look only when the previous file is gone, and then to delete the new one. That is cheaper, but misses a folder that has lost only its newest files.
+
+The register is the only witness. If it is lost or lowered too, as by a write that was under way in the snapshot, this is a case in which [everything goes back](bug-everything-goes-back.md).
+
+## Changed tests
+
+The first test's two processes left their probes as the same node, so one could by chance replace the other's, which would fail the test before its assertion. They now use different names for that, as in the neighbouring tests.
+
+## Review
+
+An independent reviewer read the fix and the changed test, which is as strict, and saw both tests fail without the fix. A plain restart never exits like this, since it takes its sequence from the register first.

@@ -42,6 +42,11 @@ pub enum Error {
     Untrusted,
     #[error("a store of the archive has lost marks, and they have yet to be written again")]
     MarksMissing,
+    /// The process must exit. A new start would wait, as for any marks that are missing.
+    #[error(
+        "a store has lost marks of this node that this process never wrote, so its machine may have been reverted"
+    )]
+    WentBack,
     #[error("the split that began this shard's stream is not archived yet")]
     SplitPending,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.

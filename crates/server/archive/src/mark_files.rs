@@ -15,7 +15,8 @@
 //! hide that by writing the marks of a disk that may be old. So a start writes nothing until it knows what earlier ones wrote.
 //!
 //! A folder may also lose just its newest files, or be put back from an earlier copy. So a node's entry in the register has its
-//! *floor*: a sequence that the folder has reached. The regular write raises it. Rounds do not read it, which would cost a call.
+//! *floor*: a sequence that the folder has reached. The regular write raises it. Rounds do not read other nodes' floors, which would
+//! cost a call for each. But a process reads its own before it writes, since its memory may have gone back in time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -141,6 +142,7 @@ impl MarkFiles {
         if !is_demanded && writer.last.as_ref().is_some_and(|(_, stored)| stored.covers(marks)) {
             Ok(())
         } else if writer.writes_since_tidying < TIDY_AFTER_WRITES {
+            self.catch_up_with_floor(archive, own.0, writer).await?;
             self.create(archive, own, writer).await
         } else {
             let obsolete = self.take_over(archive, own, writer).await?;
@@ -176,6 +178,7 @@ impl MarkFiles {
         own: (NodeId, Incarnation),
         writer: &mut Writer,
     ) -> Result<Vec<String>> {
+        self.catch_up_with_floor(archive, own.0, writer).await?;
         let Folder { mut listed, marks, .. } = self.list_and_fetch(archive, own.0).await?;
         self.add(&marks);
         self.earlier.lock().iter().for_each(|earlier| self.add(earlier));
@@ -192,6 +195,20 @@ impl MarkFiles {
         let obsolete = listed.intersection(&writer.covered).map(FileName::text).collect();
         (writer.covered, writer.writes_since_tidying) = (listed, 0);
         Ok(obsolete)
+    }
+
+    /// A floor beyond this process's own files is the work of a twin, or of this machine before it was reverted with its memory.
+    /// If the store has lost those later marks, a write would hide that.
+    async fn catch_up_with_floor(&self, archive: &Archive, node: NodeId, writer: &mut Writer) -> Result<()> {
+        if read_floor(archive, node).await? > writer.sequence {
+            let (floor, Folder { marks, .. }) = self.check_against_floor(archive, node).await?;
+            if !marks.missing.is_empty() {
+                return Err(Error::WentBack);
+            }
+            self.add(&marks);
+            writer.sequence = writer.sequence.max(floor);
+        }
+        Ok(())
     }
 
     async fn create(
@@ -232,12 +249,9 @@ impl MarkFiles {
         Ok(self.check_against_floor(archive, node).await?.1.marks)
     }
 
-    /// The floor is read first, since it is written last. An entry that is empty or damaged has none.
+    /// The floor is read first, since it is written last.
     async fn check_against_floor(&self, archive: &Archive, node: NodeId) -> Result<(u64, Folder)> {
-        let floor = match archive.read_small(&names::writer(archive.epoch().number, node)).await {
-            Err(Error::Damaged { .. }) => 0,
-            floor => floor?.unwrap_or(0),
-        };
+        let floor = read_floor(archive, node).await?;
         let mut found = self.list_and_fetch(archive, node).await?;
         if found.listed.last().map_or(0, |highest| highest.sequence) < floor {
             found.marks.missing.insert(node);
@@ -335,6 +349,14 @@ impl MarkFiles {
 /// Whether one store has marks of a node, and has lost none as far as it can tell.
 pub(crate) fn is_intact(read: &Marks) -> bool {
     read.missing.is_empty() && read.iter().next().is_some()
+}
+
+/// An entry that is empty or damaged has none.
+async fn read_floor(archive: &Archive, node: NodeId) -> Result<u64> {
+    match archive.read_small(&names::writer(archive.epoch().number, node)).await {
+        Err(Error::Damaged { .. }) => Ok(0),
+        floor => Ok(floor?.unwrap_or(0)),
+    }
 }
 
 async fn may_have_written(archive: &Archive, node: NodeId) -> Result<bool> {

@@ -199,6 +199,7 @@ impl Mirrors {
                     finished += 1;
                     give_up_at = all.is_enough().then(|| give_up_at.unwrap_or_else(&deadline));
                 }
+                Err(error @ Error::WentBack) => return Err(error),
                 // That store works, which matters more to the caller than that another is down.
                 Err(_) if matches!(failure, Error::MarksMissing) => {}
                 Err(error) => failure = error,

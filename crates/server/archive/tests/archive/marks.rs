@@ -335,7 +335,7 @@ async fn the_loss_of_the_last_write_from_every_store_is_noticed() {
 #[tokio::test]
 async fn a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks() {
     let sites = Sites::new().await;
-    let (reverted, later) = (sites.node(1).await, sites.node(1).await);
+    let (reverted, later) = (sites.node(1).await, sites.node(2).await);
     for (process, index) in [(&reverted, 5), (&later, 6)] {
         exchange(process, 1, &marks(index, index, index)).await;
         tidy(process, 1).await;
@@ -345,7 +345,23 @@ async fn a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_it
         _ = store.raise_marks((WRITER, Incarnation(1)), &marks(5, 5, 5)).await;
     }
     let is_noticed = is_sixth_mark_accounted_for(&sites).await;
-    known_bug("reverted-machine-refills-its-marks", "without a trace", || {
-        assert!(is_noticed, "a mark is lost without a trace");
-    });
+    assert!(is_noticed, "a mark is lost without a trace");
+}
+
+#[tokio::test]
+async fn no_round_of_a_reverted_machine_passes_over_its_lost_marks() {
+    let lose_newest: fn(&Sites, usize) = lose_newest_file;
+    for lose in [LOSSES[0], LOSSES[1], lose_newest] {
+        let sites = Sites::new().await;
+        let (reverted, later) = (sites.node(1).await, sites.node(2).await);
+        for (process, index) in [(&reverted, 5), (&later, 6)] {
+            exchange(process, 1, &marks(index, index, index)).await;
+            tidy(process, 1).await;
+        }
+        (0..2).for_each(|store| lose(&sites, store));
+        let rival = marks(6, 60, 5);
+        let round = reverted.exchange_marks((WRITER, Incarnation(1)), &rival, &[], Duration::from_secs(600));
+        assert!(matches!(round.await, Err(Error::WentBack)));
+        assert!(is_sixth_mark_accounted_for(&sites).await);
+    }
 }
