@@ -9,7 +9,6 @@ Older bugs are in [bugs.md](bugs.md).
 - [A reverted leader can lead an old disk past its fence](bug-fence-without-a-hash.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
-- [A machine that is reverted with its memory hides the loss of its marks](bug-reverted-machine-refills-its-marks.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](bug-unreleased-fork-needs-an-operator.md)
@@ -168,6 +167,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A cluster that was restored beside an archive without its marks spent coins twice](bug-restore-without-marks.md)
 - [A node that came back after the directory had moved never found it](bug-returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](bug-reused-view-versions.md)
+- [A machine that was reverted with its memory hid the loss of its marks](bug-reverted-machine-refills-its-marks.md)
 - [A machine that was reverted with its memory voted as if it had forgotten nothing](bug-reverted-memory.md)
 - [The route of a revived shard kept the true one from serving again](bug-revived-route-outlasts-its-shard.md)
 - [Former members that had revived a shard went on after the network had healed](bug-revived-shard-never-stops.md)
@@ -193,6 +193,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Voters that restarted together on old disks answered without a round](bug-stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](bug-stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](bug-stale-word-of-a-saved-revocation.md)
+- [A working archive counted as out, as it did just after a start](bug-start-counts-as-an-outage.md)
 - [A move never ended among starved nodes](bug-starved-move.md)
 - [Queries that no follower could answer crowded out those that one could](bug-statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
