@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use tollgate_admin::{AlarmKind, VouchHere};
+use tollgate_archive::names;
 use tollgate_client::{Error, PaymentState};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
@@ -99,6 +100,63 @@ async fn a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit() 
     assert_refuses(&cluster, &rivals).await;
     let problems = cluster.admin(0).audit().await.unwrap().problems;
     assert!(problems.iter().any(|it| it.contains("has no leader")), "{problems:?}");
+}
+
+/// The second store gets no mark after the backup, and the first is unmounted when the disks go back.
+#[tokio::test]
+async fn a_restore_is_noticed_although_the_only_store_with_the_mark_is_down() {
+    let mut cluster = TestCluster::start().await;
+    let shards = cluster.shards().await;
+    let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.stop().await;
+    cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("other")));
+    let [first, second] = cluster.local.archive_dirs();
+    let old_marks = [(names::all_marks(0), "old-marks"), (names::writers(0), "old-writers")]
+        .map(|(folder, backup)| (second.join(folder), second.with_extension(backup)));
+    old_marks.iter().for_each(|(folder, backup)| copy(folder, backup));
+    cluster.local.start().await.unwrap();
+    let rivals = [(); 2].map(|()| cluster.sign(&with_home(&shards[0], cluster.draft(&[coin]))));
+    cluster.via(0).submit(&rivals[0]).await.unwrap();
+
+    cluster.local.kill_all();
+    for (folder, backup) in old_marks {
+        fs::remove_dir_all(&folder).and_then(|()| fs::rename(backup, folder)).unwrap();
+    }
+    fs::rename(&first, first.with_extension("away")).unwrap();
+    swap_disks(&mut cluster, &[0, 1, 2]);
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "one store of the archive does not answer").await;
+    assert_refuses(&cluster, &rivals).await;
+    fs::rename(first.with_extension("away"), &first).unwrap();
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "with its newest disk").await;
+}
+
+/// Kills every node, and deletes the files in shared memory that prove their runs.
+fn cut_power(cluster: &mut TestCluster) {
+    let descriptors = |pid| fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let open = cluster.local.nodes().iter().flat_map(|node| descriptors(node.pid().unwrap()));
+    let open = open.filter_map(|it| fs::read_link(it.path()).ok());
+    let proofs = Vec::from_iter(open.filter(|it| it.to_string_lossy().starts_with("/dev/shm/tollgate-run-")));
+    cluster.local.kill_all();
+    proofs.iter().for_each(|proof| fs::remove_file(proof).unwrap());
+}
+
+#[tokio::test]
+async fn a_cluster_that_has_rebooted_goes_on_once_a_lost_store_is_replaced() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(12).await;
+    cluster.wait_until_stores_are_known().await;
+    cut_power(&mut cluster);
+    let [lost, kept] = cluster.local.archive_dirs();
+    fs::remove_dir_all(&lost).unwrap();
+    cluster.local.nodes_mut().iter_mut().for_each(|node| node.start().unwrap());
+    wait_for_alarm(&cluster, AlarmKind::RejoinStalled, "replace one that is lost for good").await;
+
+    for name in [names::epoch(0), names::MANIFEST.into()] {
+        fs::create_dir_all(lost.join(&name).parent().unwrap()).unwrap();
+        fs::copy(kept.join(&name), lost.join(&name)).unwrap();
+    }
+    cluster.assert_spendable(&coins).await;
 }
 
 /// The operator keeps the folders that `init` made, and nothing in them shows that the ledger has been founded.

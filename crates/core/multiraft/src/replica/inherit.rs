@@ -30,7 +30,8 @@ use crate::starts::Start;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Inheritance {
-    /// The highest entry that this replica, or any that it has heard from, has stored and then given up.
+    /// The highest entry that this replica, or any that it has heard from, has stored and then given up. One that has
+    /// rejoined on the word of the marks alone counts the entry after its fence, since it may have forgotten that.
     pub overwritten: Position,
     /// This replica has made all its entries from this index on.
     own_from: Option<u64>,

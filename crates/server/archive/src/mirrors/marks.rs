@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{TryFutureExt, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_archive_rules::names;
 use tollgate_topology::{GroupId, Incarnation, Marks, NodeId, ReplicaId};
 
@@ -21,6 +21,8 @@ use crate::{Error, Result};
 
 /// How long a read waits for a store to be opened, and for the other stores once one has answered.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// Once one store has answered a read, no other is waited for longer than this, however slow it has been.
+const LONGEST_READ: Duration = Duration::from_secs(10);
 /// An exchange that can do without some stores waits this long for them all, and a little longer if the first only then
 /// finishes. It must end before a leader takes the whole archive to be out, which is after half a second.
 const PROMPT_WITHIN: Duration = Duration::from_millis(350);
@@ -101,7 +103,10 @@ impl Mirror {
         while self.opened().is_none() && Instant::now() < give_up_at {
             sleep(LOOK_EVERY).await;
         }
-        self.marks.read_checked(self.opened().ok_or(Error::Untrusted)?, node).await
+        let began = Instant::now();
+        let marks = self.marks.read_checked(self.opened().ok_or(Error::Untrusted)?, node).await?;
+        *self.last_read_took.lock() = began.elapsed();
+        Ok(marks)
     }
 }
 
@@ -296,8 +301,18 @@ impl Mirrors {
 
     /// A node's marks in the stores that answer. `None` if none does, or if only one that does not could have them.
     pub async fn read_marks(&self, node: NodeId) -> Option<Marks> {
+        let mut found = None;
+        self.give_marks(node, |marks| found = marks).await;
+        found
+    }
+
+    /// The same, but it calls `give` as soon as it has waited enough. A rejoin may need every store, so it then lets the others
+    /// finish. The next read waits for a store that has thus proved to be slow, while one that hangs delays none for long.
+    pub async fn give_marks(&self, node: NodeId, give: impl FnOnce(Option<Marks>)) {
         let reads = self.stores.iter().map(|store| async move { (store, store.read_marks(node).await) });
         let mut reads = FuturesUnordered::from_iter(reads);
+        let slowest = self.stores.iter().map(|store| *store.last_read_took.lock()).max().unwrap_or_default();
+        let patience = (2 * slowest).clamp(PATIENCE, LONGEST_READ);
         let (mut all, mut finished, mut give_up_at) = (Reading::default(), 0, None);
         while let Some((store, read)) = match give_up_at {
             Some(at) => timeout_at(at, reads.next()).await.unwrap_or(None),
@@ -306,9 +321,11 @@ impl Mirrors {
             if let Ok(read) = read {
                 all.add(store, node, &read);
                 finished += 1;
-                give_up_at = all.is_enough().then(|| give_up_at.unwrap_or(Instant::now() + PATIENCE));
+                give_up_at = all.is_enough().then(|| give_up_at.unwrap_or(Instant::now() + patience));
             }
         }
-        (all.is_enough() || (all.has_believed_store && finished == self.stores.len())).then_some(all.marks)
+        all.marks.lacks_a_store = finished < self.stores.len();
+        give((all.is_enough() || (all.has_believed_store && !all.marks.lacks_a_store)).then_some(all.marks));
+        _ = timeout(LONGEST_READ, reads.count()).await;
     }
 }

@@ -64,6 +64,8 @@ pub struct Mirror {
     is_hung: AtomicBool,
     /// The store was there at the last look, but without the confirmed probe.
     has_changed: AtomicBool,
+    /// How long the last read of marks for a rejoin took, of those that succeeded.
+    last_read_took: Mutex<Duration>,
 }
 
 /// A probe that this node has left in a store.

@@ -343,7 +343,9 @@ async fn marks_never_fall_and_are_the_highest_of_the_stores_that_answer() {
     assert!(node.compare(names::EPOCHS).await.unwrap().fault.is_none());
 
     fs::remove_dir_all(&sites.0[1].root).unwrap();
-    assert_eq!(node.read_marks(id).await, Some(at(5)));
+    let mut partial = at(5);
+    partial.lacks_a_store = true;
+    assert_eq!(node.read_marks(id).await, Some(partial));
     fs::remove_dir_all(&sites.0[0].root).unwrap();
     assert_eq!(node.read_marks(id).await, None);
 }

@@ -93,3 +93,20 @@ async fn a_reverted_machine_can_read_its_lost_marks_before_it_has_confirmed_a_st
     assert!(reverted.exchange_marks_promptly(OWN, &marks(5, 6, 0), &[]).await.is_err());
     assert_eq!(reverted.readable_marks(&[WRITER]).await, marks(5, 5, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rejoin_comes_to_read_a_slow_store_and_is_not_held_up_by_one_that_hangs() {
+    let (node, links) = node_with_links().await;
+    exchange(&node, 1).await;
+    let read = async |seconds| {
+        links[1].config_mut(|it| it.wait_get_per_call = Duration::from_secs(seconds));
+        let (began, mut given) = (Instant::now(), None);
+        node.give_marks(WRITER, |marks| {
+            given = marks.map(|it| (began.elapsed().as_millis(), it.lacks_a_store))
+        })
+        .await;
+        given.unwrap()
+    };
+    assert_eq!([read(600).await, read(600).await], [(500, true); 2]);
+    assert_eq!([read(4).await, read(4).await], [(500, true), (4_000, false)]);
+}

@@ -230,7 +230,8 @@ impl Cluster {
                 }
                 let sent = process.take(Input::Turn);
                 for of in mem::take(&mut process.mark_reads) {
-                    let marks = self.archive.get(&of).cloned().unwrap_or_default();
+                    let mut marks = self.archive.get(&of).cloned().unwrap_or_default();
+                    marks.lacks_a_store = self.is_one_store_down;
                     process.take(Input::Marks(of, (!self.do_reads_fail).then_some(marks)));
                 }
                 if self.are_rounds_excused && process.round.is_some() {

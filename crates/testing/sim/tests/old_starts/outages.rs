@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tollgate_known_bug::known_bug;
-use tollgate_multiraft::Hold;
+use tollgate_multiraft::{Hold, MarkRefusal};
+use tollgate_sim::DiskImage;
 use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
@@ -223,6 +224,31 @@ fn a_shard_waits_for_its_slow_store_after_a_followers_entry_is_overwritten() {
 }
 
 #[test]
+fn a_shard_goes_on_with_one_store_after_a_power_cut() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    ["a", "b", "c"].into_iter().for_each(|name| cluster.restart(name));
+    known_bug("reboot-with-a-store-down", "has no leader after 30 s", || cluster.assert_serves("apple"));
+    assert_eq!(cluster.status("a").refusal, Some(MarkRefusal::StoreUnread));
+    cluster.is_one_store_down = false;
+    cluster.assert_serves("berry");
+    cluster.is_one_store_down = true;
+    assert_releases(&mut cluster, "cherry");
+}
+
+#[test]
+fn a_shard_goes_on_with_one_store_through_reboots_in_turn_and_a_crash_of_all_its_processes() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    for (name, word) in [("a", "apple"), ("b", "berry"), ("c", "cherry")] {
+        cluster.restart(name);
+        assert_releases(&mut cluster, word);
+    }
+    ["a", "b", "c"].into_iter().for_each(|name| cluster.restart_process(name));
+    assert_releases(&mut cluster, "date");
+}
+
+#[test]
 fn a_shard_goes_on_after_a_follower_has_rebooted_in_an_outage() {
     known_bug("one-reboot-in-an-outage", HELD, || {
         let mut cluster = Cluster::form(&["a", "b", "c"]);
@@ -232,22 +258,30 @@ fn a_shard_goes_on_after_a_follower_has_rebooted_in_an_outage() {
     });
 }
 
+fn run_only(cluster: &mut Cluster, names: [Name; 2]) {
+    cluster.processes.iter_mut().for_each(|(name, it)| it.is_paused = !names.contains(name));
+}
+
+/// The clone of `a` reads every store, as its rejoin with `b` requires, and writes to none yet.
+fn rejoin_as_a_clone(cluster: &mut Cluster, clone: DiskImage) {
+    cluster.is_archive_down = true;
+    cluster.start("a2", clone);
+    cluster.at("a2").take(Input::Vouch);
+    cluster.link_only(&[("a2", "b"), ("a", "c")]);
+    run_only(cluster, ["a2", "b"]);
+    cluster.run(2.0);
+    cluster.is_archive_down = false;
+}
+
 /// A clone of `a` goes on with `b` and one store, and the first `a` with `c` and the other. Neither side can release anything.
 /// Then the first `a` is switched off, and everybody reaches both stores.
 #[test]
 fn a_shard_goes_on_after_twins_that_each_reached_one_store() {
     known_bug("twins-with-a-store-each", "has no leader after 30 s", || {
         let mut cluster = Cluster::form(&["a", "b", "c"]);
-        let run_only = |cluster: &mut Cluster, names: [Name; 2]| {
-            cluster.processes.iter_mut().for_each(|(name, it)| it.is_paused = !names.contains(name));
-        };
         let (clone, second_store) = (cluster.image("a"), cluster.archive.clone());
+        rejoin_as_a_clone(&mut cluster, clone);
         cluster.is_one_store_down = true;
-        cluster.start("a2", clone);
-        cluster.at("a2").take(Input::Vouch);
-        cluster.link_only(&[("a2", "b"), ("a", "c")]);
-        run_only(&mut cluster, ["a2", "b"]);
-        cluster.run(2.0);
         cluster.commit(SHARD, "apple");
 
         let first_store = std::mem::replace(&mut cluster.archive, second_store);
@@ -271,7 +305,9 @@ fn a_shard_goes_on_after_twins_that_each_reached_one_store() {
 fn a_mark_that_is_in_only_one_store_may_stand_for_an_answer() {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     let (clone, old_store) = (cluster.image("a"), cluster.archive.clone());
-    (cluster.is_archive_down, cluster.at("b").is_paused) = (true, true);
+    rejoin_as_a_clone(&mut cluster, clone);
+    run_only(&mut cluster, ["a", "c"]);
+    cluster.is_archive_down = true;
     cluster.at("a").take(Input::Write(SHARD, "avocado".into()));
     cluster.run_until("the commit", |it| it.holds("c", SHARD, "avocado"));
     (cluster.is_archive_down, cluster.at("c").is_paused) = (false, true);
@@ -280,10 +316,8 @@ fn a_mark_that_is_in_only_one_store_may_stand_for_an_answer() {
     cluster.in_flight.clear();
 
     let sound_store = std::mem::replace(&mut cluster.archive, old_store);
-    (cluster.is_one_store_down, cluster.at("b").is_paused) = (true, false);
-    cluster.start("a2", clone);
-    cluster.at("a2").take(Input::Vouch);
-    cluster.run(2.0);
+    (cluster.is_one_store_down, cluster.links) = (true, None);
+    run_only(&mut cluster, ["a2", "b"]);
     cluster.commit(SHARD, "apple");
     assert!(!cluster.is_released(SHARD, "apple") && !cluster.is_released(SHARD, "avocado"));
 

@@ -288,22 +288,76 @@ fn forget_as_the_stores_swap(go_back: impl FnOnce(&mut Cluster)) -> Cluster {
     cluster
 }
 
+fn assert_releases_no_rival(cluster: &mut Cluster) {
+    cluster.run(10.0);
+    if let Some(leader) = cluster.leader(SHARD) {
+        cluster.at(leader).take(Input::Write(SHARD, "avocado".into()));
+    }
+    cluster.run(5.0);
+    assert!(!cluster.is_released(SHARD, "avocado"), "{RIVALS}");
+}
+
 #[test]
 fn disks_that_go_back_as_the_stores_swap_are_noticed() {
-    known_bug("mark-in-one-store", RIVALS, || {
-        let mut cluster = forget_as_the_stores_swap(|cluster| {
-            let backups = ALL.map(|name| (name, cluster.image(name)));
-            release(cluster, "apple");
-            cluster.run(60.0);
-            backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
-        });
-        cluster.run(10.0);
-        if let Some(leader) = cluster.leader(SHARD) {
-            cluster.at(leader).take(Input::Write(SHARD, "avocado".into()));
-        }
-        cluster.run(5.0);
-        assert!(!cluster.is_released(SHARD, "avocado"), "{RIVALS}");
+    let mut cluster = forget_as_the_stores_swap(|cluster| {
+        let backups = ALL.map(|name| (name, cluster.image(name)));
+        release(cluster, "apple");
+        cluster.run(60.0);
+        backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
     });
+    assert_releases_no_rival(&mut cluster);
+}
+
+/// A voter that seems to have stayed up does not make up for the store.
+#[test]
+fn two_disks_that_go_back_beside_a_reverted_machine_as_the_stores_swap_are_noticed() {
+    let mut cluster = forget_as_the_stores_swap(|cluster| {
+        let (backups, memory) =
+            (["a", "b"].map(|name| (name, cluster.image(name))), cluster.at("c").past.clone());
+        release(cluster, "apple");
+        cluster.in_flight.clear();
+        cluster.processes.insert("c", Process::resume(memory));
+        backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    });
+    assert_releases_no_rival(&mut cluster);
+}
+
+/// The third voter is silent at first, and then starts on an old disk too.
+#[test]
+fn disks_that_go_back_as_the_stores_swap_are_noticed_although_they_are_vouched_for() {
+    let mut old_c = None;
+    let mut cluster = forget_as_the_stores_swap(|cluster| {
+        let [a, b, c] = ALL.map(|name| (name, cluster.image(name)));
+        release(cluster, "apple");
+        cluster.processes.clear();
+        old_c = Some(c.1);
+        for (name, backup) in [a, b] {
+            cluster.start(name, backup);
+            cluster.at(name).take(Input::Vouch);
+        }
+    });
+    assert_releases_no_rival(&mut cluster);
+    cluster.start("c", old_c.unwrap());
+    assert_releases_no_rival(&mut cluster);
+}
+
+/// Copies of the disks start elsewhere, and one store fails as soon as they have read it. The machines that the shard has left
+/// can prove their runs, and so rejoin with just that store.
+#[test]
+fn machines_that_a_shard_has_left_release_no_rival_as_the_stores_swap() {
+    let mut cluster = Cluster::form(&ALL);
+    let old_machines = ALL.map(|name| (name, cluster.image(name), cluster.at(name).past.run));
+    let second_store = cluster.archive.clone();
+    ALL.into_iter().for_each(|name| cluster.restart(name));
+    cluster.is_archive_down = true;
+    cluster.run(3.0);
+    (cluster.is_archive_down, cluster.is_one_store_down) = (false, true);
+    cluster.commit(SHARD, "apple");
+    if cluster.is_released(SHARD, "apple") {
+        cluster.archive = second_store;
+        old_machines.into_iter().for_each(|(name, disk, run)| cluster.start_in_run(name, disk, run));
+        assert_releases_no_rival(&mut cluster);
+    }
 }
 
 #[test]
