@@ -331,6 +331,28 @@ async fn the_loss_of_the_last_write_from_every_store_is_noticed() {
     });
 }
 
+/// Each store loses whatever was written for the last mark, however many files that took.
+#[tokio::test]
+async fn the_loss_of_all_that_the_last_round_wrote_is_noticed() {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    exchange(&writer, 1, &marks(5, 5, 5)).await;
+    tidy(&writer, 1).await;
+    let copies = sites.0.each_ref().map(|site| (&site.root, site.root.with_extension("earlier")));
+    for (root, copy) in &copies {
+        assert!(std::process::Command::new("cp").arg("-a").args([root, copy]).status().unwrap().success());
+    }
+    exchange(&writer, 1, &marks(6, 6, 6)).await;
+    tidy(&writer, 1).await;
+    for (root, copy) in &copies {
+        fs::remove_dir_all(root).and_then(|()| fs::rename(copy, root)).unwrap();
+    }
+    let is_noticed = is_sixth_mark_accounted_for(&sites).await;
+    known_bug("last-marks-lost-everywhere", "without a trace", || {
+        assert!(is_noticed, "a mark is lost without a trace");
+    });
+}
+
 /// The first process is the machine's memory as it was saved, and the second stands for what the machine did after that.
 #[tokio::test]
 async fn a_machine_that_is_reverted_with_its_memory_does_not_hide_the_loss_of_its_marks() {
