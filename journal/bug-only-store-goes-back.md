@@ -27,3 +27,8 @@ The model does not have these rules.
 ## Changed tests
 
 `a_shard_goes_on_with_one_store_after_a_followers_entry_is_overwritten` is now expected to fail. Its steps and its check are the same. It then goes on to check that the wait ends when the store is back.
+
+## Review
+
+An independent reviewer saw each test fail without its own rule, and found the changed test as strict. On an idle shard, a read that waited for a voter or a store was not refused and raised no alarm.
+It now counts as a stall, and `a_leader_says_that_a_read_waits_for_a_voter_or_a_store` failed without that.

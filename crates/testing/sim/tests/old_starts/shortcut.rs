@@ -291,6 +291,7 @@ fn forget_as_the_stores_swap(go_back: impl FnOnce(&mut Cluster)) -> Cluster {
 fn assert_releases_no_rival(cluster: &mut Cluster) {
     cluster.run(10.0);
     if let Some(leader) = cluster.leader(SHARD) {
+        assert!(!cluster.reads(leader), "{leader} has answered a read without `apple`");
         cluster.at(leader).take(Input::Write(SHARD, "avocado".into()));
     }
     cluster.run(5.0);
