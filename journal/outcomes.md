@@ -7,7 +7,6 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
 - [A reverted leader can lead an old disk past its fence](bug-fence-without-a-hash.md)
-- [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
@@ -35,6 +34,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
 - [A node whose view has 64 lost leaders takes its lost tokens while the directory's voters are down](bug-holder-of-64-lost-leaders.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
+- [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
@@ -54,6 +54,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [After one voter's reboot while every store is down, a shard answers nothing](bug-one-reboot-in-an-outage.md)
 - [Voters that forget together are not noticed while the archive is out](bug-outage-forgotten.md)
 - [After a power cut during an outage of the archive, nothing is served](bug-reboot-in-an-outage.md)
+- [After a power cut, nothing is served while one store is down](bug-reboot-with-a-store-down.md)
 - [A restart in an outage does not stop two machines that have gone back in time](bug-restart-beside-a-reverted-machine.md)
 - [After a fork, the true replicas need an accepted loss to serve again](bug-restart-does-not-end-a-fork.md)
 - [A restart stalls a shard of three replicas while one is down](bug-restart-stall.md)
