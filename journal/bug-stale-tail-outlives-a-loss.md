@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `payments_that_a_deposed_leader_never_committed_do_not_outlive_their_archived_rivals` on real nodes, the ledger's tests in `shard/undo.rs`, and the scripts in `old_starts/old_tails.rs`.
-- **Cost:** A replay may undo an acked payment that no store has, if it was released in about the last 200 ms of the surviving log, and another leader has followed or the marks cannot rule that out. The feed gives nothing
+- **Cost:** A replay may undo an acked payment that no store has, if it was released in about the last 200 ms of the surviving log, and [another leader has followed](bug-replay-undoes-acked-payments.md). The feed gives nothing
   from a shard's spool while its own stream is replayed. An entry that moves the ledger time and has writes is 9 bytes longer, and a shard that falls idle makes one more entry. Entries and checkpoints have new parts.
 
 ## How it showed

@@ -111,6 +111,19 @@ fn a_contested_tail_beyond_the_archive_is_undone_and_what_was_released_before_it
 }
 
 #[test]
+fn an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release() {
+    let mut leader = TestLeader::new();
+    leader.mint(1);
+    assert_eq!(status(&mut leader, &mint(1)), ShardReply::Accepted);
+    begin_era(&mut leader, true);
+    replay(&mut leader, None, &[]);
+    let found = status(&mut leader, &mint(1));
+    known_bug("replay-undoes-acked-payments", "an acked payment is undone", || {
+        assert_eq!(found, ShardReply::Accepted, "an acked payment is undone")
+    });
+}
+
+#[test]
 fn an_uncontested_tail_stays_unless_a_second_era_has_hidden_the_marks_of_the_first() {
     for (eras, expected) in [(1, ShardReply::Accepted), (2, ShardReply::NotFound)] {
         let (mut leader, _, tail) = with_tail();

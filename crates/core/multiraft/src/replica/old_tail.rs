@@ -28,8 +28,9 @@ pub(super) enum OldTail {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// `are_all` says that no store and no member's marks are missing.
-    pub(super) fn judge_old_tail(&self, marks: &[Mark], are_all: bool) -> OldTail {
+    /// Marks that are [missing](super::missing_marks) contest nothing. The disks are then usually the newest, and their tails
+    /// hold acked payments. A history that has replaced them still shows in the shard's stream, from its first upload or so.
+    pub(super) fn judge_old_tail(&self, marks: &[Mark], is_from_every_store: bool) -> OldTail {
         let (term, released) = (self.raft.term(), self.released());
         if released.term == term {
             return OldTail::Unknown;
@@ -43,7 +44,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 || self.hash_at(mark.position.index) == Some(mark.hash)
                 || (mark.position.term == last.term && mark.position.index > last.index)
         };
-        match (marks.iter().all(agrees), are_all) {
+        match (marks.iter().all(agrees), is_from_every_store) {
             (false, _) => OldTail::Contested,
             (true, true) => OldTail::Uncontested,
             (true, false) => OldTail::Unknown,

@@ -11,7 +11,7 @@
 //!   the archive is [out](crate::archive_outage), and goes on trying rounds meanwhile.
 //!
 //! Two rounds must meet. So one that only some of the archive's stores have answered counts only once every voter has the
-//! marked entry. It does not count at all for the entry that drops a voter, or while an overwritten entry may have been released,
+//! marked entry. It does not count at all for the entry that drops a voter or begins an era, or while an overwritten entry may have been released,
 //! since the store that answers may have gone back in time. And a group changes its members only after a round has covered the last change.
 //!
 //! A read needs a reading of the marks that began after it, in every store. If every voter confirms it, one store is enough, or
@@ -38,7 +38,8 @@ use crate::timeouts::{
 };
 use crate::{Release, RoundOutcome, StateMachine};
 
-/// A leader proposes nothing while this many entries are applied and not released. Each replica keeps a hash for each.
+/// A leader proposes nothing while this many entries are applied and not released, except for one after each
+/// [new start](super::new_starts) of a voter. Each replica keeps a hash for each.
 pub(super) const MAX_UNRELEASED_ENTRIES: u64 = 1024;
 /// A follower remembers this many released entries that it has yet to apply.
 const MAX_ANNOUNCED: usize = 4;
@@ -218,8 +219,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
+    /// Whether no voter can make up for a store. The first release of an era hides the lost marks, so the
+    /// [old tail](super::old_tail) must have been judged by then. The replay that follows needs every store anyway.
     fn needs_every_store(&self) -> bool {
-        self.is_dropping_voter() || self.may_have_overwritten_released()
+        let begins_era = era(self.released().term) < era(self.raft.term());
+        self.is_dropping_voter() || self.may_have_overwritten_released() || begins_era
     }
 
     /// How far the voters make up for a store that a round has missed.
@@ -487,7 +491,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if is_pending && lacked.is_none() {
             return;
         }
-        let old_tail = self.judge_old_tail(marks, is_from_every_store && missing.is_empty());
+        let old_tail = self.judge_old_tail(marks, is_from_every_store);
         let missing = self.needed_of(missing);
         // `None` if the search has failed.
         let awaited = match self.is_provisional() {

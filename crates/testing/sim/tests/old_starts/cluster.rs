@@ -247,7 +247,10 @@ impl Cluster {
                     let outcome = (!is_down).then(|| {
                         self.archive.entry(node(name)).or_default().raise(own.iter());
                         let mut marks = Marks::default();
-                        marks.raise(nodes.iter().filter_map(|it| self.archive.get(it)).flat_map(Marks::iter));
+                        for read in nodes.iter().filter_map(|it| self.archive.get(it)) {
+                            marks.raise(read.iter());
+                            marks.missing.extend(&read.missing);
+                        }
                         RoundOutcome {
                             marks,
                             is_from_every_store: !self.is_one_store_down

@@ -76,3 +76,19 @@ fn one_store_gives_the_shortcut_back_and_it_is_then_passed_on() {
     cluster.commit(SHARD, "berry");
     assert!(cluster.leader(SHARD) == Some("b") && cluster.is_released(SHARD, "berry"));
 }
+
+/// A shard that waits for a voter and a store goes on logging the time, so after 85 minutes it has as many unreleased entries as it may.
+#[test]
+fn a_voter_that_is_back_after_a_long_wait_makes_up_for_a_store() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.is_one_store_down = true;
+    let disk = cluster.image("c");
+    cluster.processes.remove("c");
+    for number in 0..1_100 {
+        cluster.at("a").take(Input::Write(SHARD, format!("apple{number}")));
+        cluster.run(0.02);
+    }
+    assert!(!cluster.holds("a", SHARD, "apple1099"), "the script needs a leader that proposes no more");
+    cluster.start("c", disk);
+    cluster.assert_serves("berry");
+}

@@ -1,7 +1,8 @@
 //! An accepted loss, after which some log ends in entries that the lost history never had.
 
+use tollgate_known_bug::known_bug;
 use tollgate_sim::DiskImage;
-use tollgate_topology::{ChangeKind, era};
+use tollgate_topology::{ChangeKind, Marks, era};
 
 use crate::cluster::*;
 use crate::words::prefix;
@@ -31,6 +32,12 @@ fn go_on_and_lose_it(cluster: &mut Cluster, disk: DiskImage) {
     accept_loss(cluster, disk);
 }
 
+fn lose_marks(cluster: &mut Cluster, name: Name) {
+    let mut marks = Marks::default();
+    marks.missing.insert(node(name));
+    cluster.archive.insert(node(name), marks);
+}
+
 fn is_contested(cluster: &Cluster) -> bool {
     let leader = cluster.leader(SHARD).unwrap();
     cluster.processes[leader].host.machine(SHARD).unwrap().is_old_tail_contested
@@ -55,6 +62,56 @@ fn a_tail_is_uncontested_if_only_its_own_leader_has_gone_on() {
     cluster.start("a", of_a);
     accept_loss(&mut cluster, of_b);
     assert!(cluster.holds("a", SHARD, "apple") && !is_contested(&cluster));
+}
+
+/// The runbook says that this loses nothing.
+#[test]
+fn the_newest_disks_keep_their_tail_if_only_the_marks_are_lost() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    for name in ["a", "b", "c"] {
+        lose_marks(&mut cluster, name);
+        cluster.restart(name);
+        cluster.at(name).take(Input::AcceptLoss);
+    }
+    cluster.assert_serves("cherry");
+    assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+    assert!(!is_contested(&cluster), "the last acked payments would be undone");
+}
+
+#[test]
+fn the_tail_of_a_deposed_leader_is_contested_although_its_successors_marks_are_lost() {
+    let (mut cluster, disk) = cut_off_the_leader();
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(5.0);
+    cluster.commit(SHARD, "berry");
+    ["b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    cluster.processes.remove("c");
+    cluster.start("b", disk);
+    cluster.links = None;
+    ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLossOf(SHARD)));
+    cluster.assert_serves("cherry");
+    known_bug("replay-undoes-acked-payments", "the stale entry is kept", || {
+        assert!(is_contested(&cluster), "the stale entry is kept")
+    });
+}
+
+/// `a` has every entry. Once an entry of the new era is released, the marks no longer show that.
+#[test]
+fn a_tail_is_not_judged_until_every_store_answers() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    let disks = ["b", "c"].map(|name| (name, cluster.image(name)));
+    cluster.commit(SHARD, "apple");
+    cluster.run(3.0);
+    cluster.is_one_store_down = true;
+    disks.into_iter().for_each(|(name, disk)| cluster.start(name, disk));
+    cluster.run(3.0);
+    ["b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLossOf(SHARD)));
+    cluster.run(10.0);
+    assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+    cluster.is_one_store_down = false;
+    cluster.assert_serves("cherry");
+    assert!(!is_contested(&cluster), "the last acked payments would be undone");
 }
 
 #[test]
