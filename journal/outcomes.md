@@ -35,6 +35,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A node whose view has 64 lost leaders takes its lost tokens while the directory's voters are down](bug-holder-of-64-lost-leaders.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
+- [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
@@ -122,6 +123,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A vouch that was carried out late covered a process that nobody had vouched for](bug-late-vouch.md)
 - [A leader that could not reach the archive kept its shard](bug-leader-without-archive.md)
 - [A stranger flooded a node's log](bug-log-flood.md)
+- [After a long wait, a rebooted voter could not make up for a store that was down](bug-long-wait-leaves-no-room.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](bug-lost-entries-deleted-unseen.md)
 - [The holder of a move that was given up stopped the shard](bug-lost-move-stops-the-group.md)
 - [A request that was lost just after its shard had been slow was never sent again](bug-lost-request-taken-for-queued.md)
