@@ -22,8 +22,13 @@ That covers a directory that is gone or full. An object store that refuses conne
 
 ## A fix to try
 
-Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. With several exchanges under way it would wait half a second, at each step of each payment.
-No fix can cost less than a round of a working archive, since until then the two look alike. So any fix gives up the quick answers that `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands.
+Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. Each answer could instead wait half a second, in which an archive that works would close the shortcut.
+
+We tried that on bare Raft groups and in the simulator, and the test above passes. Beside rounds of 0.7 to 9 s, the longest claim of 33 runs was 3.4 s, where it is 0.3 s today. So the limit of 10 s holds.
+It gives up the quick answers that `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands, as any fix must: until a round of a working archive has passed, the two look alike.
+It is not in the code, since it has not been through the other fault tests or run on real nodes.
+
+An exchange that hangs on a connection which the revert has broken would still need a second one beside it. That has not been tried.
 
 ## Review
 
