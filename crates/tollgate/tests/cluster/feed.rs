@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Stdio;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
@@ -269,4 +269,38 @@ async fn a_reader_that_stops_reading_holds_up_neither_payments_nor_trims_and_los
     let is_trimmed = async || (cluster.admin(0).stats().await.ok()?.spool_records == 0).then_some(());
     eventually("the spools to be trimmed", is_trimmed).await;
     assert_exactly(&read_to_now(&mut reader).await.unwrap(), mints.iter().map(|mint| mint.id()));
+}
+
+/// The reader's node has no replica, and for a moment it reaches none. It then looks in the archive, which hangs.
+#[tokio::test]
+async fn a_reader_that_is_up_to_date_does_not_wait_for_a_hung_archive_once_its_shards_are_back() {
+    let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
+    let [library, link] = ["hung_mount.so", "hung"].map(|name| cluster.local.dir().join(name));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/hung_mount.c");
+    let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(built.await.unwrap().success());
+    let node = cluster.local.node_mut(3);
+    let variables = [("LD_PRELOAD", &library), ("HUNG_MOUNT", &link)];
+    node.env.extend(variables.map(|(name, path)| (name.into(), path.display().to_string())));
+    node.restart().unwrap();
+    cluster.local.wait_until_ready().await.unwrap();
+
+    let endpoint = cluster.endpoints[3].clone();
+    let mut reader = FeedReader::new([endpoint], FeedCursor::default(), OwnerFilter::default()).unwrap();
+    read_to_now(&mut reader).await.unwrap();
+    // The mirror's path begins with the first store's.
+    std::os::unix::fs::symlink(cluster.local.archive_dir(), &link).unwrap();
+    (0..3).for_each(|node| cluster.local.node_mut(node).pause());
+    tokio::time::sleep(Duration::from_millis(2500)).await;
+    (0..3).for_each(|node| cluster.local.node_mut(node).resume());
+
+    let back = now_us();
+    let reading = async {
+        while reader.complete_until() < back {
+            reader.next().await.unwrap();
+            let trouble = reader.trouble().unwrap_or_default();
+            assert!(!trouble.contains("the archive is slow"), "{trouble}");
+        }
+    };
+    timeout(PATIENCE, reading).await.expect("the feed goes on");
 }

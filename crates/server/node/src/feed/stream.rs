@@ -24,6 +24,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 const LEAST_TRIES: u32 = 4;
 /// One try that took this long to fail is enough. The reader hears only keepalives meanwhile.
 const HUNG_AFTER: Duration = Duration::from_secs(20);
+/// How often a stream that waits for the archive, only because it found no replica, looks for one again.
+const RETRY_SPOOLS_EVERY: Duration = Duration::from_millis(500);
 /// A stream that is less than this far before the first wanted timestamp is read without a search.
 const SKIP_BEYOND_US: u64 = 30_000_000;
 
@@ -123,7 +125,6 @@ impl<'a> StreamReader<'a> {
             return Ok(batch);
         }
         self.segment.take_if(|segment| !segment.holds(self.place.position));
-        let mut why_not = "the archive lacks its next record";
         if self.call.cut.is_none() && self.segment.is_none() {
             match self.read_spools(read).await {
                 SpoolAnswer::Read { batch, has_more, .. } => {
@@ -133,13 +134,45 @@ impl<'a> StreamReader<'a> {
                     return Ok(batch);
                 }
                 SpoolAnswer::Diverged(why) => return Err(FeedError::RolledBack(why)),
-                SpoolAnswer::NoReplica => why_not = "this node cannot reach its leader",
+                SpoolAnswer::NoReplica => return self.read_without_spools(read).await,
                 SpoolAnswer::Trimmed => {}
             }
         }
-        let batch = self.read_archive(read).await?.ok_or_else(|| FeedError::Unavailable(why_not.into()))?;
+        let batch = self.read_archive(read).await?;
+        let batch =
+            batch.ok_or_else(|| FeedError::Unavailable("the archive lacks its next record".into()))?;
         self.is_at_end = false;
         Ok(batch)
+    }
+
+    /// Tries the archive, but only until a spool can be read again. The archive may hang, and an election is short.
+    async fn read_without_spools(&mut self, read: &mut PacedRead<'_>) -> Result<FeedBatch, FeedError> {
+        let mut watcher = Self { peer_turn: self.peer_turn, ..Self::new(self.call, self.place) };
+        let batch = tokio::select! {
+            batch = self.read_archive(read) => batch?,
+            () = watcher.wait_for_a_spool() => {
+                (self.segment, self.peer_turn) = (None, watcher.peer_turn);
+                None
+            }
+        };
+        let batch =
+            batch.ok_or_else(|| FeedError::Unavailable("this node cannot reach its leader".into()))?;
+        self.is_at_end = false;
+        Ok(batch)
+    }
+
+    async fn wait_for_a_spool(&mut self) {
+        loop {
+            sleep(RETRY_SPOOLS_EVERY).await;
+            let mut read = self.call.node.feed.pace.begin(self.call.client).await;
+            let answer = self.read_spools(&mut read).await;
+            read.finish();
+            match answer {
+                SpoolAnswer::NoReplica => {}
+                SpoolAnswer::Trimmed => std::future::pending().await,
+                SpoolAnswer::Read { .. } | SpoolAnswer::Diverged(_) => return,
+            }
+        }
     }
 
     /// An answer with no records counts only from a leader, or from a follower that is still trusted.

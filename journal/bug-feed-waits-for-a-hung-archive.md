@@ -1,0 +1,18 @@
+# A reader that was up to date waited 30 s for a hung archive
+
+- **Outcome:** Fixed.
+- **Test:** `a_reader_that_is_up_to_date_does_not_wait_for_a_hung_archive_once_its_shards_are_back`.
+- **Cost:** A stream that has found no replica, and waits for the archive, asks the shard again twice a second.
+
+## How it showed
+
+The reproduction of [the hung mount](bug-hung-mount.md) passed, but in both of two runs on a busy machine one payment reached the reader about 20 s late. The reader was told that the archive is slow, although
+[a reader that is up to date needs no archive](../docs/feed.md).
+
+## The cause
+
+A stream that found no leader for a moment, as during a handover, looked in the archive instead. It then waited out that call's 30 s, although the shard was back long before.
+
+## The fix
+
+Such a stream goes on asking the shard while it waits, and gives up on the archive once a spool has its place. It still waits for the archive if the spool has been trimmed.
