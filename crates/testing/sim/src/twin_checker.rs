@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_multiraft::Participation;
-use tollgate_topology::{GroupId, Incarnation, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
 
 use crate::raft_checker::RaftChecker;
 
@@ -33,6 +33,19 @@ struct ReplicaStart {
     has_counted: bool,
     /// The process that answered for each other replica when this start rejoined.
     answered_by: BTreeMap<ReplicaId, Incarnation>,
+    /// The group's true membership when this start rejoined.
+    members: Membership,
+}
+
+impl ReplicaStart {
+    /// Whether `voter` was silent, and the voters that answered were a majority by themselves, as three of five are.
+    fn did_without(&self, voter: ReplicaId) -> bool {
+        let has_answered =
+            |node| self.members.on(node).is_some_and(|it| self.answered_by.contains_key(&it.id));
+        self.members.voters().any(|it| it == voter)
+            && !self.answered_by.contains_key(&voter)
+            && self.members.has_quorum(has_answered)
+    }
 }
 
 impl TwinChecker {
@@ -44,7 +57,9 @@ impl TwinChecker {
         for event in events {
             match event {
                 Participation::Rejoined { group, replica } => {
-                    let start = ReplicaStart { since: now, ..Default::default() };
+                    let members =
+                        truth.groups.get(&group).map(|it| it.membership.clone()).unwrap_or_default();
+                    let start = ReplicaStart { since: now, members, ..Default::default() };
                     self.replicas.entry((group, replica)).or_default().insert(process, start);
                 }
                 Participation::Answered { group, replica, by, start } => {
@@ -87,8 +102,9 @@ impl TwinChecker {
         starts.filter(move |later| later.has_counted && since < later.since && later.since < last_ran)
     }
 
-    /// Whether `later` rejoined on the answer of a stand-in for `process`, which therefore cannot know of it. Such a
-    /// process needs a third replica for a quorum, and learns of `later` from it. The attack `two-twins` checks that.
+    /// Whether `later` rejoined on the answer of a stand-in for `process`, or on those of a majority without it. Such a
+    /// process cannot know of `later`, but needs a third replica for a quorum, and learns of it from that one. The attacks
+    /// `two-twins` and `twin-beside-silent-voter` check that.
     fn passed_over(
         &self,
         later: &ReplicaStart,
@@ -98,7 +114,7 @@ impl TwinChecker {
     ) -> bool {
         let is_stand_in = |other| self.processes[other].born > self.processes[&process].born;
         self.since(group, replica, process) < later.since
-            && later.answered_by.get(&replica).is_some_and(is_stand_in)
+            && (later.answered_by.get(&replica).is_some_and(is_stand_in) || later.did_without(replica))
     }
 
     fn since(&self, group: GroupId, replica: ReplicaId, process: Incarnation) -> u64 {

@@ -1,0 +1,25 @@
+# The simulator's check of twins accused a voter that a rejoin may do without
+
+- **Outcome:** Fixed.
+- **Test:** The attack `twin-beside-silent-voter`.
+- **Cost:** None. The fault was in the check, and the nodes are unchanged.
+
+## How it showed
+
+At 9f590ff3, seed 9105899 reported that a voter had counted a start of another, although a later one had counted. No client got a wrong answer.
+
+## The cause
+
+One of five replicas hung, and its stand-in rejoined on the answers of three others, while the fifth was cut off. The hung process then woke beside that fifth, which had never heard of the stand-in.
+The check dates from when a rejoin needed every voter, and [that rule has changed](bug-restart-stall-of-five.md).
+
+The two are no quorum. Any third voter knows of the stand-in, so it refuses the woken process, and its envelopes make the fifth forget that process's votes, acknowledgements and confirmations.
+
+## Changed tests
+
+The check already excused a process whose own stand-in had answered in its place, for the same reason. It now also excuses a voter that was silent, if the voters that answered were a majority of the
+group's true membership by themselves. That cannot happen with three or four voters, so those groups are checked as before.
+
+The new attack takes the worst case: the silent voter is the old leader, and is asked about a payment that it lacks. It failed the old check in 30 seeds of 30, and passes 300 with the new one.
+With `keep-twins-support` planted it gives a wrong answer in 1 seed of 20, as `two-twins` does in 2. With `trust-twins` planted the new check fails it in all 20. The other planted bugs
+about twins, and `rejoin-on-majority`, are still caught by their attacks.
