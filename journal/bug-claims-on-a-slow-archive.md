@@ -4,7 +4,7 @@
 - **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive`, `claims_end_when_a_node_dies_among_starved_ones` and `claims_end_when_a_majority_includes_one_very_slow_follower` in the simulator, all expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` and `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` pass.
   `a_dead_validators_claim_ends_quickly_beside_any_archive` is expected to fail too.
 - **Cost:** None.
-- **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 800 ms or more together, claims can last over 10 s and many payments are told `overloaded`. No answer is wrong.
+- **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 800 ms or more together, claims can last over 10 s and many payments are told `overloaded`. They last over a minute if each sync of the disks and of the stores takes that long. No answer is wrong.
 
 ## How it showed
 
@@ -21,6 +21,8 @@ These are the longest claims after a death in the simulator, over four seeds.
 | 2 s | 15.4 s | 28.3 s |
 
 A dead validator's claim, which used to end within 1.5 s, also lasts longer. In 24 seeds of `dead-validator` it lasted up to 3.0 s, and up to 1.6 s with rounds of at most 150 ms.
+
+On three real nodes with every sync taking 800 ms, the last claim ended 80 s after a death. With the stores' syncs left quick it was 10.1 s. The machine was busy in both runs.
 
 ## The cause
 
