@@ -93,6 +93,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [`archive_unusable` rose when a replica was merely behind](bug-false-archive-alarm.md)
 - [Late answers made a replica say that it is current](bug-false-current.md)
 - [`feed --since now` skipped payments that were made after it began](bug-feed-since-now.md)
+- [A reader that was up to date waited 30 s for a hung archive](bug-feed-waits-for-a-hung-archive.md)
 - [Five tests could fail by chance](bug-flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](bug-flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](bug-flipped-stamp-costs-every-replica.md)
@@ -208,6 +209,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](bug-token-flag.md)
 - [Shards dropped their records into copies of the archive](bug-trimming-into-copies.md)
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](bug-twin-beside-an-old-disk.md)
+- [The simulator's check of twins accused a voter that a rejoin may do without](bug-twin-check-of-five.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](bug-two-clocks-ahead.md)
 - [A last write that was lost together with its copy cost a node all its replicas](bug-two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](bug-two-directories-in-one-era.md)
