@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tollgate_archive::*;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{IdRange, NodeId};
@@ -138,6 +138,8 @@ async fn a_paused_server_is_slow_and_a_dead_one_is_unreadable() {
 
     let server = Pid::from_child(&site.server.as_ref().unwrap().0);
     kill_process(server, Signal::STOP).unwrap();
+    // The server's other threads go on answering until the one that got the signal has run.
+    assert!(waitpid(Some(server), WaitOptions::UNTRACED).unwrap().unwrap().1.stopped());
     let (first, second) = futures::join!(hasty.lookup(&row.id), hasty.lookup(&row.id));
     assert!(matches!((first, second), (Err(Error::Slow { .. }), Err(Error::Busy))));
     kill_process(server, Signal::CONT).unwrap();
