@@ -151,6 +151,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A payment that waited for a held coin was told `overloaded`](bug-overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](bug-oversized-update.md)
 - [Spool pages waited for the disk in a queue with no bound](bug-page-backlog.md)
+- [The test of a paused object store could fail by chance](bug-paused-server-still-answers.md)
 - [A stranger at the peer port stopped the cluster](bug-peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](bug-poisoned-torn-write.md)
 - [A provisional replica stopped a first shard that had partly moved](bug-provisional-replica-stops-the-first-shard.md)
