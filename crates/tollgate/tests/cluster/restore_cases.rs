@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use tollgate_admin::{Audit, ShardStatus, VouchHere};
-use tollgate_client::PaymentState;
+use tollgate_client::{Error, PaymentState};
 use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
@@ -219,6 +219,16 @@ async fn a_payment_that_its_home_alone_has_lost_destroys_no_money() {
     known_bug("partial-loss-destroys-money", "holds 0 of the 10 that were minted", || {
         assert!(unspent == minted, "the ledger holds {unspent} of the {minted} that were minted")
     });
+}
+
+#[tokio::test]
+async fn a_payment_that_its_home_has_lost_is_acked_again_only_if_its_home_accepts_it_again() {
+    let (cluster, lost) = lose_a_payment_at_its_home_alone().await;
+    let answer = cluster.via(0).submit(&lost).await;
+    match cluster.via(0).status(lost.id()).await.unwrap() {
+        PaymentState::Accepted => answer.unwrap(),
+        status => assert!(matches!(answer, Err(Error::Rejected(_))), "{answer:?}, but it is {status:?}"),
+    }
 }
 
 /// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.

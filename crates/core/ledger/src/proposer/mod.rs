@@ -402,11 +402,14 @@ impl Proposer {
             .zip(tags)
             .filter(|&((at, _), &tag)| !state.has_tagged(tag, input_at(write, at).amount));
         match gone.find_map(|((input, coin), _)| Some((input, self.spenders.of(&coin)?))) {
-            None => Ok(()),
-            Some((_, spender)) if payment_of(write) == Some(spender) => Err(ShardReply::Accepted),
-            Some((input, spender)) => {
+            Some((input, spender)) if payment_of(write) != Some(spender) => {
                 Err(ShardReply::Refused { input, obstacle: Obstacle::Spent { spender: Some(spender) } })
             }
+            // Only the home's record shows that a payment is accepted, since an accepted loss may have given it up.
+            Some((_, spender)) if state.read(&Read::Status(spender)) == ShardReply::Accepted => {
+                Err(ShardReply::Accepted)
+            }
+            _ => Ok(()),
         }
     }
 

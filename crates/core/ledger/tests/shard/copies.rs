@@ -1,9 +1,11 @@
 //! Many attempts at one payment, and many resolvers of one claim.
 
-use tollgate_ledger::{Op, ShardReply, Ticket, Write};
-use tollgate_payment::RetryReason;
+use tollgate_ledger::{Obstacle, Op, ShardReply, Ticket, Write};
+use tollgate_multiraft::StateMachine;
+use tollgate_payment::{Payment, RetryReason};
 
-use crate::support::{TestLeader, abort, claim, commit, is_claimed, pay, release};
+use crate::replay::scattered;
+use crate::support::{TestLeader, abort, claim, commit, is_claimed, mint, pay, release};
 
 #[test]
 fn a_crowded_claim_takes_no_more_tickets_but_the_oldest() {
@@ -59,4 +61,38 @@ fn copies_of_an_abort_are_logged_once_and_all_answered() {
     leader.round();
     assert!(calls.iter().all(|&call| matches!(leader.reply(call), Some(ShardReply::Dead { .. }))));
     assert_eq!(leader.shard.stats().writes, before + 2);
+}
+
+/// Returns a mint that stays with the source shard after a split in the middle, and a spend of it whose home leaves.
+fn spend_across_the_middle() -> (Payment, Payment) {
+    let is_low = |payment: &Payment| payment.id().prefix() < 1 << 31;
+    let parent = (0..100).map(mint).find(is_low).unwrap();
+    let spend = (0..100).map(|nonce| scattered(parent.spend(0), nonce)).find(|it| !is_low(it)).unwrap();
+    (parent, spend)
+}
+
+/// A validator would take a refusal for the home's, reject the payment and release its claims.
+#[test]
+fn a_former_home_redirects_a_copy_of_an_accepted_commit_although_it_remembers_the_spend() {
+    let (mut leader, (parent, spend)) = (TestLeader::new(), spend_across_the_middle());
+    assert_eq!(leader.call(commit(&parent, 1)), Some(ShardReply::Accepted));
+    assert_eq!(leader.call(commit(&spend, 2)), Some(ShardReply::Accepted));
+    leader.shard.split(1 << 31);
+    assert_eq!(leader.call(commit(&spend, 3)), Some(ShardReply::Elsewhere));
+}
+
+/// The home may have lost the payment since the Settle was sent, even if that is this shard.
+#[test]
+fn a_settled_claim_does_not_show_that_its_payment_is_accepted() {
+    for is_home in [false, true] {
+        let (mut leader, (parent, spend)) = (TestLeader::new(), spend_across_the_middle());
+        if !is_home {
+            leader.shard.split(1 << 31);
+        }
+        assert_eq!(leader.call(commit(&parent, 1)), Some(ShardReply::Accepted));
+        assert!(is_claimed(leader.call(claim(&spend, 2))));
+        leader.call(Op::Write(Write::Settle { coin: parent.spend(0).coin }));
+        let spent = ShardReply::Refused { input: 0, obstacle: Obstacle::Spent { spender: None } };
+        assert_eq!(leader.call(claim(&spend, 3)), Some(spent));
+    }
 }

@@ -222,7 +222,7 @@ fn spends_after_a_late_commit(ticket_us: u64) -> usize {
     replies.into_iter().filter(|it| *it == Some(ShardReply::Accepted)).count()
 }
 
-fn scattered(input: Input, nonce: u64) -> Payment {
+pub fn scattered(input: Input, nonce: u64) -> Payment {
     let output = Output { owner: input.owner, amount: input.amount };
     Draft { nonce, placement: Placement::Scatter, ..Draft::transfer(vec![input], vec![output]) }
         .seal()
