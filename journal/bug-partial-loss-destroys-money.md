@@ -36,10 +36,22 @@ This ran on two real nodes, with the home's uploads blocked. Each figure is from
 - **It spends the same money twice.** The surviving child and the rival both descend from the one coin. A whole restore does that already, but here a shard that has lost nothing would join in.
 - **It breaks promise 3 with no loss at all.** A claim lasts until the next upload, and for the whole of an outage of the archive. A separate record of the spend could avoid this fault, but not the first.
 
-## A fix to try
+## What a fix must break or cost
 
-A fix is not impossible, since the archive has what the shard lacks. Each coin's owner and amount are in its parent, so a full scan can list the coins that no surviving payment has spent, and compare them with the ledger.
-It would have to run once every spool is uploaded, and needs a new write that puts a coin back, with a fence against payments that are under way.
+Take an acked payment whose only input is on a sound shard, which has settled the claim. Its home loses it before the upload, and its client never returns. The coin's value can then end in only three ways.
 
-That scan cannot tell which lost payment took a coin, so it cannot tell whether a child of that payment survives. Putting the coins back is thus safe only if the audit shows nothing as unbacked. It also takes back the final answer
-`spent_or_missing`. We did not build it.
+1. **Nobody can spend it.** That is this bug. Money has vanished ([P8](../docs/promises.md)).
+2. **Another payment can spend the coin.** Once that is acked, two acked payments have spent one coin (P2). A rival that was rejected before the loss is accepted if it is sent again (P9), and a coin that was reported spent is unspent (P4a).
+   This covers every way of putting the coin back: keeping the claim, as above, or a scan of the archive for coins that no surviving payment has spent. It holds even if no child survives and the audit then balances.
+   Losing the payment has already broken P1, but P2 still holds here, and such a fix would give it up.
+3. **The payment's outputs exist again.** The cluster must then know their owners and amounts. It does not: a Claim has only the payment's ID, which is a hash, a Settle has only the coin, and a validator keeps nothing.
+
+So **with what is stored today, every fix breaks P2.** A fix that keeps it must store the payment outside its home before the coin is deleted, and there are two places for that.
+
+- **The archive.** The claim then lasts until the upload, which breaks the limit of 10 s (P3b), as measured above. If the ack waits instead, no payment goes on while the archive is down (P13).
+- **The input's shard.** We know of no promise that rules this out, so the bug is not shown impossible. A Settle would carry the whole payment, and the shard would keep that until the home has archived it. A replay would collect such copies
+  with its fences, and accept them again before it ends any claim or takes any payment. Each payment would be logged once more for each shard that it spends from, and kept there for the whole of an outage of the archive.
+  It needs a second spool, a way to trim it, and another pass of the replay. A payment that comes back in this way may also have spent a coin of a parent that stays lost, which is [the opposite bug](bug-restore-creates-money.md). We did not build it.
+
+A smaller change would keep only the spender's ID for each settled coin, and let that one payment claim it again. That spends no coin twice, but the money returns only if the client sends the payment again before it expires.
+It needs the same trimming, and the test would still fail.
