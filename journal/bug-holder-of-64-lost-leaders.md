@@ -1,17 +1,23 @@
-# A node whose view has 64 lost leaders takes its lost tokens while the directory's voters are down
+# A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down
 
-- **Outcome:** Partly fixed.
-- **Test:** `a_node_with_64_lost_leaders_doubts_its_tokens_though_its_peers_are_unconfirmed`, in the directory's tests, which is expected to fail.
-  `a_confirmed_voter_disputes_a_token_that_was_lost_with_a_move_and_64_leaders`, in the cluster tests, covers the part that is fixed.
-- **Cost:** None.
-- **Still open:** If the directory goes back by 64 or more of its leaders and the archive does not show it, a node that holds the lost view takes payments with its lost tokens until it reaches the directory, or a peer that the directory's voters confirm.
-  Other nodes do not, and revocations still hold.
+- **Outcome:** Fixed.
+- **Test:** `a_node_with_64_lost_leaders_doubts_its_tokens_though_its_peers_are_unconfirmed` and `a_view_that_has_missed_64_leaders_is_replaced_by_a_peers_and_casts_no_doubt`, in the directory's tests.
+  `an_unconfirmed_peer_disputes_a_token_that_was_lost_with_64_leaders` and `a_peer_that_has_missed_100_leaders_casts_no_doubt_on_a_newer_token`, in the cluster tests.
+- **Cost:** A view grows by 16 bytes for each leader of the directory, up to 64 KiB, and an answer about views by 17 bytes. If a node has missed 4,096 leaders and returns while the directory's voters are down,
+  its peers answer 503 to the tokens that it lacks, until the voters are back.
 
 ## The cause
 
-[The view no longer spreads](bug-view-with-64-lost-leaders.md). But to its holder, the true view is older than any leader that it remembers, just like that of a node which has been away for long.
-If such a view cast doubt, one node that came back during an outage of the directory would make all the others refuse every newer token. So it counts only if the voters confirm it.
+[The view no longer spread](bug-view-with-64-lost-leaders.md). But to its holder, the true view was older than any leader that it remembered, just like that of a node which has been away for long.
+It dismissed such a view, or one node that came back during an outage of the directory would have made all the others refuse every newer token.
 
-## A fix to try
+## The fix
 
-A view could keep every leader, and messages carry only the latest ones. The asker would then compare the peer's version with its own full list. A directory that resets a view would have to send that list in pieces.
+No view is dismissed for its age any more. One that cannot be compared casts doubt like any other history's, however many leaders were lost.
+
+So that a long absence rarely has that effect, a view keeps 4,096 leaders. A query still names only the last 64. The answer gives the peer's revision, which the asker looks up in its whole list.
+An update from the directory has only the leaders that the lane lacks.
+
+## Changed tests
+
+The first test has lost its marker, and also checks the comparison as a query and its answer make it.

@@ -19,7 +19,7 @@ The directory [noticed that it had gone back](bug-reused-view-versions.md) only 
 
 ## The fix
 
-A view says which process decided each version, for the last 64 leaders. A process never gives out a version twice, so the directory can tell whether a reported view is one of its own, at any version. If not, it skips as before, and
+A view says which process decided each version, for the last 64 leaders ([now 4,096](bug-holder-of-64-lost-leaders.md)). A process never gives out a version twice, so the directory can tell whether a reported view is one of its own, at any version. If not, it skips as before, and
 tells that lane which tokens exist.
 
 A view also lists the entries that removed the directory's own voters. Former members lack one of those, however many moves they make afterwards. No lane or node takes a view that lacks one of its own, and a directory does not answer such a report.

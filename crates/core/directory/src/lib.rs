@@ -39,7 +39,7 @@ pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError};
 pub use message::{AddressedMessage, DirectoryMessage, TokenPrefix, token_prefix};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
-pub use provenance::ViewLabel;
+pub use provenance::{Revision, ViewLabel};
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState};
 pub use settings::{Credential, Settings};
 pub use status::{

@@ -11,13 +11,17 @@
 //!    It records whose views those were, since a higher version alone does not show which of two histories is the later one.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeBounds;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{Incarnation, Membership, Position, era};
 
-/// A view that is older than all of these is taken for one of another history, so it waits for the directory to send every fact again.
-const TENURES_KEPT: usize = 64;
+/// A view that is older than all of these is taken for one of another history, so it casts doubt on newer tokens until the
+/// directory has sent it every fact again.
+const TENURES_KEPT: usize = 4096;
+/// Every node sends its label to each voter once a second, so that names only the latest leaders.
+const TENURES_IN_BRIEF: usize = 64;
 /// A view by any other author waits for the directory itself, and takes only revocations from its peers.
 const PASSED_AUTHORS_KEPT: usize = 64;
 
@@ -79,8 +83,28 @@ impl Provenance {
         other.version == 0 || (other.author.is_some() && self.revision(other.version) == other)
     }
 
-    fn has_forgotten(&self, version: u64) -> bool {
-        self.tenures.len() == TENURES_KEPT && self.revision(version).author.is_none()
+    /// How many of the tenures had begun by this version.
+    fn begun_by(&self, version: u64) -> usize {
+        self.tenures.partition_point(|&(first, _)| first <= version)
+    }
+
+    fn with_tenures(&self, places: impl RangeBounds<usize>) -> Self {
+        let tenures = self.tenures.range(places).copied().collect();
+        Self { tenures, moves: self.moves.clone(), passed_authors: self.passed_authors.clone(), ..*self }
+    }
+
+    /// What a view of this history at that version needs to [catch up](Self::catch_up).
+    pub(crate) fn since(&self, version: u64) -> Self {
+        self.with_tenures(self.begun_by(version).saturating_sub(1)..)
+    }
+
+    /// Takes a later provenance of the same history, and keeps the earlier tenures that it leaves out.
+    pub(crate) fn catch_up(&mut self, mut later: Self) {
+        let mut tenures = std::mem::take(&mut self.tenures);
+        tenures.retain(|(first, _)| later.tenures.front().is_some_and(|(next, _)| first < next));
+        tenures.append(&mut later.tenures);
+        tenures.drain(..tenures.len().saturating_sub(TENURES_KEPT));
+        *self = Self { tenures, ..later };
     }
 
     pub(crate) fn moves(&self) -> &[Position] {
@@ -139,9 +163,26 @@ pub struct ViewLabel {
 }
 
 impl ViewLabel {
+    pub fn revision(&self) -> Revision {
+        self.provenance.revision(self.version)
+    }
+
+    /// This label with only its latest leaders. A view from before those disputes it, so its owner must check
+    /// whether it [has had](Self::has_had) that view.
+    pub fn in_brief(&self) -> Self {
+        let end = self.provenance.begun_by(self.version);
+        let provenance = self.provenance.with_tenures(end.saturating_sub(TENURES_IN_BRIEF)..end);
+        Self { version: self.version, provenance }
+    }
+
     /// Whether that view is this one, or an earlier one of the same history.
     pub fn contains(&self, other: &Self) -> bool {
-        other.version <= self.version && self.provenance.agrees_with(other.provenance.revision(other.version))
+        self.has_had(other.revision())
+    }
+
+    /// The same for a view at this revision.
+    pub fn has_had(&self, revision: Revision) -> bool {
+        revision.version <= self.version && self.provenance.agrees_with(revision)
     }
 
     /// Whether a node that has that view should take this one from a peer. Between two histories of one era only the
@@ -150,15 +191,8 @@ impl ViewLabel {
         self.version > other.version && self.is_later_than(other)
     }
 
-    /// Whether a node that has that view cannot take this one, and cannot dismiss it either. It dismisses one that is too old to
-    /// compare, or a node that has been away for long would cast doubt on every newer token.
+    /// Whether a node that has that view cannot take this one, and cannot dismiss it either.
     pub fn disputes(&self, other: &Self) -> bool {
-        let theirs = &other.provenance;
-        self.may_rival(other) && !(theirs.may_replace(&self.provenance) && theirs.has_forgotten(self.version))
-    }
-
-    /// Whether neither view is known to be the later one.
-    pub fn may_rival(&self, other: &Self) -> bool {
         !self.supersedes(other) && !other.contains(self) && !other.is_later_than(self)
     }
 
@@ -168,5 +202,34 @@ impl ViewLabel {
             && (self.contains(other)
                 || ours.era.number > theirs.era.number
                 || ours.has_passed(theirs.revision(other.version)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each leader decides two versions.
+    fn after_leaders(count: u64) -> ViewLabel {
+        let mut provenance = Provenance::default();
+        (1..=count).for_each(|leader| provenance.note_author(2 * leader - 1, Incarnation(leader)));
+        ViewLabel { version: 2 * count, provenance }
+    }
+
+    #[test]
+    fn a_view_that_catches_up_knows_the_same_leaders_as_the_directory() {
+        for (known, later) in [(0, 3), (3, 3), (3, 200), (4000, 5000), (5000, 5001)] {
+            let (mut view, directory) = (after_leaders(known), after_leaders(later).provenance);
+            let news = directory.since(view.version);
+            assert!(news.tenures.len() as u64 <= later - known + 1);
+            view.provenance.catch_up(news);
+            assert_eq!(view.provenance, directory);
+        }
+    }
+
+    #[test]
+    fn a_view_that_is_too_old_to_compare_is_neither_replaced_nor_dismissed() {
+        let (old, new) = (after_leaders(1), after_leaders(1 + TENURES_KEPT as u64));
+        assert!(!new.supersedes(&old) && old.disputes(&new) && !new.has_had(old.revision()));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{sleep, timeout};
-use tollgate_directory::{TokenPrefix, View, ViewLabel, token_prefix};
+use tollgate_directory::{Revision, TokenPrefix, View, ViewLabel, token_prefix};
 use tollgate_mesh::CallSession;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Incarnation, Membership, NodeId, Route};
@@ -47,10 +47,12 @@ pub struct ViewAnswer {
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
+    revision: Revision,
     view: Option<View>,
     /// In place of a view that is not sent. Whichever history is the true one, these tokens are revoked.
     revoked: BTreeSet<[u8; 32]>,
-    /// The node's tokens, if they differ from the asker's and its view [disputes](ViewLabel::disputes) the asker's.
+    /// The node's tokens, if they differ from the asker's and its view [disputes](ViewLabel::disputes) the asker's, or is
+    /// of another history that the voters confirm.
     pub rival_tokens: Option<Vec<TokenPrefix>>,
     /// For an asker that searches for the directory and cannot take the view.
     directions: Option<Directions>,
@@ -110,19 +112,22 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         // An asker with the same credentials counts this answer as confirming them. There are usually none of these.
         view.credentials.iter().map(|it| it.token_sha256).filter(|it| view.revoked.contains(it)).collect()
     };
-    // A node that the voters confirm has not merely been away, however old its view seems to the asker.
+    let disputes = label.disputes(&query.label);
+    // The history that the voters confirm is in use, even if the asker's has a later era.
     let is_rival = || {
-        label.disputes(&query.label)
-            || (label.may_rival(&query.label) && confirmation::is_confirmed_by_voters(node))
+        disputes
+            || (!query.label.contains(&label)
+                && !label.supersedes(&query.label)
+                && confirmation::is_confirmed_by_voters(node))
     };
-    let sends_directions = query.wants == Wanted::IfNewer
-        && label.may_rival(&query.label)
-        && label.provenance.may_replace(&query.label.provenance);
+    let sends_directions =
+        query.wants == Wanted::IfNewer && disputes && label.provenance.may_replace(&query.label.provenance);
     (query.ledger == node.ledger.id).then_some(ViewAnswer {
         node: node.id,
         incarnation: node.incarnation,
         has_access_changed,
         saved_version,
+        revision: label.revision(),
         view: sends_view.then(|| View::clone(&view)),
         revoked,
         rival_tokens: (has_other_tokens && is_rival())
@@ -149,9 +154,10 @@ pub async fn ask(
     wants: Wanted,
 ) -> Option<ViewAnswer> {
     let ours = node.view.borrow().clone();
+    let label = ours.label();
     let query = ViewQuery {
         ledger: node.ledger.id,
-        label: ours.label(),
+        label: label.in_brief(),
         credentials_digest: credentials_digest(&ours),
         directory: ours.directory.membership.clone(),
         revoked_digest: digest(&ours.revoked),
@@ -169,6 +175,10 @@ pub async fn ask(
     };
     let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
     node.publish_revocations(&answer.revoked);
+    // The peer has merely been away for longer than the query could show.
+    if label.has_had(answer.revision) {
+        answer.rival_tokens = None;
+    }
     if let Some(view) = answer.view.take() {
         node.publish_view(&view);
         node.lanes.redirect(&view.directory);

@@ -353,6 +353,52 @@ async fn a_confirmed_voter_disputes_a_token_that_was_lost_with_a_move_and_64_lea
     wait_for_answer(&cluster, 1, "lost", "directory_unavailable").await;
 }
 
+/// Two validators that know of a token, and a directory that is down.
+async fn start_without_a_directory() -> (TestCluster, String) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 2, ..Spec::new(1) }).await;
+    let token = issue_admin(&cluster, "kept", Some(1)).await;
+    issue_admin(&cluster, "later", Some(2)).await;
+    cluster.local.kill_all();
+    (cluster, token)
+}
+
+#[tokio::test]
+async fn an_unconfirmed_peer_disputes_a_token_that_was_lost_with_64_leaders() {
+    let (mut cluster, kept) = start_without_a_directory().await;
+    change_view(&mut cluster, 1, |view| {
+        add_leaders(view, 64);
+        view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
+    })
+    .await;
+    cluster.local.node_mut(2).start().unwrap();
+    wait_for_answer(&cluster, 1, &kept, "ok").await;
+    wait_for_answer(&cluster, 1, "lost", "directory_unavailable").await;
+}
+
+#[tokio::test]
+async fn a_peer_that_has_missed_100_leaders_casts_no_doubt_on_a_newer_token() {
+    let (mut cluster, kept) = start_without_a_directory().await;
+    let mut newer = None;
+    // The move keeps this peer from catching up, and the revocation shows when it has been asked.
+    change_view(&mut cluster, 2, |view| {
+        newer = Some(view.clone());
+        add_move(view);
+        view.revoked.insert(Credential::hash(&kept));
+    })
+    .await;
+    change_view(&mut cluster, 1, |view| {
+        *view = newer.unwrap();
+        let mut provenance = serde_json::to_value(&view.provenance).unwrap();
+        let leaders = (1..=100).map(|it| serde_json::json!([view.version + it, it]));
+        provenance["tenures"].as_array_mut().unwrap().extend(leaders);
+        (view.version, view.provenance) = (view.version + 100, serde_json::from_value(provenance).unwrap());
+        view.credentials.push(Credential::new("newer", [Scope::Admin], "newer"));
+    })
+    .await;
+    wait_for_answer(&cluster, 1, &kept, "credential_revoked").await;
+    wait_for_answer(&cluster, 1, "newer", "ok").await;
+}
+
 /// The validator's view has a move of the directory and an admin's token, both of which the directory has lost. Returns once
 /// the validator has heard of a later revocation.
 async fn revoke_beside_a_lost_move() -> TestCluster {
@@ -405,6 +451,40 @@ async fn a_node_that_knows_of_a_lost_move_follows_the_directory_once_the_loss_is
     let heir = issue_admin(&cluster, "heir", Some(1)).await;
     wait_for_answer(&cluster, 1, &heir, "ok").await;
     assert_eq!(ask_for_metrics(&cluster, 1, &lost).await, "credential_revoked");
+}
+
+/// A loss is accepted, and a token is issued. Then the directory and the archive go back to before both, and the validator does not.
+#[tokio::test]
+async fn a_token_that_was_lost_with_an_era_of_the_directory_is_refused() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
+    let kept = issue_admin(&cluster, "kept", Some(1)).await;
+    let dirs = [vec![cluster.local.node(0).data_dir()], cluster.local.archive_dirs().to_vec()].concat();
+    let put_back = |dir: &PathBuf| {
+        fs::remove_dir_all(dir).unwrap();
+        copy(&dir.with_extension("backup"), dir);
+    };
+    cluster.local.node_mut(0).kill();
+    dirs.iter().for_each(|dir| copy(dir, &dir.with_extension("backup")));
+    cluster.local.node_mut(0).start().unwrap();
+    issue_admin(&cluster, "given-up", Some(1)).await;
+    cluster.local.node_mut(0).kill();
+    put_back(&dirs[0]);
+    cluster.local.node_mut(0).start().unwrap();
+    let vouch = VouchHere { seconds: 300, accept_loss: true, ..Default::default() };
+    let accept_loss = async || {
+        cluster.admin(0).vouch_here(&vouch).await.ok()?;
+        cluster.admin(0).status().await.ok()
+    };
+    eventually("the directory", accept_loss).await;
+    let lost = issue_admin(&cluster, "lost", Some(1)).await;
+
+    cluster.local.kill_all();
+    dirs.iter().for_each(put_back);
+    cluster.local.node_mut(0).start().unwrap();
+    eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
+    cluster.local.node_mut(1).start().unwrap();
+    wait_for_answer(&cluster, 1, &kept, "ok").await;
+    wait_for_answer(&cluster, 1, &lost, "directory_unavailable").await;
 }
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
@@ -462,7 +542,7 @@ async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
     return_after_every_disk_is_replaced(|_| ()).await;
 }
 
-/// It can take no peer's view, as after following a revived directory, or after missing 64 leaders.
+/// It can take no peer's view, as after following a revived directory.
 #[tokio::test]
 async fn a_node_with_a_view_of_another_history_finds_a_directory_whose_members_it_does_not_know() {
     return_after_every_disk_is_replaced(|view| add_leaders(view, 1)).await;

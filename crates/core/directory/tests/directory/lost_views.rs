@@ -95,8 +95,32 @@ fn a_view_with_64_leaders_that_were_lost_unnoticed_does_not_spread() {
 #[test]
 fn a_node_with_64_lost_leaders_doubts_its_tokens_though_its_peers_are_unconfirmed() {
     let (lost, restored) = labels(see_64_leaders, false);
-    known_bug("holder-of-64-lost-leaders", "its node goes on taking the lost token", || {
-        assert!(restored.disputes(&lost), "its node goes on taking the lost token");
+    assert!(restored.disputes(&lost), "its node goes on taking the lost token");
+    assert!(restored.disputes(&lost.in_brief()) && !lost.has_had(restored.revision()));
+}
+
+#[test]
+fn a_view_that_has_missed_64_leaders_is_replaced_by_a_peers_and_casts_no_doubt() {
+    let mut model = SimulatedCluster::new(9);
+    issue(&mut model, "early");
+    let old = model.view().label();
+    see_64_leaders(&mut model);
+    model.run(2);
+    for new in model.agents.values().flatten().map(|it| it.view().label()) {
+        assert_eq!(new, model.view().label());
+        assert!(new.supersedes(&old.in_brief()) && new.has_had(old.revision()));
+    }
+}
+
+#[test]
+fn a_view_with_an_era_that_was_lost_unnoticed_does_not_spread() {
+    let accept_a_loss = |model: &mut SimulatedCluster| {
+        begin_an_era(&mut model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route);
+        model.run(20);
+    };
+    let (lost, restored) = labels(accept_a_loss, false);
+    known_bug("view-with-a-lost-era", "peers take the lost view", || {
+        assert!(!lost.supersedes(&restored), "peers take the lost view");
     });
 }
 

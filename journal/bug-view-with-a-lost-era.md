@@ -1,0 +1,25 @@
+# A view of an era that the directory has lost unnoticed can spread
+
+- **Outcome:** Partly fixed.
+- **Test:** `a_view_with_an_era_that_was_lost_unnoticed_does_not_spread`, in the directory's tests, which is expected to fail.
+  `a_token_that_was_lost_with_an_era_of_the_directory_is_refused`, on real nodes, covers the part that is fixed.
+- **Cost:** A node that its own voters do not confirm answers 503 to a token that a confirmed peer of another history lacks, even if that history has been given up.
+- **Still open:** If the directory and the archive both go back to before a `vouch --accept-loss` at the directory, it serves no node that remembers that loss. Peers take such a node's view while the directory is silent,
+  and then take its lost tokens and refuse newer ones. Revocations still hold. Start those nodes empty, and never restore the archive together with the disks.
+
+## How it showed
+
+An independent reviewer accepted a loss, issued a token, and put the directory's disk and the archive back to before both. A validator that had kept its disk went on taking the token beside the running directory, which did not list it. No alarm rose on either node.
+
+## The cause
+
+[A later era prevails](bug-view-with-a-lost-move.md), so the validator dismissed the directory's view as one that the operator had given up. A directory that has gone back normally begins another era, but [the marks had gone back too](bug-everything-goes-back.md).
+
+## The fix
+
+A peer that the directory's voters confirm now disputes the tokens of any other history, whatever its era. The validator answers 503 to the lost token. This does not help once a majority of the voters have taken the lost view themselves.
+
+## What is left
+
+A node that meets a view of a later era cannot tell whether its own history was given up, or that era was. It could take such a view only from the directory, and treat a peer's as a dispute. But nodes would then refuse new tokens after every accepted loss,
+whenever the voters are down and one peer has yet to hear of it. We did not build that. The directory could also raise an alarm when it ignores a report.
