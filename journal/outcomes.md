@@ -32,13 +32,13 @@ Older bugs are in [bugs.md](bugs.md).
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
-- [A node whose view has 64 lost leaders takes its lost tokens while the directory's voters are down](bug-holder-of-64-lost-leaders.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
+- [A view of an era that the directory has lost unnoticed can spread](bug-view-with-a-lost-era.md)
 
 ## Shown impossible
 
@@ -110,6 +110,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A leader without the archive kept choosing a successor whose disk hung](bug-handover-to-a-hung-disk.md)
 - [Needless handovers stopped shards during an outage of the archive](bug-handovers-in-an-outage.md)
 - [Handovers stopped a shard while the archive could be read but not written](bug-handovers-on-a-full-archive.md)
+- [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](bug-holder-of-64-lost-leaders.md)
 - [The sound nodes ran out of memory when a follower's disk hung](bug-hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](bug-hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](bug-hung-mount.md)
@@ -127,6 +128,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [After a long wait, a rebooted voter could not make up for a store that was down](bug-long-wait-leaves-no-room.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](bug-lost-entries-deleted-unseen.md)
 - [The holder of a move that was given up stopped the shard](bug-lost-move-stops-the-group.md)
+- [A payment that its home had lost was acked again, and did not exist](bug-lost-payment-is-acked-again.md)
 - [A request that was lost just after its shard had been slow was never sent again](bug-lost-request-taken-for-queued.md)
 - [A load that ran out of coins dropped its open requests from the record](bug-lost-requests-in-the-harness.md)
 - [A small file that was lost whole cost a node all its replicas](bug-lost-small-file-costs-every-replica.md)
