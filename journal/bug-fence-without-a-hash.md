@@ -1,10 +1,9 @@
-# A reverted leader can lead an old disk past its fence
+# A reverted leader could lead an old disk past its fence
 
-- **Outcome:** Not reached.
-- **Test:** `a_reverted_leader_releases_no_rival_with_an_old_disk_that_every_voter_has_answered`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A payment that is acked while the archive is out has no mark. If one machine is then reverted with its memory and a second goes back to an old disk, its coins can be spent again with no vouch,
-  if the third voter answers the second's rejoin but writes no mark for the payment in time.
+- **Outcome:** Fixed.
+- **Test:** `a_reverted_leader_releases_no_rival_with_an_old_disk_that_every_voter_has_answered`, and the others in `old_starts/fences.rs`. The model's are in `held_answers/reported.rs`.
+- **Cost:** Each envelope is 4 bytes longer, and 24 more for each voter that was ahead of a sender that is still fenced (wire version 22). There is no new exchange, and no election after a restart.
+  If two voters report different entries of one term to a replica that has neither, and neither log is released that far, the shard has no leader until an operator chooses. It used to go on with one of them, which might be the wrong one.
 
 ## How it showed
 
@@ -12,17 +11,27 @@ The model found it during [an attempt on the restart stall](bug-restart-stall.md
 give wrong answers, but the known bugs did not list them.
 
 All three voters store a payment in an outage. The leader A is reverted, and is cut off from C. B starts on an old disk, and rejoins with the answers of both. C falls silent, the archive returns, and A releases a rival with B.
+In the same way A could answer a read that missed the payment.
 
 ## The cause
 
-B is fenced at the position of C's last entry. But a fence only restrains votes, so B follows A, and A writes the same position again. Unlike in [the other losses of an outage](bug-outage-forgotten.md), a voter that has the payment was asked.
+B was fenced at the position of C's last entry. But a fence only restrained votes, so B followed A, and A wrote the same position again. Unlike in [the other losses of an outage](bug-outage-forgotten.md), a voter that has the payment was asked.
+Votes compared only positions too, so A could also win a later term with its rival.
 
-## A fix to try
+## The fix
 
-With these three rules, a trial version of the model found no wrong answer in two terms, for three placements of the two faults. It found one with only the first rule, and with only the first two.
+A leader already compares hashes with each follower. Now [a fenced replica stands in for the voters that answered it](../crates/core/multiraft/src/replica/reported.rs).
 
-1. An answer to a rejoin names the hash of its log. The replica follows no leader whose log contradicts the highest answer, nor a leader of that answer's term that lacks it.
-2. A fenced replica confirms no read.
-3. A replica does not rejoin if two answers have different hashes at one position.
+1. An answer to a rejoin names the hash of the voter's last entry. A fenced replica names those that lie beyond its own log in every envelope. A leader or candidate whose log ends in that term counts the replica only if it has them,
+   and a leader answers a read only once it has applied them. A leader that has not reached one steps down.
+2. The replica stores no other entry that the leader of that term sends for such a position.
+3. A vote names the voter's last entry, and a candidate checks it in the same way. So a log that ends in a later term needs no check, and Raft may replace an uncommitted tail as usual.
 
-The model compares whole logs in one step. The code would have to do that before the replica acknowledges anything, which takes a new exchange with the leader and a change of the wire format.
+A candidate that could not count a voter no longer answers a rival's pre-vote with one of its own. Otherwise a reverted leader with the longest log made the others withdraw for ever.
+
+The model finds no wrong answer in two terms, for three placements of the two faults. It finds one without any one of the three rules.
+
+## Other ways that we considered
+
+- To refuse a leader until the replica has compared logs with it takes a new exchange. The leader has the hashes already, so it does the comparing.
+- To force a new term after a rejoin costs an election at every reboot, and is not enough, since the reverted leader wins it with a log as long as the fence.

@@ -23,8 +23,8 @@ Then A falls silent, the events in the first column happen, and the archive retu
 
 A shard that serves in the second column spends the payment's coins again in the first. Today it waits in all six runs. Reading every store does not help, since none has heard of the payment.
 
-So this is a choice, and we prefer the stall. The proof assumes that payments go on in an outage, and that a running machine may be reverted. For the first two rows, the faults can already spend a coin twice in other orders:
-the first [if the third voter answers the rejoin](bug-fence-without-a-hash.md), and the second [if no process restarts](bug-outage-forgotten.md). The proof shows that a cure adds orders, and not that those are likelier.
+So this is a choice, and we prefer the stall. The proof assumes that payments go on in an outage, and that a running machine may be reverted. For the second row, the faults can already spend a coin twice
+[if no process restarts](bug-outage-forgotten.md), so there a cure only adds an order of events. Those of the first row [no longer can](bug-fence-without-a-hash.md).
 
 ## Attempts that failed
 

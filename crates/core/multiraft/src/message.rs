@@ -89,8 +89,11 @@ pub(crate) struct Envelope {
     /// The slowness of the sender's node, or `None` if the sender could not take over as the leader.
     pub slowness: Option<Slowness>,
     pub reach: ArchiveReach,
-    /// An entry of the sender's log, which the recipient of a Raft message compares with its own.
+    /// An entry of the sender's log, which the recipient of a Raft message compares with its own. With an answer to a rejoin, it
+    /// is the last one.
     pub compared: Option<HashedPosition>,
+    /// If the sender is fenced, the last entries of the voters that were ahead of it.
+    pub reported: Vec<HashedPosition>,
     /// An operator has accepted the loss of the group's marks up to this position.
     pub excused: Position,
     /// The last entry that the sender has released, if it leads.

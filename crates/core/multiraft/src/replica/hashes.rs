@@ -10,6 +10,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{LogHash, Mark, Position, ReplicaId, last_term_of_era};
 
 use super::Replica;
+use super::reported::is_vote;
 use crate::disk::{Disk, Entry};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
@@ -107,8 +108,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgAppend if message.entries.is_empty() => message.index,
             MessageType::MsgAppendResponse if !message.reject => message.index,
             MessageType::MsgHeartbeatResponse => self.raft.last_index(),
+            _ if is_vote(message) => self.raft.last_index(),
             _ => return None,
         };
+        self.hashed_position(index)
+    }
+
+    pub(super) fn hashed_position(&self, index: u64) -> Option<HashedPosition> {
         Some((Position { term: self.raft.term_at(index)?, index }, self.hash_at(index)?))
     }
 
@@ -147,10 +153,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_checked = is_reply && self.raft.role() == StateRole::Leader;
         let Some(theirs @ (position, hash)) = compared.filter(|_| is_checked) else { return true };
         if position.term == message.term && position.index > self.raft.last_index() {
-            reached("hashes: a leader had forgotten its own entries");
-            tracing::warn!(group = %self.group, "a follower has entries that this leader has forgotten");
-            self.raft.step_down(message.term + 1);
-            self.stop_serving(io);
+            self.resign_for_forgotten_entries(io);
             return false;
         }
         // `raft` has a follower answer an append that begins before its commit index by acknowledging that index, whatever
@@ -162,6 +165,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && position.index >= self.released().index
             && self.hash_at(position.index) != Some(hash);
         (!is_lacked && !self.differs_at(theirs)) || planted(Bug::AckWithoutHash)
+    }
+
+    pub(super) fn resign_for_forgotten_entries(&mut self, io: &HostContext<D>) {
+        reached("hashes: a leader had forgotten its own entries");
+        tracing::warn!(group = %self.group, "a follower has entries that this leader has forgotten");
+        self.raft.step_down(self.raft.term() + 1);
+        self.stop_serving(io);
     }
 
     /// Whether a heartbeat shows that this start has acknowledged entries which it does not have, so that its memory has gone

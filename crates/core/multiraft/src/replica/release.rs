@@ -329,6 +329,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn hear_of_release(&mut self, released: HashedPosition) {
+        self.recovery.drop_reported_up_to(released.0);
         if released.0 > self.released()
             && let Err(place) = self.announced.0.binary_search(&released)
         {

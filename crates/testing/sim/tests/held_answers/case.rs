@@ -111,6 +111,12 @@ pub struct Rules {
     pub skips_old_marks: bool,
     /// A follower lets no leader overwrite an entry of that leader's own term.
     pub keeps_present_term: bool,
+    /// The rules of `reported.rs`. A leader or candidate must have the entries that were reported to a fenced supporter.
+    pub relays_reported: bool,
+    /// A fenced replica stores no other entry in place of one of those.
+    pub keeps_reported: bool,
+    /// A candidate must have its voter's last entry, if its own log ends in that term.
+    pub hashes_votes: bool,
 }
 
 /// The rule of `journal/held-answers.md`.
@@ -129,6 +135,9 @@ pub const HELD: Rules = Rules {
     new_start: NewStart::KeepsShortcut,
     skips_old_marks: false,
     keeps_present_term: false,
+    relays_reported: false,
+    keeps_reported: false,
+    hashes_votes: false,
 };
 
 /// The rule as it was first proposed.

@@ -14,6 +14,7 @@ mod moves;
 mod one_partner;
 mod outputs;
 mod process;
+mod reported;
 mod reviewed;
 mod rounds;
 

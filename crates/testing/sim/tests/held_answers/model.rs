@@ -24,6 +24,7 @@ struct Ack {
     node: usize,
     term: u8,
     log: Log,
+    reported: [Log; 2],
     starts: [u8; 3],
     hearsay: Hearsay,
 }
@@ -131,6 +132,9 @@ impl Case {
         let (has_all, are_settled) = (asked.len() == 2, answers().all(|it| it.is_settled()));
         let reached = answers().map(|it| it.log.last()).fold(own.log.last(), Ord::max);
         let term = answers().map(|it| it.term).max()?;
+        let is_kept = has_all && (self.rules.relays_reported || self.rules.keeps_reported);
+        let mut ahead = answers().map(|it| it.log).filter(|log| is_kept && log.last() > own.log.last());
+        let reported = [(); 2].map(|()| ahead.next().unwrap_or_default());
         let continues_run = own.hearsay.runs[self.node(process)] < own.starts[self.node(process)];
         let mut fence = match self.rejoin {
             _ if has_all => reached,
@@ -161,7 +165,7 @@ impl Case {
             let own = state.at(process);
             own.vote = own.vote.or(self.heir().map(|_| self.node(process) as u8));
         }
-        state.at(process).fence_at(fence);
+        state.at(process).fence_at(fence, reported);
         Some(())
     }
 
@@ -183,6 +187,10 @@ impl Case {
         for &voter in voters {
             self.meet(state, candidate, voter)?;
             state.at(voter).would_vote_for(own.log).then_some(())?;
+            let theirs = *state.at(voter);
+            let mut known =
+                self.relayed(&theirs).into_iter().chain(self.rules.hashes_votes.then_some(theirs.log));
+            (!known.any(|log| own.lacks_in_last_term(log))).then_some(())?;
             state.at(voter).enter_term(term);
             self.vote(state.at(voter), node, own.starts[node]);
         }
@@ -195,6 +203,10 @@ impl Case {
         winner.log.begin_term(term, if self.rules.names_leader { name } else { 0 });
         winner.role = Role::Leader(Leader { is_term_checked, ..Leader::default() });
         Some(())
+    }
+
+    fn relayed(&self, process: &Process) -> [Log; 2] {
+        if self.rules.relays_reported { process.reported() } else { Default::default() }
     }
 
     /// What an append and a heartbeat have in common. It fails if the follower refuses the leader.
@@ -213,6 +225,10 @@ impl Case {
         self.reach(state, leader, follower)?;
         let (Process { log, term, released, .. }, theirs) = (*state.at(leader), state.at(follower));
         let before = theirs.log;
+        let is_open = |it: &Log| it.last() > log.prefix(released).last();
+        let reported = theirs.reported().map(|it| Some(it).filter(is_open).unwrap_or_default());
+        let is_replaced = |it: Log| it.last().0 == term && log.contains(it, false) && !log.contains(it, true);
+        (!self.rules.keeps_reported || !reported.into_iter().any(is_replaced)).then_some(())?;
         theirs.log.follow(log);
         if !theirs.log.contains(before.prefix(theirs.released), true) {
             theirs.released = 0;
@@ -221,15 +237,15 @@ impl Case {
         (!is_kept || theirs.log.contains(before, true)).then_some(())?;
         (!self.rules.hashes_appends || theirs.log.contains(log, true)).then_some(())?;
         self.note_append(theirs, before);
-        if let Role::Fenced(fence) = theirs.role {
-            theirs.fence_at(fence);
+        if let Role::Fenced(fence, _) = theirs.role {
+            theirs.fence_at(fence, reported);
         }
         if theirs.log.contains(log.prefix(released), true) {
             theirs.released = theirs.released.max(released);
         }
-        let Process { starts, hearsay, .. } = *theirs;
+        let (Process { starts, hearsay, .. }, reported) = (*theirs, self.relayed(theirs));
         self.testify(state, leader, follower);
-        Some(Ack { leader, node: self.node(follower), term, log, starts, hearsay })
+        Some(Ack { leader, node: self.node(follower), term, log, reported, starts, hearsay })
     }
 
     fn take_ack(&self, state: &mut State, ack: Ack) -> Option<()> {
@@ -240,6 +256,9 @@ impl Case {
         (own.term == ack.term && is_same_start && is_own_log).then_some(())?;
         own.learn_starts(ack.starts, ack.hearsay, self.rules);
         own.leader()?;
+        if ack.reported.into_iter().any(|log| own.lacks_in_last_term(log)) {
+            return Some(());
+        }
         own.own_beyond =
             own.own_beyond.max(len.filter(|_| self.heir().is_some_and(|it| it.remembers_commit)));
         let leader = own.leader()?;
@@ -254,8 +273,9 @@ impl Case {
     fn confirm(&self, state: &mut State, leader: usize, follower: usize) -> Option<()> {
         self.reach(state, leader, follower)?;
         self.testify(state, leader, follower);
-        let (theirs, leader) = (state.at(follower).log, state.at(leader));
-        let is_ahead = theirs.last().0 == leader.term && !leader.applied()?.contains(theirs, true);
+        let (theirs, leader) = (*state.at(follower), state.at(leader));
+        let (mut known, applied) = (self.relayed(&theirs).into_iter().chain([theirs.log]), leader.applied()?);
+        let is_ahead = known.any(|log| log.last().0 == leader.term && !applied.contains(log, true));
         leader.leader()?.read.as_mut()?[self.node(follower)] |= !(self.rules.confirms_last_entry && is_ahead);
         Some(())
     }

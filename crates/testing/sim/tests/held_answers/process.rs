@@ -45,7 +45,8 @@ pub enum Role {
     Rejoining {
         is_sound: bool,
     },
-    Fenced(Position),
+    /// With the logs of the voters that were ahead of it, if the rules use those. An empty log asks nothing of anybody.
+    Fenced(Position, [Log; 2]),
     Follower,
     Leader(Leader),
 }
@@ -103,7 +104,7 @@ impl Process {
     }
 
     pub fn would_vote_for(&self, candidate: Log) -> bool {
-        let fence = if let Role::Fenced(fence) = self.role { fence } else { Position::default() };
+        let fence = if let Role::Fenced(fence, _) = self.role { fence } else { Position::default() };
         self.has_joined() && candidate.last() >= self.log.last().max(fence)
     }
 
@@ -116,8 +117,18 @@ impl Process {
         }
     }
 
-    pub fn fence_at(&mut self, fence: Position) {
-        self.role = if self.log.last() < fence { Role::Fenced(fence) } else { Role::Follower };
+    pub fn fence_at(&mut self, fence: Position, reported: [Log; 2]) {
+        self.role = if self.log.last() < fence { Role::Fenced(fence, reported) } else { Role::Follower };
+    }
+
+    pub fn reported(&self) -> [Log; 2] {
+        if let Role::Fenced(_, reported) = self.role { reported } else { Default::default() }
+    }
+
+    pub fn lacks_in_last_term(&self, other: Log) -> bool {
+        other.last().0 == self.log.last().0
+            && other.last() > self.log.prefix(self.released).last()
+            && !self.log.contains(other, true)
     }
 
     fn revoke_shortcut(&mut self, rule: NewStart) {
