@@ -6,7 +6,6 @@ Older bugs are in [bugs.md](bugs.md).
 ## Not reached
 
 - [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
-- [A reverted leader can lead an old disk past its fence](bug-fence-without-a-hash.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
@@ -94,6 +93,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Late answers made a replica say that it is current](bug-false-current.md)
 - [`feed --since now` skipped payments that were made after it began](bug-feed-since-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](bug-feed-waits-for-a-hung-archive.md)
+- [A reverted leader could lead an old disk past its fence](bug-fence-without-a-hash.md)
 - [Five tests could fail by chance](bug-flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](bug-flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](bug-flipped-stamp-costs-every-replica.md)
