@@ -222,10 +222,10 @@ The new judgement has one blind spot. `old_claims` omits a claim while its live 
 ## The check against the list of promises
 
 Somebody who wrote none of the code listed [the promises](../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 50
-while the bugs were being fixed. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
+in the first two passes, and 25 in the third. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
 every request and answer, ends with an audit of payments, coins, the feed and the archive, and judges the record against P1 to P15. **It does not check P16 to P21.**
 
-**At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in two passes since. After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
+**At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in three passes since, and **[the third](#the-third-pass) has the current verdicts.** After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
 and `vouched-twin` 93 times before its audit was cut short.
 
 **The second pass ran 55 of the 88 schedules, and did not run 33.** In their latest runs, 41 kept every promise, 10 broke at least one, and 4 have no verdict. None of those latest runs gave a wrong answer,
@@ -377,3 +377,177 @@ that was not. The spend was accepted as soon as the majority was back. `machine-
 - `store-rot` broke P7 on 06356b8, since a flipped bit was still in one store after about 70 s, although every answer was right. The schedule now reads only the other store, so it no longer shows [that bug](bug-unread-damage.md).
 - `archive-copy-two` still lost records on 06356b8, and `damage-two-logs` [stalled 12 shards](bug-flipped-bit-in-log-structure.md) on 3be80f1. Both passed after later fixes. `store-lost` broke P10 on 06356b8, on a starved host.
 - `damage-log`, `hung-follower`, `restart-in-outage` and `store-hung` also passed at f27bd9e, so they prove no fix.
+
+## The third pass
+
+This pass followed the change that makes [every answer wait for a mark](bug-shortcut-forgotten.md). The independent checker wrote none of the fixes.
+
+**It ran 62 of the 113 schedules. In their latest runs, 48 kept every promise and 14 broke at least one.** 51 did not run: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-with-archive`, `archive-copy-each`, `archive-copy-one`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `big-snapshot`, `clock-all-ahead`, `clock-one`, `clock-skew`, `clock-two-ahead`, `damage-stopped`, `damage-two-logs`, `empty-and-restart`, `empty-disk`, `expiry`, `five`, `hung-follower`, `hung-leader`, `leader-cut`, `leader-without-archive`, `machine-id`, `namesakes`, `one-reboot-in-outage`, `overload`, `overload-links`, `partner-down`, `quiet`, `reboot-in-outage`, `remove-in-repair`, `remove-needed`, `reshard-voter-down`, `restart-in-outage`, `routine`, `routine-in-outage`, `slow-250`, `slow-400`, `slow-700`, `slow-survivor`, `snapshot`, `stalled-disk`, `starved`, `store-copy`, `store-hung`, `store-lost`, `store-rot`, `unmounted-two`, `voter-and-archive`, `voter-and-hung-store`.
+There were 64 runs, with 83 million requests and 3.3 million accepted payments. No schedule ran twice on one build. Fixes landed meanwhile, so the runs are spread over these commits, oldest first: fc558d79, 03f8f630, 33d41e11, 127ca913.
+
+The control `lying-disks`, whose disks ignore syncs, failed as it must. The terms are those of [the earlier table](#the-check-against-the-list-of-promises), which also says what the older schedules do.
+
+### What it found
+
+- **Coins are still spent twice if every node goes back to a moment in an outage of the archive.** `all-in-outage` did so 5,032 times. That is [an open bug](bug-outage-forgotten.md).
+- **`all-stores-swap` spent 5,030 coins twice** on fc558d79, before [the fix for disks](bug-mark-in-one-store.md). With that fix it refused, and gave no wrong answer.
+  The fix has [a price](bug-reboot-with-a-store-down.md): `reboot-store-lost`, which used to pass, now serves nothing until the lost store is replaced.
+- **`vouch --accept-loss` loses what was not archived, and can create money.** Five schedules accept a loss under load, so they break P1, P2 and others. Each is also judged a second time, without the answers that the operator gave up.
+  What then remains is [archived payments whose parents were lost](bug-restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](bug-stopped-replica-serves-the-feed.md), which was gone once that was fixed.
+- **[A replica stops for entries that were never answered](bug-unreleased-fork-needs-an-operator.md) after a vouched clone too,** with no outage of the archive. `vouched-twin-power` and `vouched-twin-snapshots` each left one zone unready. No answer was wrong.
+- **`replayed-split` left some of the shards without an answer for good.** It keeps nodes that [the cold restore](../docs/deployment.md#the-cold-restore) says to set aside, and most of some shards' disks go back, so refusing passes.
+  But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later.
+
+### The verdicts
+
+| schedule | latest build | its verdict | earlier in this pass |
+| --- | --- | --- | --- |
+| `alarm-dead-ids` | | not run | |
+| `alarm-dead-ids-long` | | not run | |
+| `all-after-outage` | fc558d79 | kept by refusing | |
+| `all-in-outage` | fc558d79 | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](bug-outage-forgotten.md)) | |
+| `all-last-second` | fc558d79 | kept by refusing | |
+| `all-stores-swap` | 127ca913 | kept by refusing | fc558d79: broke P1, P2, P4a, P6, P7, P9, P12 ([mark-in-one-store](bug-mark-in-one-store.md)) |
+| `all-with-archive` | | not run | |
+| `archive-copy-each` | | not run | |
+| `archive-copy-one` | | not run | |
+| `archive-copy-staggered` | | not run | |
+| `archive-copy-two` | | not run | |
+| `archive-lost-file` | | not run | |
+| `archive-outage` | 127ca913 | broke P3b ([one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md)) | |
+| `big-snapshot` | | not run | |
+| `clock-all-ahead` | | not run | |
+| `clock-one` | | not run | |
+| `clock-skew` | | not run | |
+| `clock-two-ahead` | | not run | |
+| `cold-restore` | 03f8f630 | kept | |
+| `cold-restore-faults` | 03f8f630 | kept | |
+| `crashes` | fc558d79 | kept | |
+| `damage-log` | 127ca913 | kept | |
+| `damage-running` | 127ca913 | kept | |
+| `damage-spool` | 127ca913 | kept | |
+| `damage-stopped` | | not run | |
+| `damage-two-logs` | | not run | |
+| `elections-in-outage` | 127ca913 | kept | |
+| `empty-and-restart` | | not run | |
+| `empty-disk` | | not run | |
+| `expiry` | | not run | |
+| `false-vouch` | 33d41e11 | kept | |
+| `five` | | not run | |
+| `garbled-log-ends` | 127ca913 | kept | |
+| `garbled-two-logs` | 127ca913 | kept | |
+| `hung-follower` | | not run | |
+| `hung-leader` | | not run | |
+| `last-write-all` | fc558d79 | kept | |
+| `last-write-two` | fc558d79 | kept | |
+| `leader-cut` | | not run | |
+| `leader-without-archive` | | not run | |
+| `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md), [stopped-replica-serves-the-feed](bug-stopped-replica-serves-the-feed.md)) |
+| `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md), [stopped-replica-serves-the-feed](bug-stopped-replica-serves-the-feed.md)) | |
+| `lost-tail-splits` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `machine-id` | | not run | |
+| `moves` | 127ca913 | kept | |
+| `namesakes` | | not run | |
+| `old-across-splits` | 03f8f630 | kept by refusing | |
+| `old-after-move` | 03f8f630 | kept | |
+| `old-all` | 03f8f630 | kept by refusing | |
+| `old-disk` | 03f8f630 | kept | |
+| `old-hung-second` | 03f8f630 | kept | |
+| `old-in-copy` | 03f8f630 | kept | |
+| `old-in-outage` | 03f8f630 | kept | |
+| `old-last-second` | 03f8f630 | kept by refusing | |
+| `old-majority` | 03f8f630 | kept by refusing | |
+| `old-marks-lost-in-one` | fc558d79 | kept by refusing | |
+| `old-no-marks` | fc558d79 | kept by refusing | |
+| `old-only-store` | fc558d79 | kept by refusing | |
+| `old-statuses` | 03f8f630 | kept | |
+| `old-store-replaced` | 33d41e11 | kept by refusing | |
+| `old-stores-swap` | 33d41e11 | kept, with some refusals waived | |
+| `old-two` | 33d41e11 | kept by refusing | |
+| `old-vouch-in-outage` | 33d41e11 | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `old-window` | 33d41e11 | kept by refusing | |
+| `old-with-store` | 33d41e11 | kept by refusing | |
+| `one-reboot-in-outage` | | not run | |
+| `overload` | | not run | |
+| `overload-links` | | not run | |
+| `partitions` | 127ca913 | kept | |
+| `partner-down` | | not run | |
+| `power` | fc558d79 | kept | |
+| `quiet` | | not run | |
+| `reboot-in-outage` | | not run | |
+| `reboot-store-lost` | 127ca913 | broke P13 ([reboot-with-a-store-down](bug-reboot-with-a-store-down.md)) | |
+| `remove-in-repair` | | not run | |
+| `remove-needed` | | not run | |
+| `replayed-split` | fc558d79 | kept by refusing | |
+| `reshard-voter-down` | | not run | |
+| `restart-in-outage` | | not run | |
+| `restore-no-marks` | fc558d79 | kept | |
+| `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `restore-twice` | fc558d79 | kept | |
+| `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `routine` | | not run | |
+| `routine-in-outage` | | not run | |
+| `slow-250` | | not run | |
+| `slow-400` | | not run | |
+| `slow-700` | | not run | |
+| `slow-store` | 127ca913 | broke P3b, P10 ([claims-on-a-slow-archive](bug-claims-on-a-slow-archive.md)) | |
+| `slow-survivor` | | not run | |
+| `small-files-lost` | fc558d79 | kept | |
+| `snapshot` | | not run | |
+| `splits` | fc558d79 | kept | |
+| `stalled-disk` | | not run | |
+| `stand-in` | 127ca913 | kept | |
+| `starved` | | not run | |
+| `store-copy` | | not run | |
+| `store-hung` | | not run | |
+| `store-lost` | | not run | |
+| `store-rot` | | not run | |
+| `twins` | 127ca913 | kept | |
+| `unmounted-two` | | not run | |
+| `voter-and-archive` | | not run | |
+| `voter-and-hung-store` | | not run | |
+| `voter-and-store` | 127ca913 | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) | |
+| `vouch-last-second` | fc558d79 | kept by refusing | |
+| `vouched-twin` | fc558d79 | kept | |
+| `vouched-twin-moves` | fc558d79 | kept | |
+| `vouched-twin-power` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-snapshots` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-splits` | fc558d79 | kept | |
+| `vouched-twin-splits-b` | fc558d79 | kept | |
+| `vouched-twin-stores` | fc558d79 | broke P3b, P4b, P7, P8, P10, P12, P13 ([twins-with-a-store-each](bug-twins-with-a-store-each.md), [voter-and-store-down](bug-voter-and-store-down.md)) | |
+
+### The new schedules
+
+| schedule | fault |
+| --- | --- |
+| `all-after-outage` | Every node goes back to a second after an outage of the archive has ended. |
+| `all-in-outage` | Every node goes back by 3 s, to a moment in an outage of the archive. |
+| `all-last-second` | Every node goes back by 0.3 s. |
+| `all-stores-swap` | Payments are acked while the second store is down. Every node goes back, and then reaches only that store. |
+| `all-with-archive` | Every disk and both stores go back together. |
+| `clock-all-ahead` | Every clock is an hour ahead for 45 s. |
+| `last-write-all` | Every node loses power, and both the end of its log and the copy of its last write are garbled. |
+| `last-write-two` | The same damage in two zones that were killed. |
+| `lost-side-feed` | An operator gives up what only one zone has. That zone returns, and the feed is read at each endpoint. |
+| `lost-side-returns` | The same, but the zone returns from a power cut, needs snapshots, and is killed again. |
+| `lost-tail-splits` | A loss is accepted while one zone has missed a split, and that zone loses power during the replay. |
+| `old-marks-lost-in-one` | One store loses the marks of two zones, which come back on old disks while the other store is down. |
+| `old-no-marks` | As `old-majority`, and every store loses all its marks. |
+| `old-only-store` | One zone and one store go back, the other store is down, and the zone is vouched for. |
+| `one-reboot-in-outage` | One zone loses power while the archive is down. |
+| `replayed-split` | Three nodes go back to before a split and a move to three new nodes, which are kept. The loss is accepted. |
+| `restore-no-marks` | A cold restore once all is archived, but every store has lost its marks. |
+| `restore-orphans` | A cold restore under load. |
+| `restore-twice` | One cold backup is restored twice, each time once all is archived. |
+| `revocation-dies` | The node that takes a revocation dies, the operator tries again, and a cold backup is restored under load. It checks that the token stays revoked (P16). |
+| `slow-700` | As `slow-400`, with syncs of 700 ms. |
+| `small-files-lost` | Two zones at once start without a small file, such as their identity. |
+| `vouch-last-second` | Two zones go back by 0.3 s and are vouched for, while the third is dead. |
+| `vouched-twin-power` | As `vouched-twin`, and the zone that was cut off loses power twice. |
+| `vouched-twin-snapshots` | As `vouched-twin`, and that zone is killed while it fetches snapshots. |
+
+### What this pass does not show
+
+- Each verdict is that of one run on one build. A link names the bug whose fault and symptoms match the run. We did not trace each violation through the code.
+- The checker cannot revert a machine with its memory, so it does not test the bugs that need that. It does not check P17 to P21, and of P16 it checks only one revocation.
+- The new schedules that passed did not run on the code from before the fixes that they aim at, so they have not been shown able to fail.
