@@ -37,3 +37,10 @@ which a shard bears too. Only the first store knows better, and it does not answ
 
 In `a_shard_goes_on_after_twins_that_each_reached_one_store` and `a_mark_that_is_in_only_one_store_may_stand_for_an_answer`, a clone rejoined with one store, which is now refused. It now rejoins before that store fails.
 The rounds, the stores' contents and the checks are the same. `marks_never_fall_and_are_the_highest_of_the_stores_that_answer` now also checks that a reading says that it lacks a store.
+
+## Review
+
+An independent reviewer read the fix and the three changed tests, and found those as strict. In the two with a clone, each side still makes its rounds in one store alone. The way out for a lost store ran on real nodes.
+The quicker form of it, a copy of all of `epochs`, [made running nodes exit](bug-copied-store-stops-every-node.md), which is fixed.
+
+A cluster's first start rests on the marks too. So a shard whose store fails between that start and its first release, some tenths of a second after its nodes are ready, waits until the store is back.

@@ -39,3 +39,7 @@ An exchange that really takes half a second in every store still counts, whether
 ## Changed tests
 
 That test and `a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive` had been made to wait for a mark before the kill, which hid this bug. The wait is gone, and they are as they were before.
+
+## Review
+
+An independent reviewer read the fix and found no fault. The two tests are stricter without the wait.

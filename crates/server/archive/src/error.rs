@@ -42,7 +42,7 @@ pub enum Error {
     Untrusted,
     #[error("a store of the archive has lost marks, and they have yet to be written again")]
     MarksMissing,
-    /// The process must exit. A new start would wait, as for any marks that are missing.
+    /// The process must exit unless another store has them. A new start would wait, as for any marks that are missing.
     #[error(
         "a store has lost marks of this node that this process never wrote, so its machine may have been reverted"
     )]

@@ -183,3 +183,45 @@ async fn a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too
     cluster.accept_loss(&cluster.local.endpoints().join(",")).await;
     cluster.assert_spent(&[coin]).await;
 }
+
+/// Files of marks last for two seconds, so a copy of a store in use has a register and lacks the files that it counts. Each store
+/// numbers those files by itself, and the one that stayed has got further.
+#[tokio::test]
+async fn no_node_exits_when_a_lost_store_is_replaced_by_a_copy_of_the_other() {
+    let mut cluster = TestCluster::start().await;
+    cluster.wait_until_stores_are_known().await;
+    let shards = cluster.shards().await;
+    let pay_on_every_shard = async || {
+        for shard in &shards {
+            cluster.coin_on(shard, &cluster.alice).await;
+        }
+    };
+    // A shard's first answer needs every store.
+    pay_on_every_shard().await;
+    let [kept, lost] = cluster.local.archive_dirs();
+    fs::rename(&lost, lost.with_extension("lost")).unwrap();
+    let entries = Vec::from_iter(shards[0].voters.iter().map(|&node| names::writer(0, node)));
+    let read = |store: &PathBuf| Vec::from_iter(entries.iter().map(|it| fs::read(store.join(it)).ok()));
+    let wait_for_progress = async |store| {
+        let before = read(store);
+        eventually("a higher floor for every node", async || {
+            // After an election, a shard may wait for the store.
+            _ = tokio::time::timeout(Duration::from_secs(1), cluster.coins(4)).await;
+            read(store).iter().zip(&before).all(|(now, before)| now != before).then_some(())
+        })
+        .await
+    };
+    for _ in 0..3 {
+        wait_for_progress(&kept).await;
+    }
+
+    let copying = lost.with_extension("copying");
+    for name in entries.iter().cloned().chain([names::epoch(0), names::MANIFEST.into()]) {
+        fs::create_dir_all(lost.join(&name).parent().unwrap()).unwrap();
+        fs::copy(kept.join(&name), &copying).unwrap();
+        fs::rename(&copying, lost.join(&name)).unwrap();
+    }
+    wait_for_progress(&lost).await;
+    pay_on_every_shard().await;
+    assert!(cluster.local.nodes_mut().iter_mut().all(|node| node.is_running()));
+}

@@ -111,6 +111,42 @@ impl Mirror {
 }
 
 impl Mirrors {
+    /// [Raises](Mirror::raise_marks) the marks in one store, and fails as [`Error::WentBack`] only if no store has the lost ones.
+    ///
+    /// Each store numbers its files by itself. So a copy of one store in the place of another may seem to have lost marks that
+    /// this process never wrote, although its machine was never reverted.
+    pub async fn raise_marks(&self, store: usize, own: (NodeId, Incarnation), marks: &Marks) -> Result<()> {
+        let store = &self.stores[store];
+        let raise = async || match store.raise_marks(own, marks).await {
+            Err(Error::WentBack) => None,
+            raised => Some(raised),
+        };
+        if let Some(raised) = raise().await {
+            return raised;
+        }
+        let found = &self.find_lost_marks(own.0).await?;
+        store.call(|archive| store.marks.copy_in(archive, own.0, found)).await?;
+        // The copy may still be under way.
+        raise().await.unwrap_or(Err(Error::Untrusted))
+    }
+
+    /// This node's marks, from a store that is believed and has lost none.
+    async fn find_lost_marks(&self, own: NodeId) -> Result<Marks> {
+        let believed = self.stores.iter().filter(|store| !store.is_write_only());
+        let mut reads = FuturesUnordered::from_iter(
+            believed.map(|store| store.read(|archive| store.marks.read_checked(archive, own))),
+        );
+        let mut failure = Error::WentBack;
+        while let Some(read) = reads.next().await {
+            match read {
+                Ok(marks) if is_intact(&marks) => return Ok(marks),
+                Ok(_) => {}
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+
     /// Durably adds `marks` to those of this start, and *then* reads the marks of every start of its node and of the nodes
     /// `of`. So of two callers that name each other, at least one sees the other's marks. It writes nothing if `marks` are
     /// there already, and callers share their writes.

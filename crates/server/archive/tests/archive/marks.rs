@@ -387,3 +387,31 @@ async fn no_round_of_a_reverted_machine_passes_over_its_lost_marks() {
         assert!(is_sixth_mark_accounted_for(&sites).await);
     }
 }
+
+/// One store loses the marks while the other is down. That one comes back, and then both lose them.
+#[tokio::test]
+async fn a_reverted_machine_writes_to_a_store_that_has_lost_its_marks_only_what_another_has_kept() {
+    let sites = Sites::new().await;
+    let (own, old) = ((WRITER, Incarnation(1)), marks(5, 5, 5));
+    let (reverted, also_reverted, later) = (sites.node(1).await, sites.node(2).await, sites.node(4).await);
+    for (process, index) in [(&reverted, 5), (&also_reverted, 5), (&later, 6)] {
+        exchange(process, 1, &marks(index, index, index)).await;
+        tidy(process, 1).await;
+    }
+    LOSSES[0](&sites, 0);
+    let (kept, away) = (&sites.0[1].root, sites.0[1].root.with_extension("away"));
+    fs::rename(kept, &away).unwrap();
+    let waiting = reverted.raise_marks(0, own, &old).await;
+    assert!(waiting.is_err_and(|error| !matches!(error, Error::WentBack)));
+    fs::rename(&away, kept).unwrap();
+    assert!(read_in_a_round(&sites, Some(1)).await.is_err(), "the loss is hidden");
+
+    reverted.raise_marks(0, own, &old).await.unwrap();
+    assert_eq!(read_in_a_round(&sites, Some(1)).await.unwrap(), marks(6, 6, 6));
+
+    (0..2).for_each(|store| LOSSES[0](&sites, store));
+    for store in 0..2 {
+        assert!(matches!(also_reverted.raise_marks(store, own, &old).await, Err(Error::WentBack)));
+    }
+    assert!(is_sixth_mark_accounted_for(&sites).await);
+}
