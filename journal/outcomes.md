@@ -76,6 +76,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [The scenarios' checker passed five broken histories](bug-checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](bug-checkpoint-restarts-snapshot.md)
 - [The comparison of the stores made a node's marks seem lost](bug-comparison-loses-empty-marks.md)
+- [Nodes exited when a lost store was replaced by a copy of the other](bug-copied-store-stops-every-node.md)
 - [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
 - [A cursor that had been cut short was taken for a whole one](bug-cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](bug-damage-costs-every-replica.md)
