@@ -35,6 +35,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 
 - [outcomes.md](outcomes.md): every bug that was found at or after f27bd9e, with one entry each, and whether it is fixed.
 - [cost-of-correctness.md](cost-of-correctness.md): what those fixes cost in CPU and latency.
+- [last-runs.md](last-runs.md): what unused seeds, the reproductions and every scenario showed after those fixes.
 - [fabric-x.md](fabric-x.md): what limits the fastest well-known ledger, and why we have no global order.
 - [claim-protocol.md](claim-protocol.md): taking all of a payment's inputs or none, with no coordinator.
 - [offers.md](offers.md): three hops in place of four, a fallback that needs no timeout, and the shortcuts that would spend a coin twice.

@@ -1,0 +1,56 @@
+# The last runs of the simulator, the reproductions and the scenarios
+
+- **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
+- **Status:** Done in part. Only 14,000 of the 100,000 seeds were run, and most runs are from before the last fixes.
+- **Key figure:** No run gave a wrong answer. They found one delay of the feed and one false alarm of the simulator, which are both fixed.
+- **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
+
+## The simulator
+
+A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9114000 on has been run.
+
+| seeds | commit | violations |
+| --- | --- | --- |
+| 9100000..9109000 | 9f590ff3 | 1: seed 9105899, [a fault of the check](bug-twin-check-of-five.md) |
+| 9109000..9112000 | 95f81eed, with the new check | 0 |
+| 9112000..9113000 | 33d41e11, with the new check | 0 |
+| 9113000..9114000 | 127ca913 | 0 |
+
+## The reproductions
+
+Independent reviewers wrote 76 cases against f27bd9e. At 9f590ff3, 70 passed and five showed a bug that is open. One could not set its scene, since leaders kept leaving a starved node. It passed at 127ca913.
+So did 19 cases of lost ledgers and old disks, which were all that finished of a second pass.
+
+| case | result | open bug |
+| --- | --- | --- |
+| One of three is down, and a second restarts or all lose power (two cases). | `no_majority` | [restart-stall](bug-restart-stall.md) |
+| One disk is empty, and a partner restarts. | Nothing is served. | [empty-disk-and-restart](bug-empty-disk-and-restart.md) |
+| One of three is down, and one clock is 3 h slow. | `expiry_too_far` | [two-clocks-after-outage](bug-two-clocks-after-outage.md) |
+| Every sync takes 800 ms, and a node dies. | Claims last 80 s, against 12.5 s at f27bd9e. | [claims-on-a-slow-archive](bug-claims-on-a-slow-archive.md) |
+
+Thirteen of the 70 had to be adapted.
+
+- Six give `import` its `--set`. One names starts in its vouch, one adds the vouch of a cold restore, and one gives the group rights to the second store too.
+- One damages a small file's spare too, or nothing is set aside. One goes on when the node closes its hostile connection.
+- Two now take a refusal for a right answer: a shop's feed that names no owners, and payments while two voters are on a copy of the archive and the third is down. Both still check that nothing is missing afterwards.
+
+The case of the hung mount passed, but its log showed [a delay of the feed](bug-feed-waits-for-a-hung-archive.md).
+
+## The scenarios
+
+All 38 ran once at 9f590ff3, for their usual time, with `--seed 9100 --rate 2000 --coins 200000`. The hot ones had `--capacity 4000 --hot-rate 5000`, and `thousand` had 60 nodes.
+`validator-crash` and `leader-kill` had a rate of 5,000 and a million coins. That is more than CI's load, but less than the defaults. 36 passed. These are the other two, and every later run.
+
+| scenario | commit | load | result |
+| --- | --- | --- | --- |
+| `sweep-fan-in` | 9f590ff3 | 290 | **Failed.** 50 chained sweeps of 2,048 inputs were undecided after 60 s. No other promise was broken. |
+| `thousand` | 9f590ff3 | 340 to 710 | **Failed.** Its mints expired before the first fault. |
+| `feed` | 127ca913 | 150 to 740 | **Failed.** Ten moves were left after 180 s, 18,133 requests had no final answer, and the closing checks were stopped after nine minutes. A sync took 200 ms. |
+| `feed` | 127ca913 | 430 | **Failed.** Its mints expired before the first fault. |
+| `sweep-fan-in` | 127ca913 | 410 to 740 | **Failed** to make its coins within 60 s, and was stopped. |
+| `thousand` | 127ca913 | 450 to 740 | Stopped while it began. |
+| `feed` | 127ca913 | 140 to 490 | Stopped after 210 s, with no violation until then. |
+| `sweep-fan-in` | 127ca913 | 140 to 490 | **Failed** again with payments undecided after 60 s, and was stopped. |
+
+The runs at 127ca913 shared seven cores with several builds. `sweep-fan-in` and `thousand` have not passed at these sizes, nor has `feed` after 9f590ff3.
+We take the load for the cause, but have not shown that: run all three on a quiet machine.
