@@ -23,3 +23,8 @@ group's true membership by themselves. That cannot happen with three or four vot
 The new attack takes the worst case: the silent voter is the old leader, and is asked about a payment that it lacks. It failed the old check in 30 seeds of 30, and passes 300 with the new one.
 With `keep-twins-support` planted it gives a wrong answer in 1 seed of 20, as `two-twins` does in 2. With `trust-twins` planted the new check fails it in all 20. The other planted bugs
 about twins, and `rejoin-on-majority`, are still caught by their attacks.
+
+## A case that the check still accuses
+
+At 127ca913, seed 9114727 fails with the same message. The fifth voter was paused before it had rejoined, and the stand-in did without it. When it resumed, it took a Raft message from its backlog that the hung
+process had sent before the stand-in began. The check excuses only a voter that had rejoined before the stand-in. We believe that the argument above covers this case too, but no attack shows that yet, so we have not widened the check.

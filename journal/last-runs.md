@@ -2,12 +2,12 @@
 
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
 - **Status:** Done in part. Only 14,000 of the 100,000 seeds were run, and most runs are from before the last fixes.
-- **Key figure:** No run gave a wrong answer. They found one delay of the feed and one false alarm of the simulator, which are both fixed.
+- **Key figure:** No run gave a wrong answer. They found one delay of the feed and one false alarm of the simulator, which are both fixed. One more seed fails that same check.
 - **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
 
 ## The simulator
 
-A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9114000 on has been run.
+A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9115000 on has been run.
 
 | seeds | commit | violations |
 | --- | --- | --- |
@@ -15,6 +15,7 @@ A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9114
 | 9109000..9112000 | 95f81eed, with the new check | 0 |
 | 9112000..9113000 | 33d41e11, with the new check | 0 |
 | 9113000..9114000 | 127ca913 | 0 |
+| about 700 from 9114000 | 127ca913 | 1: seed 9114727, [which the new check still accuses](bug-twin-check-of-five.md#a-case-that-the-check-still-accuses) |
 
 ## The reproductions
 
