@@ -67,7 +67,7 @@ pub struct Process {
     pub disk: SimDisk,
     pub host: MultiRaft<PayingWords, SimDisk>,
     pub is_paused: bool,
-    is_disk_hung: bool,
+    pub is_disk_hung: bool,
     mark_reads: Vec<NodeId>,
     round: Option<RoundRequest>,
 }

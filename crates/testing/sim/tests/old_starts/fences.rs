@@ -1,6 +1,10 @@
 //! A leader that is reverted with its memory can write a position again, so a fence must be more than a position.
 
+use std::collections::BTreeSet;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tollgate_sim::DiskImage;
+use tollgate_topology::ChangeKind;
 
 use crate::cluster::*;
 
@@ -150,4 +154,74 @@ fn an_operator_chooses_between_two_reported_histories() {
     cluster.at("b").take(Input::AcceptLossOf(SHARD));
     cluster.assert_serves("banana");
     assert!(cluster.is_released(SHARD, "apple"));
+}
+
+/// Only `a` has gone back in time. `b` holds `apple`, but is fenced at the end of `a`'s longer log, so it does not vote for `c`.
+#[test]
+fn a_restart_beside_a_reverted_leader_needs_no_accepted_loss() {
+    let (mut cluster, memory_of_a, _) = after_an_unmarked_payment();
+    revert_a(&mut cluster, memory_of_a, &[]);
+    ["avocado", "almond"].iter().for_each(|word| write(&mut cluster, word));
+    cluster.run(3.0);
+    (cluster.links, cluster.is_archive_down) = (None, false);
+    cluster.restart("b");
+    cluster.run(10.0);
+    assert_eq!(cluster.leader(SHARD), None);
+
+    cluster.processes.remove("a");
+    cluster.run(5.0);
+    assert_eq!(
+        cluster.status("b").phase,
+        tollgate_multiraft::Phase::Rejoining { waiting_for: vec![node("a")] }
+    );
+    cluster.at("b").take(Input::Vouch);
+    cluster.assert_serves("banana");
+    assert!(cluster.is_released(SHARD, "apple") && !cluster.is_released(SHARD, "avocado"));
+}
+
+/// Nothing goes back in time, but power cuts take the entries that a leader has sent and not yet synced.
+fn storm_of_restarts(seed: u64) {
+    let voters = if seed.is_multiple_of(2) { 3 } else { 5 };
+    let names = &["a", "b", "c", "d", "e", "f"][..=voters];
+    let (mut random, mut cluster) = (StdRng::seed_from_u64(seed), Cluster::form_with(voters as u32, names));
+    let mut longest = BTreeSet::new();
+    for step in 0..60 {
+        let [one, other] = [(); 2].map(|()| *names.choose(&mut random).unwrap());
+        let leader = cluster.leader(SHARD);
+        match (random.random_range(0..16), leader) {
+            (0..=2, _) => cluster.links = None,
+            (3, Some(leader)) => cluster.link_only(&[(leader, one)]),
+            (4, Some(leader)) => drop(cluster.at(leader).take(Input::HangDisk)),
+            (5, Some(leader)) => cluster.restart(leader),
+            (6, _) => cluster.restart_process(one),
+            (7, _) => [one, other].into_iter().for_each(|name| cluster.restart(name)),
+            (8, _) => names.iter().for_each(|name| cluster.restart(name)),
+            (9, Some(_)) => cluster.send_order(SHARD, ChangeKind::Lead(node(one))),
+            (10, Some(_)) => {
+                cluster.send_order(SHARD, ChangeKind::Move { from: Some(node(one)), to: node(names[voters]) })
+            }
+            (11, _) => cluster.is_archive_down = random.random_bool(0.3),
+            (12, _) => cluster.is_one_store_down = random.random_bool(0.3),
+            _ => {}
+        }
+        for process in cluster.processes.values_mut().filter(|it| it.host.leads(SHARD)) {
+            process.take(Input::Write(SHARD, format!("word {step}")));
+        }
+        cluster.run(*[0.006, 0.02, 0.1, 0.4, 1.5].choose(&mut random).unwrap());
+        cluster.extend_released(&mut longest, seed);
+    }
+    (cluster.links, cluster.is_archive_down, cluster.is_one_store_down) = (None, false, false);
+    let hung = Vec::from_iter(cluster.processes.iter().filter(|it| it.1.is_disk_hung).map(|it| *it.0));
+    hung.into_iter().for_each(|name| cluster.restart(name));
+    println!("seed {seed}");
+    cluster.assert_serves("zucchini");
+    cluster.extend_released(&mut longest, seed);
+}
+
+#[test]
+fn restarts_alone_never_leave_a_shard_to_an_operator() {
+    (0..40).for_each(storm_of_restarts);
+    let reached = tollgate_probe::take_reached();
+    assert!(reached["rejoin: caught up with the fence"] > 40, "the storms fenced too few replicas");
+    assert_eq!(reached.get("hashes: a leader had forgotten its own entries"), None);
 }
