@@ -3,7 +3,8 @@
 - **Outcome:** Fixed.
 - **Test:** `a_reverted_leader_releases_no_rival_with_an_old_disk_that_every_voter_has_answered`, and the others in `old_starts/fences.rs`. The model's are in `held_answers/reported.rs`.
 - **Cost:** Each envelope is 4 bytes longer, and 24 more for each voter that was ahead of a sender that is still fenced (wire version 22). There is no new exchange, and no election after a restart.
-  If two voters report different entries of one term to a replica that has neither, and neither log is released that far, the shard has no leader until an operator chooses. It used to go on with one of them, which might be the wrong one.
+  If a replica restarts while the voters hold two histories of one term, it is behind at least one of them, and neither is released that far, the shard can be without a leader until an operator chooses. That takes a leader that was reverted or ran twice,
+  and raises `no_leader`. The shard used to go on with the longer history, which might be the wrong one.
 
 ## How it showed
 
@@ -35,3 +36,12 @@ The model finds no wrong answer in two terms, for three placements of the two fa
 
 - To refuse a leader until the replica has compared logs with it takes a new exchange. The leader has the hashes already, so it does the comparing.
 - To force a new term after a rejoin costs an election at every reboot, and is not enough, since the reverted leader wins it with a log as long as the fence.
+
+## Review
+
+An independent reviewer found no wrong answer, and no stall without a machine that goes back in time or runs twice. While a term has one leader, any log that ends in that term and has reached the fence has every reported entry.
+
+- The test that was expected to fail keeps its script and its assertion, so it is as strict. Tests in `fences.rs` fail when any one of the three rules is taken out.
+- `restarts_alone_never_leave_a_shard_to_an_operator` mixes power cuts, hung disks, cut links, moves and outages of the archive, with three and five voters. The shard served afterwards in each of 800 seeds, of which CI runs 40. It makes no splits.
+- In one of those seeds, a candidate did not count a pre-vote, and logged the warning. A vote's envelope is filled in when it leaves, and can then name a later entry than the voter knew of when it voted. That costs one vote, and the runbook now says so.
+- The stall needs no old disk. A reverted leader with the longest log and an ordinary restart of a follower are enough, and a plain vouch then ends it (`a_restart_beside_a_reverted_leader_needs_no_accepted_loss`). The runbook had named only the last resort.
