@@ -16,3 +16,8 @@ A stream that found no leader for a moment, as during a handover, looked in the 
 ## The fix
 
 Such a stream goes on asking the shard while it waits, and gives up on the archive once a spool has its place. It still waits for the archive if the spool has been trimmed.
+
+## Review
+
+An independent reviewer read the fix and found no fault. The second look at the shard uses a reader of its own and discards what it finds, and the abandoned read of the archive has moved no place, so no record is skipped or repeated.
+If the shard is away for over 20 s, the call still ends with `unavailable` as the shard returns, and the reader has to call again.

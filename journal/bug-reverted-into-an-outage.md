@@ -20,15 +20,32 @@ that were committed by then, which the later history has too. Anything newer mee
 
 That covers a directory that is gone or full. An object store that refuses connections is tried three times for each request, and may well take longer to fail.
 
+## A failed attempt
+
+Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. So we let each answer wait half a second instead, in which an archive that works would close the shortcut.
+The test that is expected to fail then passed. Beside rounds of 0.7 to 9 s, the longest claim of 33 simulated runs was 3.4 s, where it is 0.3 s today.
+That gives up the quick answers which `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands, as any fix must: until a round of a working archive has passed, the two look alike.
+
+An independent reviewer tried it further, and it is not in the code for two reasons.
+
+- **It does not close the bug.** Beside a hung archive, a busy lane nearly always has an exchange under way at the snapshot, and begins no other until that has ended. If that exchange hung for another 700 ms after the revert,
+  as it may on a broken connection, the rival was still released on bare Raft groups, although the archive worked.
+- **It breaks the promise that a contest has a winner within 10 s, with no revert at all.** The attack `slow-rivals` has slow disks, and some of its seeds draw a slow archive. It failed in 2 seeds of 48 with the wait, and in none without.
+  One of the two is among the eight that `every_attack_is_withstood` runs. Its contests took 3.9 s without the wait. The other 99 attacks passed their eight seeds.
+
+We also ran the independent checker on real nodes, with rivals, 37 s in which every store hung, a paused zone, and then slow stores. The two builds ran side by side, on cores that other programs used to 90%, so the times are only a comparison.
+
+| | without the wait | with it |
+| --- | --- | --- |
+| wrong answers, and refused statuses | none | none |
+| longest claim | 6.6 s | 6.2 s |
+| median time of a payment | 1.8 s | 6.7 s |
+| valid spends that were refused at first | 3,068 | 14,601 |
+| longest time for which one was refused | 12.0 s | 15.3 s |
+
 ## A fix to try
 
-Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. Each answer could instead wait half a second, in which an archive that works would close the shortcut.
-
-We tried that on bare Raft groups and in the simulator, and the test above passes. Beside rounds of 0.7 to 9 s, the longest claim of 33 runs was 3.4 s, where it is 0.3 s today. So the limit of 10 s holds.
-It gives up the quick answers that `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands, as any fix must: until a round of a working archive has passed, the two look alike.
-It is not in the code, since it has not been through the other fault tests or run on real nodes.
-
-An exchange that hangs on a connection which the revert has broken would still need a second one beside it. That has not been tried.
+A second exchange beside the late one would reach a store that works. That has not been tried. It would only shorten the time in which a rival can be released, unless answers also waited for it, at the price above.
 
 ## Review
 

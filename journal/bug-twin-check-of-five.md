@@ -18,13 +18,22 @@ The two are no quorum. Any third voter knows of the stand-in, so it refuses the 
 ## Changed tests
 
 The check already excused a process whose own stand-in had answered in its place, for the same reason. It now also excuses a voter that was silent, if the voters that answered were a majority of the
-group's true membership by themselves. That cannot happen with three or four voters, so those groups are checked as before.
+group's true membership by themselves. With three or four voters that can happen only during a move, so at other times those groups are checked as before.
 
 The new attack takes the worst case: the silent voter is the old leader, and is asked about a payment that it lacks. It failed the old check in 30 seeds of 30, and passes 300 with the new one.
 With `keep-twins-support` planted it gives a wrong answer in 1 seed of 20, as `two-twins` does in 2. With `trust-twins` planted the new check fails it in all 20. The other planted bugs
 about twins, and `rejoin-on-majority`, are still caught by their attacks.
 
+<<<<<<< HEAD
 ## A case that the check still accuses
 
 At 127ca913, seed 9114727 fails with the same message. The fifth voter was paused before it had rejoined, and the stand-in did without it. When it resumed, it took a Raft message from its backlog that the hung
 process had sent before the stand-in began. The check excuses only a voter that had rejoined before the stand-in. We believe that the argument above covers this case too, but no attack shows that yet, so we have not widened the check.
+=======
+## Review
+
+An independent reviewer read the change, and agrees that the old check was wrong: it demanded that a voter know of a start which nobody had told it of. The new excuse is judged by the true membership and not by the code under test,
+and it does not cover a rejoin in which the replica itself makes up the majority. The entry had said that it never applies to three voters. It does when a learner rejoins, or a voter of a joint membership, as the nodes' own rule may.
+
+The new check is looser than it need be in one way. Like the older excuse, this one does not lapse once the silent voter has heard of the later start. A fault there is still caught in groups of three, and by the checks of answers.
+>>>>>>> c08e9920 (Record the review of three changed tests, the check of twins and the feed's wait for a hung archive)
