@@ -17,3 +17,7 @@ a round in one store counts only once every voter has acknowledged an entry that
 ## The fix
 
 The limit does not apply to that one entry.
+
+## Review
+
+An independent reviewer read the change. The exception ends with the first entry after each break, and a leader that the marks have stopped proposes nothing, so it cannot repeat by itself.

@@ -1,10 +1,11 @@
 # A replay undid acked payments that every disk still had
 
 - **Outcome:** Partly fixed.
-- **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost` and `a_tail_is_not_judged_until_every_store_answers`.
-  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release` and `the_tail_of_a_deposed_leader_is_contested_although_its_successors_marks_are_lost` are expected to fail.
-- **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. Without marks, a deposed leader's tail is now undone only if its stream contradicts it.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, or if the lead changes or a loss is accepted again early in the replay. It keeps them, even if they were never committed and rivals have spent their coins, if every store has lost the later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s.
+- **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost`, `a_tail_is_not_judged_until_every_store_answers`, `what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost`,
+  `the_newest_disks_give_up_only_what_no_majority_has_stored` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
+  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
+- **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that only it still has, unless its disk or a mark shows the commit.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one disk still has them. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -22,10 +23,32 @@ So did any accepted loss while one store was down or late. The era's first entry
 
 Missing marks no longer count against the tail, and the first release of an era waits for every store. With that, four runs on real nodes lost none of the 24. That run is not in CI, since an election at the wrong moment would fail it.
 
-The first change is a choice between two risks, since without marks the newest disks look just like older ones. Undoing loses acked payments, whose coins can then be spent again, whenever a busy cluster needs this procedure.
-Keeping is wrong only if a leader was deposed with an uncommitted payment, its successor's disks were lost or set back within about 10 s, and every store has lost their marks too. Any later segment or idle watermark of the shard undoes the tail as before.
+That fix opened a double spend. If a leader was deposed with an uncommitted payment, and its successor's disks and marks were all lost, the payment was kept beside a rival with another home.
 
-## Fixes left to try
+So the replay also undoes **lone** entries, whatever the marks show. An acked entry was committed, so it is on a majority of the disks. The first leader of an era knows in two ways that an entry is not.
 
-The first leader could log its verdict, so that a change of leader no longer matters. It could also keep every entry that a majority of the voters held when they rejoined, since those were committed. Neither has been tried.
-Comparing the tail's inputs with the other streams [is not enough](bug-given-up-payment-leaves-no-trace.md#an-attempt-that-failed).
+- Its own process made the entry, and never saw it committed. A successor that committed it would have had a later term, and this log could not have won against that.
+- Marks were missing when it rejoined, and neither another voter's log nor any mark reached that entry.
+
+If every voter answers from its newest disk, no lone entry was acked. And with three voters, an entry that two of them stored in its own term is committed, so no later leader lacked it. This changes no format, and no log is cut.
+
+## What is left
+
+Some of it no rule can mend. Say that only A has an entry, C is gone, and so are the marks. Either A and C committed it and it was acked, or B and C replaced it and B's disk is old. If A has restarted, what survives can be the same in both cases.
+The replay undoes the entry, since the operator has accepted the loss of C's disk.
+
+These were considered, and not built.
+
+- **Keep every committed entry, even if marks show a later leader.** A false vouch lets a later leader replace an entry that was committed and never released. That is undone today, and would become a double spend.
+- **Log the first leader's verdict,** so that a change of leader no longer matters. A successor that lacks that entry would undo the payments, and a second accepted loss could then bring the verdict back beside their rivals.
+- **Cut lone entries from the log before the election.** The other voters are fenced at the end of that log, and would have to rejoin again.
+
+Comparing the tail's inputs with the other streams was tried, and [is not enough](bug-given-up-payment-leaves-no-trace.md#an-attempt-that-failed).
+
+## Review
+
+An independent reviewer added the rule for lone entries, and judged that missing marks should go on contesting nothing else. The rule itself has had no second reader.
+It turned the test of a deposed leader whose successor's marks are lost into one that must pass. That test now asks whether the entry is lone, and not whether the whole tail is contested, and it also restarts the leader.
+
+Waiting for every store takes nothing from an operator who has lost one for good, since the replay already needed it, and a replacement counts for a round as soon as it is confirmed. That was checked by reading.
+The runbook did not say that an accepted loss needs every store, and now does.

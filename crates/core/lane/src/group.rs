@@ -44,6 +44,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.note_missed_era())
     }
 
+    fn note_lone_entry(&mut self) {
+        either!(self, machine => machine.note_lone_entry())
+    }
+
     fn doubts_split(&self) -> bool {
         either!(self, machine => machine.doubts_split())
     }

@@ -204,12 +204,14 @@ enum Fence {
 
 impl Replayer {
     /// Call it only when every write that it has given is applied. That bounds what a replay keeps in memory.
-    /// `is_contested` is [of the old tail](tollgate_multiraft::Release::is_old_tail_contested).
+    /// `is_contested` is [of the old tail](tollgate_multiraft::Release::is_old_tail_contested). Payments later than
+    /// `lone_after` come from [lone entries](tollgate_multiraft::StateMachine::note_lone_entry).
     pub fn poll<H: History>(
         &mut self,
         now: Now,
         state: &ShardState<H>,
         is_contested: Option<bool>,
+        lone_after: Option<Timestamp>,
     ) -> Option<ReplayTask> {
         let unread = state.unread_streams();
         let is_due = |stream: &&StreamRead| match self.fences.get(&stream.cursor.shard()) {
@@ -238,12 +240,14 @@ impl Replayer {
         {
             ReplayRead::SpoolEnd(end_of_spool(state), Keep::Before(state.spool().front().place().position))
         } else if self.has_read_own_stream {
+            let is_contested = is_contested.map(|it| it || progress.is_begun_again);
             self.has_checked_spool |=
-                state.spool().stats().records == 0 || !(is_contested? || progress.is_begun_again);
+                state.spool().stats().records == 0 || !(is_contested? || lone_after.is_some());
             if self.has_checked_spool {
                 return None;
             }
-            ReplayRead::SpoolEnd(end_of_spool(state), Keep::Until(state.released_watermark()))
+            let shared = lone_after.filter(|_| is_contested == Some(false)).unwrap_or(Timestamp::ZERO);
+            ReplayRead::SpoolEnd(end_of_spool(state), Keep::Until(shared.max(state.released_watermark())))
         } else {
             let from = state.spool().front();
             // That reaches the end of any segment, or else of the spool.

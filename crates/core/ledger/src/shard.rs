@@ -50,6 +50,10 @@ pub struct Shard<H> {
     uploader: Uploader,
     sealer: Sealer,
     replayer: Replayer,
+    /// The watermark before the first [lone entry](StateMachine::note_lone_entry), until the era begins.
+    next_lone_after: Option<Timestamp>,
+    /// The same, for the era that has begun last.
+    lone_after: Option<Timestamp>,
     /// The oldest claim for each value of the first byte of its holder's ID. Grouping them keeps the claims of one home
     /// that is down from hiding all the others.
     old_claims: BTreeMap<u8, OldClaim>,
@@ -80,6 +84,8 @@ impl<H: History> Shard<H> {
             uploader: Uploader::default(),
             sealer: Sealer::default(),
             replayer: Replayer::default(),
+            next_lone_after: None,
+            lone_after: None,
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -293,7 +299,7 @@ impl<H: History> Shard<H> {
             .end_of_pass(&self.state)
             .into_iter()
             .for_each(|end| proposer.write(now, &self.state, end));
-        self.replayer.poll(now, &self.state, self.held.is_old_tail_contested())
+        self.replayer.poll(now, &self.state, self.held.is_old_tail_contested(), self.lone_after)
     }
 
     pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
@@ -454,12 +460,17 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn begin_era(&mut self) {
         self.state.begin_replay();
+        self.lone_after = self.next_lone_after.take();
         self.held.forget_milestones();
         self.uploader.diverged_at = None;
     }
 
     fn note_missed_era(&mut self) {
         self.state.give_up_spool();
+    }
+
+    fn note_lone_entry(&mut self) {
+        self.next_lone_after.get_or_insert(self.state.watermark());
     }
 
     fn doubts_split(&self) -> bool {
@@ -475,6 +486,8 @@ impl<H: History> StateMachine for Shard<H> {
     }
 
     fn split(&mut self, at: u32) -> Self {
+        // What lies before a split cannot be undone.
+        self.next_lone_after = None;
         let new_shard = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
         if new_shard.state.claim_count() > 0 {
             reached("split: claims went with the new shard");

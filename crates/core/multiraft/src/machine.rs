@@ -40,6 +40,10 @@ pub trait StateMachine: Sized {
     /// have gone on without entries that this log had released.
     fn note_missed_era(&mut self) {}
 
+    /// The entry that is applied next is committed only by a later era, and no other voter is known to have stored it. The lost
+    /// history may have replaced it without leaving a mark, so the machine must undo it unless it can confirm it.
+    fn note_lone_entry(&mut self) {}
+
     /// Whether its last split is from before an era, and may not be part of the history that goes on. The new shard waits meanwhile.
     fn doubts_split(&self) -> bool {
         false

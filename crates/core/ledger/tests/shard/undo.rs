@@ -111,6 +111,30 @@ fn a_contested_tail_beyond_the_archive_is_undone_and_what_was_released_before_it
 }
 
 #[test]
+fn an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only() {
+    let mut leader = TestLeader::new();
+    let input = leader.mint(1);
+    leader.holds = true;
+    let stale = pay(input, 0);
+    let tail = [stale.clone(), pay(stale.spend(0), 0)];
+    for payment in &tail {
+        leader.shard.note_lone_entry();
+        accept(&mut leader, payment);
+    }
+    begin_era(&mut leader, false);
+    replay(&mut leader, None, &[input]);
+    tail.iter().for_each(|it| assert_eq!(status(&mut leader, it), ShardReply::NotFound));
+    assert_eq!(status(&mut leader, &mint(1)), ShardReply::Accepted);
+    assert_eq!(coin(&mut leader, input), ShardReply::Spent);
+
+    elect(&mut leader);
+    leader.mint(2);
+    begin_era(&mut leader, false);
+    replay(&mut leader, None, &[]);
+    assert_eq!(status(&mut leader, &mint(2)), ShardReply::Accepted);
+}
+
+#[test]
 fn an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release() {
     let mut leader = TestLeader::new();
     leader.mint(1);

@@ -94,8 +94,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 return;
             }
             let change = GroupEntry::of(entry);
-            let is_ours = self.is_serving();
+            let (is_ours, is_lone) = (self.is_serving(), self.is_lone(entry));
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
+            if is_lone {
+                state.machine.note_lone_entry();
+            }
             state.advance_to(entry);
             io.recent_log_bytes += entry.data.len() as f64;
             state.machine.note_sync(self.sync_times.apply(entry.index));

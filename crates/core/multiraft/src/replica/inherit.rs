@@ -108,6 +108,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let own_from = self.inheritance.own_from.map_or(index, |first| first.min(index));
         self.inheritance.own_from = is_own.then_some(own_from);
+        let before = Position { term: self.raft.term(), index: index - 1 };
+        self.lone_after = is_own.then(|| self.lone_after.unwrap_or(before));
     }
 
     pub fn hear_of_overwritten(&mut self, entry: Position) {

@@ -5,17 +5,20 @@
 //! are applied all the same, and released with the first entry of the [era]. So:
 //!
 //! - The machine is told whether the marks show any history that could have replaced them. It must then undo what it cannot confirm.
+//! - Marks can be lost, so it is also told of each **lone** entry, which it must undo whatever they show. That is one which this
+//!   process made and never saw committed. If marks were missing when the replica rejoined, it is also one that no other voter had
+//!   reached then. An acked entry is on a majority of the disks, so none is lone if every voter has answered from its newest.
 //! - A follower hears that they are released only once it is sent the era's first entry too.
 //! - A split cannot be undone, so a replica drops one that it does not know to be committed. If it has applied one, the new shard waits
 //!   until the machine has confirmed it, and then begins an era of its own.
 
 use tollgate_probe::reached;
-use tollgate_topology::{Mark, Position, era, last_term_of_era};
+use tollgate_topology::{Mark, Membership, Position, era, last_term_of_era};
 
 use super::Replica;
 use super::apply::GroupEntry;
 use crate::StateMachine;
-use crate::disk::Disk;
+use crate::disk::{Disk, Entry};
 use crate::io::HostContext;
 
 /// What the rounds of a leader have shown of the entries before its era, until it has released one of its own.
@@ -29,7 +32,7 @@ pub(super) enum OldTail {
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Marks that are [missing](super::missing_marks) contest nothing. The disks are then usually the newest, and their tails
-    /// hold acked payments. A history that has replaced them still shows in the shard's stream, from its first upload or so.
+    /// hold acked payments. What a deposed leader never committed is [lone](Self::is_lone).
     pub(super) fn judge_old_tail(&self, marks: &[Mark], is_from_every_store: bool) -> OldTail {
         let (term, released) = (self.raft.term(), self.released());
         if released.term == term {
@@ -49,6 +52,26 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             (true, true) => OldTail::Uncontested,
             (true, false) => OldTail::Unknown,
         }
+    }
+
+    /// For a replica that is rejoining: the furthest that another voter, or the `highest` mark, shows a log to have reached.
+    /// `None` unless marks are missing, since they tell more.
+    pub(super) fn end_of_shared_log(
+        &self,
+        io: &HostContext<D>,
+        members: &Membership,
+        highest: Position,
+    ) -> Option<Position> {
+        let round = self.recovery.round().filter(|_| !self.members_without_marks(io).is_empty())?;
+        let ends = members.voters().filter_map(|id| round.answer(id)).map(|it| it.last);
+        Some(ends.fold(highest.max(members.made_by), Position::max))
+    }
+
+    /// For the entry that is applied next. Only the leader that commits it can say yes, since a follower has taken entries
+    /// from another since.
+    pub(super) fn is_lone(&self, entry: &Entry) -> bool {
+        self.lone_after.is_some_and(|shared| Position { term: entry.term, index: entry.index } > shared)
+            && era(entry.term) < era(self.raft.commit_position().term)
     }
 
     /// A leader proposes nothing after a split until that is committed, so no write is dropped with it. If the split was

@@ -43,6 +43,11 @@ fn is_contested(cluster: &Cluster) -> bool {
     cluster.processes[leader].host.machine(SHARD).unwrap().is_old_tail_contested
 }
 
+fn lone_words(cluster: &Cluster) -> &[String] {
+    let leader = cluster.leader(SHARD).unwrap();
+    &cluster.processes[leader].host.machine(SHARD).unwrap().lone
+}
+
 #[test]
 fn the_tail_of_a_deposed_leader_is_contested() {
     let (mut cluster, disk) = cut_off_the_leader();
@@ -77,22 +82,77 @@ fn the_newest_disks_keep_their_tail_if_only_the_marks_are_lost() {
     cluster.assert_serves("cherry");
     assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
     assert!(!is_contested(&cluster), "the last acked payments would be undone");
+    assert!(lone_words(&cluster).is_empty());
 }
 
-#[test]
-fn the_tail_of_a_deposed_leader_is_contested_although_its_successors_marks_are_lost() {
-    let (mut cluster, disk) = cut_off_the_leader();
-    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+/// `b` and `c` go on without `a`, and all that is left of that is `b`'s earlier disk.
+fn go_on_and_lose_it_with_the_marks(cluster: &mut Cluster, disk: DiskImage) {
     cluster.run(5.0);
     cluster.commit(SHARD, "berry");
-    ["b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    ["b", "c"].into_iter().for_each(|name| lose_marks(cluster, name));
     cluster.processes.remove("c");
     cluster.start("b", disk);
     cluster.links = None;
     ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLossOf(SHARD)));
     cluster.assert_serves("cherry");
+    assert!(cluster.holds("b", SHARD, "stale"), "the script needs the deposed leader to win");
+}
+
+#[test]
+fn what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost() {
+    for restarts in [false, true] {
+        let (mut cluster, disk) = cut_off_the_leader();
+        cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+        cluster.run(0.1);
+        if restarts {
+            cluster.restart("a");
+        }
+        go_on_and_lose_it_with_the_marks(&mut cluster, disk);
+        assert_eq!(lone_words(&cluster), ["stale"], "the stale entry is kept");
+    }
+}
+
+/// `c` lacks the last acked entry, and only `a` has the one after that.
+#[test]
+fn the_newest_disks_give_up_only_what_no_majority_has_stored() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "berry");
+    cluster.link_only(&[]);
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(0.1);
+    for name in ["a", "b", "c"] {
+        lose_marks(&mut cluster, name);
+        cluster.restart(name);
+    }
+    cluster.links = None;
+    cluster.run(3.0);
+    ["a", "b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+    assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+    assert!(!is_contested(&cluster), "the last acked payments would be undone");
+    assert_eq!(lone_words(&cluster), ["stale"]);
+}
+
+/// `b` helps to commit the entry, and then forgets it under a false vouch.
+#[test]
+fn an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    let disk = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.without_archive = vec!["a"];
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run_until("the entry", |it| it.holds("a", SHARD, "stale"));
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", disk.clone());
+    cluster.at("b").take(Input::Vouch);
+    cluster.run(10.0);
+    cluster.without_archive.clear();
+    go_on_and_lose_it_with_the_marks(&mut cluster, disk);
     known_bug("replay-undoes-acked-payments", "the stale entry is kept", || {
-        assert!(is_contested(&cluster), "the stale entry is kept")
+        assert!(is_contested(&cluster) || lone_words(&cluster) == ["stale"], "the stale entry is kept")
     });
 }
 
@@ -112,6 +172,7 @@ fn a_tail_is_not_judged_until_every_store_answers() {
     cluster.is_one_store_down = false;
     cluster.assert_serves("cherry");
     assert!(!is_contested(&cluster), "the last acked payments would be undone");
+    assert!(lone_words(&cluster).is_empty());
 }
 
 #[test]

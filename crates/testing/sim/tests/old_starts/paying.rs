@@ -38,6 +38,9 @@ pub struct PayingWords {
     words: Words,
     pub ledger: ShardState<SimDisk>,
     pub is_old_tail_contested: bool,
+    /// The words of lone entries, which a shard would undo.
+    pub lone: Vec<String>,
+    is_next_lone: bool,
 }
 
 impl PayingWords {
@@ -46,6 +49,8 @@ impl PayingWords {
             words: Words::default(),
             ledger: ShardState::new(range, TagKey([7; 16]), disk),
             is_old_tail_contested: true,
+            lone: Vec::new(),
+            is_next_lone: false,
         }
     }
 }
@@ -67,6 +72,9 @@ impl DerefMut for PayingWords {
 impl StateMachine for PayingWords {
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
         self.words.apply(now, entry, ours);
+        if std::mem::take(&mut self.is_next_lone) {
+            self.lone.push(str::from_utf8(entry).unwrap().into());
+        }
         let payments = payments_of(str::from_utf8(entry).unwrap());
         for payment in (!payments.is_empty()).then(funding).into_iter().chain(payments) {
             let ticket = Ticket { time_us: 1, validator: 1 };
@@ -78,6 +86,14 @@ impl StateMachine for PayingWords {
                 token: Default::default(),
             });
         }
+    }
+
+    fn note_lone_entry(&mut self) {
+        self.is_next_lone = true;
+    }
+
+    fn begin_era(&mut self) {
+        self.is_next_lone = false;
     }
 
     fn is_made_again(&self) -> bool {
@@ -93,7 +109,13 @@ impl StateMachine for PayingWords {
     }
 
     fn split(&mut self, at: u32) -> Self {
-        Self { words: self.words.split(at), ledger: self.ledger.split(at), is_old_tail_contested: true }
+        Self {
+            words: self.words.split(at),
+            ledger: self.ledger.split(at),
+            is_old_tail_contested: true,
+            lone: Vec::new(),
+            is_next_lone: false,
+        }
     }
 
     fn begin_capture(&mut self) {
