@@ -1,9 +1,9 @@
 # What the fixes since f27bd9e cost
 
 - **Decision:** We keep every fix, whatever it costs in speed, and record the cost here and in [each bug's entry](outcomes.md).
-- **Status:** Measured at 2639f35, and with held answers at 47d97ed4. The time to recover from a lost node has not been measured, and neither has the speed while one is down.
-- **Key figure:** A payment takes 10 to 18% more CPU. At 200,000 a second on one machine, p99 has risen from 71 to 172 ms.
-- **What lost:** Speed, to [a second copy of each write](bug-unseen-end-of-log.md), [keyed checksums](bug-poisoned-torn-write.md), [a second store](bug-one-store.md), [marks](bug-old-majority.md) and [held answers](held-answers.md#the-price), which also cost availability. We did not measure them apart.
+- **Status:** Measured at 2639f35, with held answers at 47d97ed4, and [with marks first](#with-marks-first) at 72a76822. Only small fixes have followed that.
+- **Key figure:** At 50,000 a second on one machine, p99 has risen from 34 to 201 ms, and a payment takes 64% more CPU. That machine no longer keeps up with 200,000 a second.
+- **What lost:** Speed, to [a second copy of each write](bug-unseen-end-of-log.md), [keyed checksums](bug-poisoned-torn-write.md), [a second store](bug-one-store.md), [marks](bug-old-majority.md), [held answers](held-answers.md#the-price) and [marks first](bug-shortcut-forgotten.md). The last three also cost availability. We did not measure them apart.
 
 Six nodes and the load shared one 32-core EPYC that ran nothing else. These are three alternating runs of
 `tollgate bench --nodes 6 --coins 10000000 --rate RATE --seconds 20`. Every run accepted its full rate, to within 0.1%, with no wrong answer.
@@ -39,6 +39,29 @@ These are three more alternating runs of the same commands, with every node up. 
 | bytes of disk a payment | 2,125, 2,126, 2,139 | 3,368, 3,436, 3,417 |
 
 The host was busiest during the first pair. The bytes of disk are 60 to 75% higher than at 2639f35, and we have not traced how much of that is newly written and how much newly counted.
+
+## With marks first
+
+Now [every answer waits for a round in the archive](bug-answers-wait-for-the-archive.md). These are three more alternating runs, with both stores on the machine's own disk. No run had a wrong answer or left a payment unanswered.
+
+| | f27bd9e | 72a76822 |
+| --- | --- | --- |
+| 50,000 a second: p50 in ms | 19, 19, 18 | 61, 61, 64 |
+| p99 in ms | 39, 34, 34 | 188, 250, 201 |
+| CPU a payment in µs | 152, 149, 142 | 247, 236, 245 |
+| bytes of disk a payment | 2,466, 2,606, 2,477 | 4,371, 4,327, 4,315 |
+| 200,000 a second: accepted a second | 200,046, 200,014, 199,976 | 146,965, 188,425, 180,976 |
+| p50 in ms | 38, 56, 39 | 3,310, 426, 1,319 |
+| p99 in ms | 137, 510, 116 | 14,746, 2,277, 4,063 |
+| CPU a payment in µs | 92, 92, 90 | 122, 107, 107 |
+| bytes of disk a payment | 2,116, 2,105, 2,121 | 3,353, 3,222, 3,236 |
+| 50,000 a second, and a node is killed: the slowest payment in ms | 766, 848, 811 | 1,004, 872, 918 |
+| p99 in ms | 67, 95, 100 | 266, 340, 205 |
+
+At 200,000 a second the cluster is now overloaded, so those latencies measure a growing queue. The host was busiest during the first run of 72a76822.
+
+The last two rows use 3 million coins, and one of the six nodes gets `SIGKILL` about 8 s after the load begins. The slowest payment is our measure of the time to recover. Both versions kept their rate.
+With a node missing, the benchmark of either version ends with an error and no passed audit, so those runs check only the answers.
 
 ## Under overload
 
