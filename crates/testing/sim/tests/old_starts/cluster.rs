@@ -69,7 +69,7 @@ pub struct Process {
     pub is_paused: bool,
     pub is_disk_hung: bool,
     mark_reads: Vec<NodeId>,
-    round: Option<RoundRequest>,
+    pub round: Option<RoundRequest>,
 }
 
 impl Process {

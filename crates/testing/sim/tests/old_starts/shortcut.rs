@@ -266,6 +266,20 @@ fn machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once() {
     });
 }
 
+/// The archive works. But the revert has broken the connection of the exchange that was under way, which fails after 700 ms.
+#[test]
+fn machines_that_are_reverted_to_a_hung_exchange_release_no_rival() {
+    known_bug("reverted-into-an-outage", RIVALS, || {
+        let mut cluster = reverted_into(|it| it.with_hung_archive = ALL.into());
+        cluster.with_hung_archive = vec!["a"];
+        assert!(cluster.at("a").round.is_some(), "the script needs an exchange from before the snapshot");
+        propose_rival(&mut cluster, 0.7);
+        cluster.at("a").take(Input::RoundOver(None));
+        cluster.with_hung_archive.clear();
+        assert_no_rival(cluster);
+    });
+}
+
 /// Every round passes, after 700 ms.
 #[test]
 fn machines_that_are_all_reverted_release_no_rival_beside_a_slow_archive() {
