@@ -40,12 +40,10 @@ The rounds, the stores' contents and the checks are the same. `marks_never_fall_
 
 ## Review
 
-<<<<<<< HEAD
 An independent reviewer read the fix and the three changed tests, and found those as strict. In the two with a clone, each side still makes its rounds in one store alone. The way out for a lost store ran on real nodes.
 The quicker form of it, a copy of all of `epochs`, [made running nodes exit](bug-copied-store-stops-every-node.md), which is fixed.
 
 A cluster's first start rests on the marks too. So a shard whose store fails between that start and its first release, some tenths of a second after its nodes are ready, waits until the store is back.
-=======
-An independent reviewer read the three changed tests, and finds each as strict as before. Both scripts with twins still fail unless each side commits its word and the side with one store releases nothing, and their closing checks are unchanged.
+
+A second reviewer read the three changed tests, and finds each as strict as before. Both scripts with twins still fail unless each side commits its word and the side with one store releases nothing, and their closing checks are unchanged.
 The expected failure can come only from the last step. The test of the marks compares the same marks as before, and one more field.
->>>>>>> c08e9920 (Record the review of three changed tests, the check of twins and the feed's wait for a hung archive)

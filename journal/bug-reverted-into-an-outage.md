@@ -1,7 +1,8 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
 - **Outcome:** Partly fixed.
-- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once`, which is expected to fail. `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
+- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once` and `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`, which are expected to fail.
+  `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
   and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass.
 - **Cost:** In an outage whose exchanges fail quickly, each answer waits for one or two of them, and a busy lane tries the archive as often as it does when the archive works.
 - **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, they answer without it until their next exchange has ended, or for 300 ms if they begin none.
@@ -23,13 +24,13 @@ That covers a directory that is gone or full. An object store that refuses conne
 ## A failed attempt
 
 Beside an archive that hangs, the same rule would make each answer wait for the lane's one exchange, which may take 10 s. So we let each answer wait half a second instead, in which an archive that works would close the shortcut.
-The test that is expected to fail then passed. Beside rounds of 0.7 to 9 s, the longest claim of 33 simulated runs was 3.4 s, where it is 0.3 s today.
+The first of the tests that are expected to fail then passed. Beside rounds of 0.7 to 9 s, the longest claim of 33 simulated runs was 3.4 s, where it is 0.3 s today.
 That gives up the quick answers which `only_the_first_answer_of_an_outage_waits_and_the_first_after_it_has_a_mark` demands, as any fix must: until a round of a working archive has passed, the two look alike.
 
 An independent reviewer tried it further, and it is not in the code for two reasons.
 
 - **It does not close the bug.** Beside a hung archive, a busy lane nearly always has an exchange under way at the snapshot, and begins no other until that has ended. If that exchange hung for another 700 ms after the revert,
-  as it may on a broken connection, the rival was still released on bare Raft groups, although the archive worked.
+  as it may on a broken connection, the rival was still released on bare Raft groups, although the archive worked. That is the second test.
 - **It breaks the promise that a contest has a winner within 10 s, with no revert at all.** The attack `slow-rivals` has slow disks, and some of its seeds draw a slow archive. It failed in 2 seeds of 48 with the wait, and in none without.
   One of the two is among the eight that `every_attack_is_withstood` runs. Its contests took 3.9 s without the wait. The other 99 attacks passed their eight seeds.
 

@@ -24,7 +24,6 @@ The new attack takes the worst case: the silent voter is the old leader, and is 
 With `keep-twins-support` planted it gives a wrong answer in 1 seed of 20, as `two-twins` does in 2. With `trust-twins` planted the new check fails it in all 20. The other planted bugs
 about twins, and `rejoin-on-majority`, are still caught by their attacks.
 
-<<<<<<< HEAD
 ## A case that the check still accuses
 
 At 127ca913, seed 9114727 fails with the same message. The fifth voter was paused before it had rejoined, and the stand-in did without it. When it resumed, it took a Raft message from its backlog that the hung
@@ -36,4 +35,3 @@ An independent reviewer read the change, and agrees that the old check was wrong
 and it does not cover a rejoin in which the replica itself makes up the majority. The entry had said that it never applies to three voters. It does when a learner rejoins, or a voter of a joint membership, as the nodes' own rule may.
 
 The new check is looser than it need be in one way. Like the older excuse, this one does not lapse once the silent voter has heard of the later start. A fault there is still caught in groups of three, and by the checks of answers.
->>>>>>> c08e9920 (Record the review of three changed tests, the check of twins and the feed's wait for a hung archive)
