@@ -28,7 +28,7 @@ about twins, and `rejoin-on-majority`, are still caught by their attacks.
 
 At 127ca913, seed 9114727 fails with the same message. The fifth voter was paused before it had rejoined, and the stand-in did without it. When it resumed, it took a Raft message from its backlog that the hung
 process had sent before the stand-in began. The check excuses only a voter that had rejoined before the stand-in. We believe that the argument above covers this case too, but no attack shows that yet, so we have not widened the check.
-=======
+
 ## Review
 
 An independent reviewer read the change, and agrees that the old check was wrong: it demanded that a voter know of a start which nobody had told it of. The new excuse is judged by the true membership and not by the code under test,
