@@ -24,3 +24,7 @@ Put each replica back on its last checkpoint before the split, which the new sha
 For the second case alone, a leader could hold back writes until all are released, and only then propose the split. The split would then count as the note of their release. Every split would pause its shard for that long.
 
 It is not safe simply to keep the payments before an applied split. The split shows that they were committed, but not that they were released. A majority may have forgotten them unnoticed, and let rivals spend their coins.
+
+## Review
+
+An independent reviewer read the second test. It has no clock or chance in it, and gives the replay as many steps as the tests in which it ends. Outside its marker, it checks that a replay which has stopped leaves the split in doubt.

@@ -33,3 +33,8 @@ So we took it out again.
 - Take the era from the shard's route in the directory, as well as from the marks. That fails if the directory goes back too, or if the vouch comes before the node has heard from it.
 
 Undoing the whole spool whenever marks are missing is no fix. It would lose acked payments in every restore without marks, also in the usual one that no other has preceded. And marks that have gone back are not seen to be missing.
+
+## Review
+
+An independent reviewer read the test of the late rival. The three older tests that share its script take the same steps as before. It checks outside its marker that the rival is accepted.
+So a fix that keeps the first payment and rejects the rival also turns it red, and would have to change that check.

@@ -21,3 +21,8 @@ An update from the directory has only the leaders that the lane lacks.
 ## Changed tests
 
 The first test has lost its marker, and also checks the comparison as a query and its answer make it.
+
+## Review
+
+An independent reviewer read the rules for a node that joins, lags, catches up in several updates or is reset. Within one history they found no token doubted short of 4,096 missed leaders.
+The 64 KiB come on top of about 1 MiB of facts, in a message that may have 8 MiB. The changed test keeps its assertion and adds one, so it is as strict.

@@ -28,3 +28,6 @@ It also let a home say `accepted` from its cache, for a claim that a late Settle
 
 A second version sent even the home's own Claims the longer way. With it, seed 9 of `claims_end_among_starved_nodes_with_a_sound_archive` had a claim of 10.43 s. The home now answers those from its record, which saves a read, and the unchanged test passes.
 We did not trace that seed, and any change alters what a seed does. So it may only show that this case is [close to its limit](bug-claims-on-slow-machines.md).
+
+A second independent reviewer read the released fix for a resend after a split, after its expiry, past the horizon and with the home down. In each, the spender's own write gets the home's `Accepted` or the reply that it would get with an empty cache.
+They found that the cache could [name the wrong spender](bug-late-settle-names-the-wrong-spender.md), which is older than this fix and is fixed too.

@@ -16,3 +16,7 @@ We found this by reading, and have not reproduced the failure.
 ## Changed test
 
 It now waits until the kernel reports that the server has stopped. No limit or assertion changed.
+
+## Review
+
+An independent reviewer read the change and found the test as strict. The kernel reports a stop only once every thread has stopped, and that wait does not reap the server. The look-ups' time limit begins after it.

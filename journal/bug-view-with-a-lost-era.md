@@ -22,4 +22,11 @@ A peer that the directory's voters confirm now disputes the tokens of any other 
 ## What is left
 
 A node that meets a view of a later era cannot tell whether its own history was given up, or that era was. It could take such a view only from the directory, and treat a peer's as a dispute. But nodes would then refuse new tokens after every accepted loss,
-whenever the voters are down and one peer has yet to hear of it. We did not build that. The directory could also raise an alarm when it ignores a report.
+whenever the voters are down and one peer has yet to hear of it.
+
+An independent reviewer tried that, by taking the comparison of eras out of `ViewLabel::is_later_than`, and ran the directory's tests of lost views. The lost view no longer spreads.
+But `a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders` fails. It would cost every cluster that has accepted a loss, to protect one whose whole archive has also gone back.
+By reading, a node that joined in the given-up history is never passed, so it would cast that doubt in every outage of the directory. We did not keep the change, and did not run it on real nodes.
+
+Two things are left to try. A node could refuse a peer's view of a later era while that peer still dismisses the node's. That would stop the spread, although the holder would take its lost tokens while no confirmed peer answers it.
+The directory could also raise an alarm when it ignores a report.

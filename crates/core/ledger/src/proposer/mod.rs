@@ -551,7 +551,10 @@ impl Proposer {
     ) -> ShardReply {
         if let Write::Settle { coin } = write {
             self.settling.remove(coin);
-            state.holder(coin).into_iter().for_each(|spender| self.spenders.remember(*coin, spender));
+            // Until a replay has ended, the claim may be an old one that was released before another payment spent the coin.
+            if let Some(spender) = state.holder(coin).filter(|_| !state.is_replaying()) {
+                self.spenders.remember(*coin, spender);
+            }
         }
         let releases = matches!(write, Write::Release { coin, ticket } if state.has_ticket(coin, *ticket));
         let reply = state.apply_prepared(write, tags);

@@ -125,6 +125,25 @@ fn a_replay_ends_alike_wherever_it_is_interrupted_and_whatever_claims_the_backup
     (1..6).for_each(|steps| assert_eq!(outcome(steps), audit));
 }
 
+/// The backup has a claim that was later released. Another payment then spent the coin, and its validator was paused.
+#[test]
+fn a_late_settle_during_a_replay_does_not_name_the_backups_holder_as_the_spender() {
+    let mut leader = TestLeader::new();
+    let input = leader.mint(1);
+    assert!(is_claimed(leader.call(claim(&scattered(input, 1), 2))));
+    leader.shard.begin_era();
+    let has_resumed = (0..20).any(|_| {
+        step(&mut leader, None, &[input]);
+        leader.call(Op::Read(Read::Status(input.coin.payment))) == Some(ShardReply::Accepted)
+    });
+    assert!(has_resumed && leader.shard.has_diverged() && leader.shard.state().holder(&input.coin).is_some());
+    leader.call(Op::Write(Write::Settle { coin: input.coin }));
+    replay(&mut leader, None, &[input]);
+
+    let refusal = Some(ShardReply::Refused { input: 0, obstacle: Obstacle::Spent { spender: None } });
+    assert_eq!(leader.call(claim(&scattered(input, 2), 3)), refusal, "the true spender would be rejected");
+}
+
 #[test]
 fn a_split_is_replayed_just_as_it_is_archived() {
     let mut leader = TestLeader::new();
