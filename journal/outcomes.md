@@ -123,6 +123,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [The last working admin's token could be revoked](bug-last-admin.md)
 - [Disks that went back by less than a second could spend a coin twice](bug-last-second.md)
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](bug-late-commit-passes-the-fence.md)
+- [A Settle that arrived during a replay could get its own payment rejected](bug-late-settle-names-the-wrong-spender.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](bug-late-vouch.md)
 - [A leader that could not reach the archive kept its shard](bug-leader-without-archive.md)
 - [A stranger flooded a node's log](bug-log-flood.md)
