@@ -3,13 +3,13 @@
 - **Outcome:** Not reached.
 - **Test:** `a_replica_rejoins_although_a_false_vouch_has_undone_entries_that_were_never_released`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If an old disk is vouched for after an outage of the archive, and its shard goes on without entries that were committed but never answered, the replica that holds them stops as a fork. Its node stays unready
+- **Still open:** If a clone is vouched for, or an old disk after an outage of the archive, and its shard goes on without entries that were committed but never answered, the replica that holds them stops as a fork. Its node stays unready
   until an operator starts it empty. No answer is wrong, and no acked payment is lost.
 
 ## How it showed
 
 The independent checker took the archive down and cut zone c off, so that a and b committed entries and held their answers. It then killed b, put a back on an older disk, and vouched for it. Zones a and c went on.
-When b returned, it stopped its replicas, and was still not ready a minute later.
+When b returned, it stopped its replicas, and was still not ready a minute later. Its schedules `vouched-twin-power` and `vouched-twin-snapshots` ended in the same way with a vouched clone, and no outage.
 
 This is a bug: only a minority of disks went back, and the cluster is promised to recover from that by itself. The vouch was false, but it cost nothing that an operator could save from b's disk.
 
