@@ -38,7 +38,7 @@ impl TestCluster {
         eventually("every horizon to pass the mints", has_passed).await;
     }
 
-    async fn own_alarm(&self, node: usize, words: &str) {
+    pub async fn own_alarm(&self, node: usize, words: &str) {
         let has_alarm = async || {
             let alarms = self.admin(node).own_alarms().await.ok()?;
             alarms.iter().any(|alarm| alarm.message.contains(words)).then_some(())

@@ -1,10 +1,13 @@
 //! A node that may not use a store yet must not take the archive to be out, since it would then answer without marks.
 
 use std::fs::{self, File};
+use std::os::unix::fs::symlink;
+use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use tollgate_archive::names;
 
+use crate::archive::{copy, spec};
 use crate::restore_cases::two_hosts;
 use crate::support::*;
 
@@ -48,4 +51,48 @@ async fn a_node_that_must_confirm_its_stores_again_does_not_take_the_archive_to_
         cluster.coins(1).await;
     }
     assert!(!cluster.has_logged(OUT), "a working archive counted as out");
+}
+
+/// A node resolves the path of a store only once. So a test's mount point is a folder of links, which can be changed under it.
+fn mount(store: &Path, mount_point: &Path) {
+    fs::create_dir_all(mount_point).unwrap();
+    let link = mount_point.with_extension("link");
+    for entry in fs::read_dir(store).unwrap().map(Result::unwrap) {
+        symlink(entry.path(), &link).unwrap();
+        fs::rename(&link, mount_point.join(entry.file_name())).unwrap();
+    }
+}
+
+/// No node can confirm its stores, and every voter is up. Claims last as long as the wait for a confirmation does.
+#[tokio::test]
+async fn payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    // A leader that is new in an outage may wait for its end.
+    let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
+    settings.balancing = false;
+    eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.stop().await;
+    let mut mounts = Vec::new();
+    for node in 0..3 {
+        let points = ["first", "second"].map(|name| cluster.local.dir().join(format!("{name}-of-{node}")));
+        cluster.local.node_mut(node).set("archive", points[0].display());
+        cluster.local.node_mut(node).set("archive_mirrors", format!("[{:?}]", points[1]));
+        mounts.extend(cluster.local.archive_dirs().into_iter().zip(points));
+    }
+    mounts.iter().for_each(|(store, point)| mount(store, point));
+    cluster.local.start().await.unwrap();
+    let mut coins = Vec::new();
+    for shard in cluster.shards().await {
+        coins.push(cluster.coin_on(&shard, &cluster.alice).await);
+    }
+    cluster.wait_until_archived().await;
+
+    mounts.iter().for_each(|(store, point)| copy(store, &point.with_extension("copy")));
+    let began = Instant::now();
+    mounts.iter().for_each(|(_, point)| mount(&point.with_extension("copy"), point));
+    cluster.assert_spendable(&coins).await;
+    let took = began.elapsed();
+    assert!(took < Duration::from_secs(10), "the payments took {took:?}");
+    cluster.own_alarm(0, "does not share its archive").await;
 }

@@ -9,8 +9,11 @@ use parking_lot::Mutex;
 
 /// A store that has not taken a probe this long after the first attempt is taken to hang.
 const FIRST_PROBE_WITHIN: Duration = Duration::from_secs(2);
-/// One that has may still be down for the nodes that must confirm it, or be the wrong one.
+/// One that has is waited for this long. It must outlast a check that silent nodes hold up for 5 s, and the pause before it.
 const CONFIRMATION_WITHIN: Duration = Duration::from_secs(10);
+/// What is left of that once the store has proved to be a copy, or down for a node that must confirm it. That node may only be
+/// starting, so a few more checks are made. But nothing is answered meanwhile, and claims must not last for 10 s.
+const AFTER_OBJECTION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 enum Check {
@@ -47,6 +50,12 @@ impl AwaitedStores {
         self.0.lock()[store] = Check::Confirming { until: now + CONFIRMATION_WITHIN };
     }
 
+    pub fn note_objection(&self, store: usize, now: Instant) {
+        if let Check::Confirming { until } = &mut self.0.lock()[store] {
+            *until = (*until).min(now + AFTER_OBJECTION);
+        }
+    }
+
     pub fn note_passed(&self, store: usize) {
         self.0.lock()[store] = Check::Passed;
     }
@@ -80,5 +89,19 @@ mod tests {
         assert_eq!(waits(), [true, true, true, false]);
         stores.note_probe(0, false, at(10));
         assert_eq!(waits(), [false; 4]);
+    }
+
+    #[test]
+    fn the_first_objection_shortens_the_wait_until_it_is_withdrawn() {
+        let (stores, start) = (AwaitedStores::new(1), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let waits = || [2, 4, 9].map(|seconds| stores.is_awaited(0, at(seconds)));
+        for second in [0, 2] {
+            stores.note_probe(0, true, at(second));
+            stores.note_objection(0, at(second));
+            assert_eq!(waits(), [true, false, false]);
+        }
+        stores.note_no_objection(0, at(2));
+        assert_eq!(waits(), [true; 3]);
     }
 }

@@ -100,6 +100,8 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
     let is_replaced = is_new();
     if probed.is_ok() && !is_replaced && answers.blind.is_empty() && !answers.is_down_for_some {
         node.archive.awaited.note_no_objection(number, Instant::now());
+    } else {
+        node.archive.awaited.note_objection(number, Instant::now());
     }
     let result = match probed {
         Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,

@@ -1,0 +1,28 @@
+# Claims lasted over 10 s when the nodes' stores became unshared copies
+
+- **Outcome:** Fixed.
+- **Test:** `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores` on real nodes, and `the_first_objection_shortens_the_wait_until_it_is_withdrawn`.
+- **Cost:** Beside stores that a node cannot confirm because of an objection, it answers [without a mark](bug-outage-forgotten.md) after 3 s instead of 10 s.
+
+## How it showed
+
+The check against the promises broke P3b at 127ca913, in `archive-copy-staggered` and `archive-copy-each`. Every voter was up, the cluster answered nothing for 10.2 s, and claims lasted up to 10.5 s.
+No answer was wrong. Without the fix, the payment in the first test took 10.5 s.
+
+## The cause
+
+Since [an earlier fix](bug-start-counts-as-an-outage.md), a store that takes probes and has yet to be confirmed does not count as out for 10 s. That wait ran its full length even when the first check had shown the store to be a copy.
+
+## The fix
+
+A check meets an **objection** if the store has replaced the one that the node knew, if another node does not see the probe, or if another node's store does not work.
+[The wait](../crates/server/node/src/archive/awaited_stores.rs) now ends 3 s after the first objection, unless a later check has none. That leaves time for several checks, since a node that is just starting objects too.
+
+We did not simply shorten the 10 s. Nodes that are cut off or paused hold each check up for 5 s, so a limit of 5 s would lapse between two checks and open the shortcut beside stores that work.
+
+## What is lost
+
+Nothing where other nodes are only silent, or confirm the store, as in both tests of the earlier fix. Suppose that a node needs a certain peer to confirm its stores, and that the peer is up but takes between 3 and 10 s to open its own.
+The node now takes the archive to be out meanwhile, and answers what every voter has without a mark. That peer has itself done so after 2 s.
+
+If a node of the panel hangs as well, the first objection is noted when that check ends, so the wait can last 8 s. No test shows that case.
