@@ -2,10 +2,10 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost`, `a_tail_is_not_judged_until_every_store_answers`, `what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost`,
-  `the_newest_disks_give_up_only_what_no_majority_has_stored` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
-  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
-- **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that only it still has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one disk still has them. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+  `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
+  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
+- **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ That fix opened a double spend. If a leader was deposed with an uncommitted paym
 So the replay also undoes **lone** entries, whatever the marks show. An acked entry was committed, so it is on a majority of the disks. The first leader of an era knows in two ways that an entry is not.
 
 - Its own process made the entry, and never saw it committed. A successor that committed it would have had a later term, and this log could not have won against that.
-- Marks were missing when it rejoined, and neither another voter's log nor any mark reached that entry.
+- Marks were missing when it rejoined, and neither another voter's log nor any mark reached that entry. This does not apply to a sole voter.
 
 If every voter answers from its newest disk, no lone entry was acked. And with three voters, an entry that two of them stored in its own term is committed, so no later leader lacked it. This changes no format, and no log is cut.
 
@@ -47,8 +47,14 @@ Comparing the tail's inputs with the other streams was tried, and [is not enough
 
 ## Review
 
-An independent reviewer added the rule for lone entries, and judged that missing marks should go on contesting nothing else. The rule itself has had no second reader.
+An independent reviewer added the rule for lone entries, and judged that missing marks should go on contesting nothing else.
 It turned the test of a deposed leader whose successor's marks are lost into one that must pass. That test now asks whether the entry is lone, and not whether the whole tail is contested, and it also restarts the leader.
 
 Waiting for every store takes nothing from an operator who has lost one for good, since the replay already needed it, and a replacement counts for a round as soon as it is confirmed. That was checked by reading.
 The runbook did not say that an accepted loss needs every store, and now does.
+
+A second reviewer found that the rule undid the last acked entry of a shard with **one voter**, even on its newest disk, since no other log had it and the disk did not yet show the commit. A sole voter is now exempt, and the test of that failed before.
+A voter that is merely slow counts as lost, so an acked entry that it shares with the leader alone is undone, where it used to be kept. That is the case above that no rule can mend, and it now has a test.
+By reading, the rule undoes nothing acked next to a split or a change of members, or when marks come from one store, as long as every voter answers from its newest disk.
+
+That reviewer judged the replaced test to be as strict. It runs the same script and a second one, and requires that exactly the stale entry is lone. The ledger's test shows that a lone entry is undone. No test on real nodes makes one on purpose.

@@ -55,13 +55,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// For a replica that is rejoining: the furthest that another voter, or the `highest` mark, shows a log to have reached.
-    /// `None` unless marks are missing, since they tell more.
+    /// `None` if no marks are missing, since they tell more, or if this replica is the sole voter and so commits alone.
     pub(super) fn end_of_shared_log(
         &self,
         io: &HostContext<D>,
         members: &Membership,
         highest: Position,
     ) -> Option<Position> {
+        if members.could_decide(|id| id == self.id) {
+            return None;
+        }
         let round = self.recovery.round().filter(|_| !self.members_without_marks(io).is_empty())?;
         let ends = members.voters().filter_map(|id| round.answer(id)).map(|it| it.last);
         Some(ends.fold(highest.max(members.made_by), Position::max))

@@ -135,6 +135,49 @@ fn the_newest_disks_give_up_only_what_no_majority_has_stored() {
     assert_eq!(lone_words(&cluster), ["stale"]);
 }
 
+/// A disk learns of a commit only with its next write, and a sole voter has nobody to share its log with.
+#[test]
+fn the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are() {
+    for names in [&["a"][..], &["a", "b"]] {
+        let mut cluster = Cluster::form_with(names.len() as u32, names);
+        cluster.commit(SHARD, "apple");
+        let leader = cluster.leader(SHARD).unwrap();
+        cluster.at(leader).take(Input::Write(SHARD, "berry".into()));
+        cluster.run_until("the answer", |it| it.is_released(SHARD, "berry"));
+        for name in names {
+            lose_marks(&mut cluster, name);
+            cluster.restart(name);
+            cluster.at(name).take(Input::AcceptLoss);
+        }
+        cluster.assert_serves("cherry");
+        assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+        assert!(!is_contested(&cluster) && lone_words(&cluster).is_empty(), "{names:?} undo an acked entry");
+    }
+}
+
+/// `b` has the entry too, and is still loading when the loss is accepted.
+#[test]
+fn an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    cluster.link_only(&[("a", "b")]);
+    cluster.commit(SHARD, "berry");
+    cluster.at("a").take(Input::Write(SHARD, "acked".into()));
+    cluster.run_until("the answer", |it| it.is_released(SHARD, "acked"));
+    cluster.link_only(&[("a", "c")]);
+    for name in ["a", "b", "c"] {
+        lose_marks(&mut cluster, name);
+        cluster.restart(name);
+    }
+    ["a", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+    assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+    assert!(!is_contested(&cluster));
+    known_bug("replay-undoes-acked-payments", "the acked entry is undone", || {
+        assert!(lone_words(&cluster).is_empty(), "the acked entry is undone")
+    });
+}
+
 /// `b` helps to commit the entry, and then forgets it under a false vouch.
 #[test]
 fn an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost() {
