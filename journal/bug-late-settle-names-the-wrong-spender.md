@@ -20,3 +20,7 @@ A Settle names only its coin, so the leader remembered the claim's holder as the
 ## The fix
 
 A leader remembers no spender from a Settle while a replay is under way. The validator then asks the home. By the end of the replay, every coin that an accepted payment has spent is gone or is claimed by that payment.
+
+## Review
+
+A second reviewer read the change and found no fault. It only leaves entries out of a cache, and a validator that is told of no spender asks the home before it rejects a payment.

@@ -30,3 +30,6 @@ By reading, a node that joined in the given-up history is never passed, so it wo
 
 Two things are left to try. A node could refuse a peer's view of a later era while that peer still dismisses the node's. That would stop the spread, although the holder would take its lost tokens while no confirmed peer answers it.
 The directory could also raise an alarm when it ignores a report.
+
+A second reviewer wrote the first of these, as one more condition in `ViewLabel::supersedes`: the view must contain the other, or have passed it. It was not kept, and **no test was run on it**, so it is still left to try.
+By reading, the lost view would then dispute its peers' views, so unconfirmed peers would still refuse newer tokens. And after every accepted loss, a node with the given-up view could no longer catch up from a peer until the directory had passed it.
