@@ -19,8 +19,14 @@ pub struct TwinChecker {
     /// Counts observations, which gives them an order even within one instant.
     clock: u64,
     processes: BTreeMap<Incarnation, Lifetime>,
+    /// When the newest message that each process has taken had reached it. A paused one takes its messages late.
+    last_arrivals: BTreeMap<Incarnation, Arrival>,
     replicas: BTreeMap<(GroupId, ReplicaId), BTreeMap<Incarnation, ReplicaStart>>,
 }
+
+/// The checker's clock when an input reached a process.
+#[derive(Clone, Copy)]
+pub struct Arrival(u64);
 
 struct Lifetime {
     born: u64,
@@ -30,6 +36,8 @@ struct Lifetime {
 #[derive(Default)]
 struct ReplicaStart {
     since: u64,
+    /// When the newest message had arrived that its process had taken by the rejoin.
+    last_arrival: Option<Arrival>,
     has_counted: bool,
     /// The process that answered for each other replica when this start rejoined.
     answered_by: BTreeMap<ReplicaId, Incarnation>,
@@ -49,17 +57,35 @@ impl ReplicaStart {
 }
 
 impl TwinChecker {
+    pub fn arrival(&self) -> Arrival {
+        Arrival(self.clock)
+    }
+
+    /// A process takes its messages in the order of their arrival.
+    pub fn note_message(&mut self, process: Incarnation, arrival: Arrival) {
+        self.last_arrivals.insert(process, arrival);
+    }
+
     /// Takes what the replicas of `process` have just done.
     pub fn watch(&mut self, process: Incarnation, events: Vec<Participation>, truth: &RaftChecker) {
+        self.check(process, events, |group| truth.groups.get(&group).map(|it| &it.membership));
+    }
+
+    fn check<'a>(
+        &mut self,
+        process: Incarnation,
+        events: Vec<Participation>,
+        true_members: impl Fn(GroupId) -> Option<&'a Membership>,
+    ) {
         self.clock += 1;
         let now = self.clock;
         self.processes.entry(process).or_insert(Lifetime { born: now, last_ran: now }).last_ran = now;
         for event in events {
             match event {
                 Participation::Rejoined { group, replica } => {
-                    let members =
-                        truth.groups.get(&group).map(|it| it.membership.clone()).unwrap_or_default();
-                    let start = ReplicaStart { since: now, members, ..Default::default() };
+                    let members = true_members(group).cloned().unwrap_or_default();
+                    let last_arrival = self.last_arrivals.get(&process).copied();
+                    let start = ReplicaStart { since: now, last_arrival, members, ..Default::default() };
                     self.replicas.entry((group, replica)).or_default().insert(process, start);
                 }
                 Participation::Answered { group, replica, by, start } => {
@@ -69,7 +95,7 @@ impl TwinChecker {
                 }
                 Participation::Counted { group, by, from, start } => {
                     // No later start registers with a replica that has left the group, or that is itself replaced.
-                    let has_left = truth.groups.get(&group).is_some_and(|it| it.membership.has_removed(by));
+                    let has_left = true_members(group).is_some_and(|it| it.has_removed(by));
                     if !has_left && self.replacements(group, by, process).next().is_none() {
                         self.count(group, from, start);
                         assert!(
@@ -105,6 +131,9 @@ impl TwinChecker {
     /// Whether `later` rejoined on the answer of a stand-in for `process`, or on those of a majority without it. Such a
     /// process cannot know of `later`, but needs a third replica for a quorum, and learns of it from that one. The attacks
     /// `two-twins` and `twin-beside-silent-voter` check that.
+    ///
+    /// A silent voter may also have been paused, and rejoin after `later` on messages that had all arrived before it. No
+    /// node can tell that from a rejoin which came first.
     fn passed_over(
         &self,
         later: &ReplicaStart,
@@ -113,12 +142,69 @@ impl TwinChecker {
         process: Incarnation,
     ) -> bool {
         let is_stand_in = |other| self.processes[other].born > self.processes[&process].born;
-        self.since(group, replica, process) < later.since
-            && (later.answered_by.get(&replica).is_some_and(is_stand_in) || later.did_without(replica))
+        let start = self.replicas.get(&(group, replica)).and_then(|starts| starts.get(&process));
+        let is_earlier = self.since(group, replica, process) < later.since;
+        let has_only_earlier_messages =
+            start.and_then(|it| it.last_arrival).is_some_and(|at| at.0 < later.since);
+        (is_earlier && later.answered_by.get(&replica).is_some_and(is_stand_in))
+            || ((is_earlier || has_only_earlier_messages) && later.did_without(replica))
     }
 
     fn since(&self, group: GroupId, replica: ReplicaId, process: Incarnation) -> u64 {
         let start = self.replicas.get(&(group, replica)).and_then(|starts| starts.get(&process));
         start.map_or(self.processes[&process].born, |start| start.since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_topology::NodeId;
+
+    use super::*;
+
+    /// Node 1 hangs, and its stand-in rejoins while the last voter is paused. That one then rejoins, and counts the hung process.
+    fn resume_last_of(voters: u32, takes_a_later_message: bool) {
+        let (group, members) = (GroupId::DIRECTORY, Membership::founding((1..=voters).map(NodeId)));
+        let id = |node| members.on(NodeId(node)).unwrap().id;
+        let (hung, paused, stand_in) = (Incarnation(1), Incarnation(voters.into()), Incarnation(10));
+        let rejoined = |node| Participation::Rejoined { group, replica: id(node) };
+        let answered = |by: u32| Participation::Answered {
+            group,
+            replica: id(1),
+            by: id(by),
+            start: Incarnation(by.into()),
+        };
+        let counted = |by, start| vec![Participation::Counted { group, by: id(by), from: id(1), start }];
+        let truth = |_| Some(&members);
+
+        let mut checker = TwinChecker::default();
+        (1..voters).for_each(|node| checker.check(Incarnation(node.into()), vec![rejoined(node)], truth));
+        checker.check(paused, Vec::new(), truth);
+        let earlier = checker.arrival();
+        checker.check(stand_in, [rejoined(1)].into_iter().chain((2..voters).map(answered)).collect(), truth);
+        let later = checker.arrival();
+        checker.check(Incarnation(2), counted(2, stand_in), truth);
+        checker.check(hung, Vec::new(), truth);
+
+        checker.note_message(paused, if takes_a_later_message { later } else { earlier });
+        checker.check(paused, vec![rejoined(voters)], truth);
+        checker.check(paused, counted(voters, hung), truth);
+    }
+
+    #[test]
+    fn a_fifth_voter_that_rejoins_on_its_backlog_cannot_know_of_a_stand_in() {
+        resume_last_of(5, false);
+    }
+
+    #[test]
+    #[should_panic(expected = "though a later one has counted")]
+    fn a_fifth_voter_that_rejoins_on_later_messages_must_know() {
+        resume_last_of(5, true);
+    }
+
+    #[test]
+    #[should_panic(expected = "though a later one has counted")]
+    fn a_backlog_does_not_excuse_a_voter_that_the_stand_in_needed() {
+        resume_last_of(4, false);
     }
 }
