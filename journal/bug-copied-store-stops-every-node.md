@@ -1,7 +1,7 @@
 # Nodes exited when a lost store was replaced by a copy of the other
 
 - **Outcome:** Fixed.
-- **Test:** `no_node_exits_when_a_lost_store_is_replaced_by_a_copy_of_the_other` on real nodes, and `a_reverted_machine_writes_to_a_store_that_has_lost_its_marks_only_what_another_has_kept`.
+- **Test:** `no_node_exits_when_a_lost_store_is_replaced_by_a_copy_of_the_other` on real nodes, `a_reverted_machine_writes_to_a_store_that_has_lost_its_marks_only_what_another_has_kept` and `a_machine_that_has_found_its_marks_lost_passes_no_round_for_a_read_either`.
 - **Cost:** A node's rounds fail until its next regular write of marks, which is within a second, or for as long as no other store answers. They open no shortcut meanwhile.
 
 ## How it showed
@@ -19,3 +19,12 @@ The node still writes nothing of its own to such a store, and its rounds fail. B
 and goes on. It exits only if all of those have answered and none has them. Readers and the comparison of the stores already let one store answer for another in this way.
 
 The other store may have been down while the lost marks were written. That is [a mark in one store](bug-mark-in-one-store.md) on a reverted machine, which remains open.
+
+## Review
+
+An independent reviewer agrees that the copy trusts no store that a new start would not, and found one gap. Only rounds with a new mark failed, since no other reads the register. A reverted machine used to exit within a second.
+Now, with the other store down, it went on passing rounds for reads on the older marks that the first store still had. The third test showed that in the archive's crate; we did not take it as far as a wrong answer.
+Once a write has found such a loss, every round now looks at it again, and fails until the marks are back. That change has had no second reader.
+
+By reading, one race is wider than it was. If the other store has lost the node's entry in the register as well as its marks, the reverted process may fill that store first, and then copy its own old marks from there.
+Before, it had to exit before that write. A store without its entry [is no witness](bug-reverted-machine-refills-its-marks.md), and nothing here changes that.

@@ -1,7 +1,7 @@
 # The simulator's check of twins accused a voter that a rejoin may do without
 
 - **Outcome:** Fixed.
-- **Test:** The attack `twin-beside-silent-voter`.
+- **Test:** The attack `twin-beside-silent-voter`, and `a_fifth_voter_that_rejoins_on_its_backlog_cannot_know_of_a_stand_in`.
 - **Cost:** None. The fault was in the check, and the nodes are unchanged.
 
 ## How it showed
@@ -24,10 +24,16 @@ The new attack takes the worst case: the silent voter is the old leader, and is 
 With `keep-twins-support` planted it gives a wrong answer in 1 seed of 20, as `two-twins` does in 2. With `trust-twins` planted the new check fails it in all 20. The other planted bugs
 about twins, and `rejoin-on-majority`, are still caught by their attacks.
 
-## A case that the check still accuses
+## A second false alarm
 
-At 127ca913, seed 9114727 fails with the same message. The fifth voter was paused before it had rejoined, and the stand-in did without it. When it resumed, it took a Raft message from its backlog that the hung
-process had sent before the stand-in began. The check excuses only a voter that had rejoined before the stand-in. We believe that the argument above covers this case too, but no attack shows that yet, so we have not widened the check.
+At 127ca913, seed 9114727 failed with the same message. The fifth voter was paused at 99 ms, before it had rejoined. The stand-in began at 1,978 ms, and rejoined without it. At 7,047 ms the voter resumed, and took its backlog in order.
+It rejoined on an answer that had been sent at 244 ms, and then counted a request for a pre-vote that the hung process had sent at 800 ms.
+
+No node can tell that run from one in which the voter rejoins at 244 ms and is paused afterwards, which the check excuses. The check had dated the rejoin by when the voter ran. It now also excuses a silent voter
+if every message that its process had taken by its rejoin had arrived before the stand-in rejoined. A voter that had taken any later message is judged as before, even if that message told it nothing, so a rarer false alarm remains possible.
+
+The seed takes the same course and now passes. Unit tests show the excuse, and that it covers neither a later message nor a group of four. The eight planted bugs that have an attack with twins are still caught, as is `rejoin-on-majority`.
+The review below came before this change.
 
 ## Review
 

@@ -15,7 +15,7 @@ A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9115
 | 9109000..9112000 | 95f81eed, with the new check | 0 |
 | 9112000..9113000 | 33d41e11, with the new check | 0 |
 | 9113000..9114000 | 127ca913 | 0 |
-| about 700 from 9114000 | 127ca913 | 1: seed 9114727, [which the new check still accuses](bug-twin-check-of-five.md#a-case-that-the-check-still-accuses) |
+| about 700 from 9114000 | 127ca913 | 1: seed 9114727, [a second false alarm](bug-twin-check-of-five.md#a-second-false-alarm), since fixed |
 
 ## The reproductions
 

@@ -78,6 +78,8 @@ pub(crate) struct MarkFiles {
     writer: tokio::sync::Mutex<Writer>,
     /// A trial of the store wants a write, and none has succeeded since.
     is_write_demanded: AtomicBool,
+    /// The last look at the floor ended in [`Error::WentBack`].
+    has_gone_back: AtomicBool,
     /// For each node, the files that the last reader needed.
     fetched: Mutex<BTreeMap<NodeId, BTreeMap<FileName, Arc<Marks>>>>,
 }
@@ -203,12 +205,22 @@ impl MarkFiles {
         if read_floor(archive, node).await? > writer.sequence {
             let (floor, Folder { marks, .. }) = self.check_against_floor(archive, node).await?;
             if !marks.missing.is_empty() {
+                self.has_gone_back.store(true, Relaxed);
                 return Err(Error::WentBack);
             }
             self.add(&marks);
             writer.sequence = writer.sequence.max(floor);
         }
+        self.has_gone_back.store(false, Relaxed);
         Ok(())
+    }
+
+    /// Looks again at a loss that a write has found, since a round that writes nothing must not pass over it either.
+    pub async fn recheck_known_loss(&self, archive: &Archive, node: NodeId) -> Result<()> {
+        if !self.has_gone_back.load(Relaxed) {
+            return Ok(());
+        }
+        self.catch_up_with_floor(archive, node, &mut *self.writer.lock().await).await
     }
 
     async fn create(

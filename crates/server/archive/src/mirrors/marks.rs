@@ -85,6 +85,7 @@ impl Mirror {
     ) -> Result<BTreeMap<NodeId, Marks>> {
         self.check_unchanged().await?;
         self.call(|store| async move {
+            self.marks.recheck_known_loss(store, own.0).await?;
             if self.marks.has_to_write(marks) {
                 self.marks.prepare(store, own.0, !self.is_write_only()).await?;
                 self.marks.write(store, own, marks).await?;

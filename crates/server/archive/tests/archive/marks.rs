@@ -415,3 +415,28 @@ async fn a_reverted_machine_writes_to_a_store_that_has_lost_its_marks_only_what_
     }
     assert!(is_sixth_mark_accounted_for(&sites).await);
 }
+
+/// Such a round has nothing new to write, so it would not read the register. The process cannot exit until the other store answers.
+#[tokio::test]
+async fn a_machine_that_has_found_its_marks_lost_passes_no_round_for_a_read_either() {
+    let sites = Sites::new().await;
+    let (own, old) = ((WRITER, Incarnation(1)), marks(5, 5, 5));
+    let (reverted, later) = (sites.node(1).await, sites.node(2).await);
+    for (process, index) in [(&reverted, 5), (&later, 6)] {
+        exchange(process, 1, &marks(index, index, index)).await;
+        tidy(process, 1).await;
+    }
+    lose_newest_file(&sites, 0);
+    let (kept, away) = (&sites.0[1].root, sites.0[1].root.with_extension("away"));
+    fs::rename(kept, &away).unwrap();
+    assert!(reverted.raise_marks(0, own, &old).await.is_err_and(|error| !matches!(error, Error::WentBack)));
+    let round = async |marks| reverted.exchange_marks(own, &marks, &[], Duration::from_secs(600)).await;
+    for marks in [Marks::default(), old.clone()] {
+        let outcome = round(marks).await;
+        assert!(matches!(outcome, Err(Error::WentBack)), "{outcome:?}");
+    }
+
+    fs::rename(&away, kept).unwrap();
+    reverted.raise_marks(0, own, &old).await.unwrap();
+    assert_eq!(round(Marks::default()).await.unwrap().0, marks(6, 6, 6));
+}
