@@ -186,6 +186,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A replaced store was never given the list of revoked tokens](bug-revocations-not-copied.md)
 - [A revoked admin came back through a node that had been down](bug-revoked-admin.md)
 - [A losing fork's payments counted on a node that never noticed the fork](bug-rows-of-a-lost-history.md)
+- [Fault scenarios failed when several clusters shared one disk](bug-scenarios-share-one-disk.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](bug-second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](bug-set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](bug-shared-files-cost-every-replica.md)
