@@ -12,8 +12,10 @@ use tollgate_archive::{Archive, ArchiveLimits, Depth, Store, names};
 use tollgate_client::{FoundPayment, PaymentState};
 use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
-use tollgate_payment::{ClientRequest, ClientResponse, Draft, Expiry, PaymentStatus, SignedPayment};
-use tollgate_topology::IdRange;
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Draft, Expiry, PaymentStatus, RetryReason, SignedPayment,
+};
+use tollgate_topology::{IdRange, NodeId};
 
 use crate::archive::{copy, spec, tables};
 use crate::support::*;
@@ -300,6 +302,64 @@ async fn a_fork_of_one_store_at_every_node_is_believed_only_once_it_has_no_file_
     let lost = tables(&mirror).remove(0);
     fs::remove_file(&lost).unwrap();
     eventually("a file from the new store", async || lost.exists().then_some(())).await;
+}
+
+/// To the nodes, a store whose manifest is another file is a copy.
+fn turn_into_a_copy(store: &Path) {
+    fs::copy(store.join(names::MANIFEST), store.join("copied")).unwrap();
+    fs::rename(store.join("copied"), store.join(names::MANIFEST)).unwrap();
+}
+
+/// The regular comparison pauses for 1.6 s for each node that has a folder of marks, so here for over two minutes.
+#[tokio::test]
+async fn a_store_that_was_replaced_is_believed_without_waiting_for_the_regular_comparison() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster.local.stop().await;
+    let [first, second] = cluster.local.archive_dirs();
+    for node in 100..200 {
+        fs::create_dir_all(second.join(names::marks(0, NodeId(node)))).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    // This is long enough for a round of the comparison to begin, and to find those folders.
+    let mint = cluster.short_lived_mints(1).await.remove(0);
+
+    turn_into_a_copy(&first);
+    let identity = cluster.open_store(&first).await.identity().await.unwrap();
+    for node in cluster.local.nodes() {
+        let checked = node.data_dir().join("archive-checked");
+        let knows_it = async || fs::read_to_string(&checked).ok()?.contains(&identity).then_some(());
+        eventually("the new store to be believed", knows_it).await;
+    }
+
+    fs::rename(&second, second.with_extension("lost")).unwrap();
+    for node in 0..3 {
+        let status = async || cluster.via(node).status(mint.id()).await.ok();
+        assert_eq!(eventually("an answer from the new store", status).await, PaymentState::Accepted);
+    }
+}
+
+/// The nodes see just what they would if the copy were a fork.
+#[tokio::test]
+async fn a_complete_copy_answers_for_old_payments_if_the_other_store_is_lost_before_they_are_compared() {
+    let cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    let mint = cluster.short_lived_mints(1).await.remove(0);
+    let [first, second] = cluster.local.archive_dirs();
+    let is_refused = async || {
+        let answer = cluster.via(0).ask_once(ClientRequest::Status(mint.id())).await.ok()?;
+        Some(answer.retry().is_some_and(|retry| retry.reason == RetryReason::ArchiveUnavailable))
+    };
+    fs::rename(&second, second.with_extension("lost")).unwrap();
+    turn_into_a_copy(&first);
+    known_bug_async("store-lost-before-a-copy-is-believed", "the copy is not read", async {
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE {
+            assert_ne!(is_refused().await, Some(true), "the copy is not read");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    })
+    .await;
 }
 
 #[tokio::test]

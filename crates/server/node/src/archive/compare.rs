@@ -29,6 +29,17 @@ pub(super) async fn run(node: Arc<Node>) {
     }
 }
 
+/// This does not wait for the regular comparison, whose pauses last for minutes in a large cluster. Until a new store is
+/// believed, the loss of the other leaves the node without an archive.
+pub(super) async fn keep_vetting(node: Arc<Node>) {
+    loop {
+        sleep(BETWEEN_ROUNDS).await;
+        if let Ok(fault) = vet_new_stores(&node).await {
+            node.archive.health.set_lost_file(FileCheck::NewStores, fault.map(|error| error.to_string()));
+        }
+    }
+}
+
 /// Returns what the operator must put right, if anything.
 async fn round(node: &Node) -> Result<Option<String>, Error> {
     let (stores, health) = (&node.archive.stores, &node.archive.health);
@@ -37,7 +48,7 @@ async fn round(node: &Node) -> Result<Option<String>, Error> {
         return Ok(None);
     }
     let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
-    let mut fault = vet_new_stores(node).await?;
+    let mut fault = None;
     health.note_restored(stores.restore_suspects().await);
     for replica in node.lanes.stats().await.replicas {
         let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
@@ -74,7 +85,10 @@ async fn vet_new_stores(node: &Node) -> Result<Option<Error>, Error> {
     let (comparison, is_clean) = stores.vet_new_stores().await?;
     node.archive.health.note_restored(comparison.restored);
     if is_clean && known.candidates() == candidates {
-        candidates.into_iter().for_each(|(store, identity)| known.set_identity(store, identity));
+        for (store, identity) in candidates {
+            tracing::info!("store {store} of the archive was replaced, and has passed its comparison");
+            known.set_identity(store, identity);
+        }
         stores.doubt();
     } else {
         sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
