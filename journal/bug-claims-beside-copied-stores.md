@@ -26,3 +26,8 @@ Nothing where other nodes are only silent, or confirm the store, as in both test
 The node now takes the archive to be out meanwhile, and answers what every voter has without a mark. That peer has itself done so after 2 s.
 
 If a node of the panel hangs as well, the first objection is noted when that check ends, so the wait can last 8 s. No test shows that case.
+
+## A race in the test
+
+The first test once gave up waiting for empty spools, on a starved machine. Its mount points link to the folders that a store has when the cluster stops. If no leader had left a receipt by then, each node made its own `receipts`, and could witness nothing.
+Deleting that folder gave the same failure. The test now creates it first, and its limits and assertions are unchanged.

@@ -73,6 +73,10 @@ async fn payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_t
     eventually("the setting", async || cluster.admin(0).configure(&settings).await.ok()).await;
     cluster.wait_until_stores_are_known().await;
     cluster.local.stop().await;
+    // No leader may have left a receipt yet. A folder that is made later has no link, so each node would have its own.
+    for store in cluster.local.archive_dirs() {
+        fs::create_dir_all(store.join(names::receipt(""))).unwrap();
+    }
     let mut mounts = Vec::new();
     for node in 0..3 {
         let points = ["first", "second"].map(|name| cluster.local.dir().join(format!("{name}-of-{node}")));
