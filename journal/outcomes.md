@@ -36,6 +36,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
+- [A copy is not read if the other store is lost before the two have been compared](bug-store-lost-before-a-copy-is-believed.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
 - [A view of an era that the directory has lost unnoticed can spread](bug-view-with-a-lost-era.md)
 
@@ -139,6 +140,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [With many shards and a slow store, no old record could be read](bug-many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](bug-marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
+- [A store that had been replaced went unread until the next regular comparison](bug-new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](bug-old-disks-in-an-outage.md)
