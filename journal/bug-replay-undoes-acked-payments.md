@@ -59,3 +59,7 @@ By reading, the rule undoes nothing acked next to a split or a change of members
 
 That reviewer judged the replaced test to be as strict. It runs the same script and a second one, and requires that exactly the stale entry is lone. The ledger's test shows that a lone entry is undone.
 With the exemption, the cluster tests `restore`, `restore_cases`, `restore_tails` and `missing_marks` passed in one run.
+
+A third reviewer read the exemption of a sole voter, ran nothing, and found it sound. No other replica can lead without that voter, so no rival can have replaced its tail, short of an earlier false vouch or accepted loss. Two voters are not exempt.
+The condition is slightly wider than its comment. During a joint membership it also exempts the only voter of either side. Every decision needs that voter too, so the argument holds until the move ends. If the old voter's disk
+is then used to accept a loss, with the new voter and the marks gone, an entry that it never committed could be kept. No test covers a sole voter's move.
