@@ -31,3 +31,10 @@ If a node of the panel hangs as well, the first objection is noted when that che
 
 The first test once gave up waiting for empty spools, on a starved machine. Its mount points link to the folders that a store has when the cluster stops. If no leader had left a receipt by then, each node made its own `receipts`, and could witness nothing.
 Deleting that folder gave the same failure. The test now creates it first, and its limits and assertions are unchanged.
+
+## Review
+
+An independent reviewer read the change, and ran nothing. It does not alter which stores are confirmed or believed, and only the end of a check without an objection lengthens a wait that is under way.
+
+By reading, the cost is wider than the section above says. An objection is withdrawn only when a later check ends, and silent nodes can hold that check up for 5 s. So a peer that objects for just a moment as it starts,
+while most of the panel is cut off or paused, lets the wait lapse for about 2 s beside stores that work. The node may then answer what every voter has [without a mark](bug-outage-forgotten.md). The wait of 10 s covered that case. No test shows it.

@@ -24,7 +24,10 @@ The other store may have been down while the lost marks were written. That is [a
 
 An independent reviewer agrees that the copy trusts no store that a new start would not, and found one gap. Only rounds with a new mark failed, since no other reads the register. A reverted machine used to exit within a second.
 Now, with the other store down, it went on passing rounds for reads on the older marks that the first store still had. The third test showed that in the archive's crate; we did not take it as far as a wrong answer.
-Once a write has found such a loss, every round now looks at it again, and fails until the marks are back. That change has had no second reader.
+Once a write has found such a loss, every round now looks at it again, and fails until the marks are back.
 
 By reading, one race is wider than it was. If the other store has lost the node's entry in the register as well as its marks, the reverted process may fill that store first, and then copy its own old marks from there.
 Before, it had to exit before that write. A store without its entry [is no witness](bug-reverted-machine-refills-its-marks.md), and nothing here changes that.
+
+A second reviewer read `recheck_known_loss`, ran nothing, and found no fault. Its flag changes only under the writer's lock and stays set if the store fails, and the lock is released before the round writes.
+The regular write still copies the marks back or ends the process. Until some write has found the loss, which usually takes under a second, rounds for reads pass as they did before.

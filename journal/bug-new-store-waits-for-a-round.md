@@ -23,3 +23,8 @@ The 10 s without answers were the wait for a store to be confirmed, which [now e
 [New stores are compared](../crates/server/node/src/archive/compare.rs) by a task of their own, which looks for them every second. What a store must show to be believed has not changed. The node also logs when it has passed.
 
 A [shorter time](bug-store-lost-before-a-copy-is-believed.md) remains in which the other store must not be lost.
+
+## Review
+
+An independent reviewer read the change, ran nothing, and found no fault. The conditions for belief are the same, and the candidates are still checked again after the comparison. The regular comparison, which may now run at the same time,
+never copies from a store that is not believed, so it cannot hide a fork. A store stays a candidate until its next check ends, so it may be compared, and logged as having passed, more than once.
