@@ -382,10 +382,14 @@ that was not. The spend was accepted as soon as the majority was back. `machine-
 
 This pass followed the change that makes [every answer wait for a mark](bug-shortcut-forgotten.md). The independent checker wrote none of the fixes.
 
-**It ran 62 of the 113 schedules. In their latest runs, 48 kept every promise and 14 broke at least one.** 51 did not run: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-with-archive`, `archive-copy-each`, `archive-copy-one`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `big-snapshot`, `clock-all-ahead`, `clock-one`, `clock-skew`, `clock-two-ahead`, `damage-stopped`, `damage-two-logs`, `empty-and-restart`, `empty-disk`, `expiry`, `five`, `hung-follower`, `hung-leader`, `leader-cut`, `leader-without-archive`, `machine-id`, `namesakes`, `one-reboot-in-outage`, `overload`, `overload-links`, `partner-down`, `quiet`, `reboot-in-outage`, `remove-in-repair`, `remove-needed`, `reshard-voter-down`, `restart-in-outage`, `routine`, `routine-in-outage`, `slow-250`, `slow-400`, `slow-700`, `slow-survivor`, `snapshot`, `stalled-disk`, `starved`, `store-copy`, `store-hung`, `store-lost`, `store-rot`, `unmounted-two`, `voter-and-archive`, `voter-and-hung-store`.
-There were 64 runs, with 83 million requests and 3.3 million accepted payments. No schedule ran twice on one build. Fixes landed meanwhile, so the runs are spread over these commits, oldest first: fc558d79, 03f8f630, 33d41e11, 127ca913.
+**It ran 100 of the 113 schedules. In their latest runs, 75 kept every promise (16 of them by refusing) and 25 broke at least one.**
+13 did not run: `all-with-archive`, `clock-all-ahead`, `one-reboot-in-outage`, `reshard-voter-down`, `routine`, `slow-250`, `slow-400`, `slow-700`, `slow-survivor`, `snapshot`, `stalled-disk`, `starved`, `unmounted-two`.
+There were 110 runs, with 118 million requests and 6.9 million accepted payments. No schedule ran twice on one build. Fixes landed meanwhile, so the runs are spread over these commits, oldest first: fc558d79, 03f8f630, 33d41e11, 127ca913, 72a76822, b0e33be2, 40d3bd3b.
 
-The control `lying-disks`, whose disks ignore syncs, failed as it must. The terms are those of [the earlier table](#the-check-against-the-list-of-promises), which also says what the older schedules do.
+**No schedule ran on the released commit.** The last build checked is 40d3bd3b, and only 10 schedules ran on it: `archive-copy-staggered`, `cold-restore-faults`, `crashes`, `lost-tail-splits`, `old-in-outage`, `power`, `quiet`, `remove-in-repair`, `remove-needed`, `vouched-twin-splits-b`.
+Later commits changed how a new store is vetted, when rounds fail after a store has lost marks, and what a sole voter keeps of its log. The checker has not tested those changes.
+
+The control `lying-disks`, whose disks ignore syncs, failed as it must. The control that loses a file from both stores did not run. The terms are those of [the earlier table](#the-check-against-the-list-of-promises), which also says what the older schedules do.
 
 ### What it found
 
@@ -393,68 +397,73 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The term
 - **`all-stores-swap` spent 5,030 coins twice** on fc558d79, before [the fix for disks](bug-mark-in-one-store.md). With that fix it refused, and gave no wrong answer.
   The fix has [a price](bug-reboot-with-a-store-down.md): `reboot-store-lost`, which used to pass, now serves nothing until the lost store is replaced.
 - **`vouch --accept-loss` loses what was not archived, and can create money.** Five schedules accept a loss under load, so they break P1, P2 and others. Each is also judged a second time, without the answers that the operator gave up.
-  What then remains is [archived payments whose parents were lost](bug-restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](bug-stopped-replica-serves-the-feed.md), which was gone once that was fixed.
+  What then remains is [archived payments whose parents were lost](bug-restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](bug-stopped-replica-serves-the-feed.md). `lost-side-feed` ran again after the fix, and no longer did.
 - **[A replica stops for entries that were never answered](bug-unreleased-fork-needs-an-operator.md) after a vouched clone too,** with no outage of the archive. `vouched-twin-power` and `vouched-twin-snapshots` each left one zone unready. No answer was wrong.
-- **`replayed-split` left some of the shards without an answer for good.** It keeps nodes that [the cold restore](../docs/deployment.md#the-cold-restore) says to set aside, and most of some shards' disks go back, so refusing passes.
+- **A fix made [stores that turn into copies stop every shard for 10 s](bug-claims-beside-copied-stores.md),** although every voter was up. `archive-copy-staggered` had a claim of 10.5 s on 127ca913, and kept every promise once that was fixed.
+  `archive-copy-each` did not run again. It stopped a second time, until the true stores were back, after all its nodes had restarted.
+- **Another fix made [a sound node exit](bug-copied-store-stops-every-node.md) when a lost store was replaced,** in `store-lost` on 72a76822. No node exited once that was fixed. But one node then
+  [had yet to believe the new store](bug-store-lost-before-a-copy-is-believed.md) when the other was lost 16 s later, so it refused 273 statuses, and a claim lasted 10.4 s. The schedule did not run after the change for that.
+- **Two more schedules that used to pass now break P3b.** `voter-and-hung-store` and `restart-in-outage` last ran before [held answers](held-answers.md), and show their price.
+- **`replayed-split` left some of the shards without an answer until the run ended, six minutes later.** It keeps nodes that [the cold restore](../docs/deployment.md#the-cold-restore) says to set aside, and most of some shards' disks go back, so refusing passes.
   But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later.
 
 ### The verdicts
 
 | schedule | latest build | its verdict | earlier in this pass |
 | --- | --- | --- | --- |
-| `alarm-dead-ids` | | not run | |
-| `alarm-dead-ids-long` | | not run | |
+| `alarm-dead-ids` | 72a76822 | kept | |
+| `alarm-dead-ids-long` | 72a76822 | kept | |
 | `all-after-outage` | fc558d79 | kept by refusing | |
 | `all-in-outage` | fc558d79 | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](bug-outage-forgotten.md)) | |
 | `all-last-second` | fc558d79 | kept by refusing | |
 | `all-stores-swap` | 127ca913 | kept by refusing | fc558d79: broke P1, P2, P4a, P6, P7, P9, P12 ([mark-in-one-store](bug-mark-in-one-store.md)) |
 | `all-with-archive` | | not run | |
-| `archive-copy-each` | | not run | |
-| `archive-copy-one` | | not run | |
-| `archive-copy-staggered` | | not run | |
-| `archive-copy-two` | | not run | |
-| `archive-lost-file` | | not run | |
+| `archive-copy-each` | 127ca913 | broke P3b ([claims-beside-copied-stores](bug-claims-beside-copied-stores.md), [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md)) | |
+| `archive-copy-one` | 127ca913 | kept | |
+| `archive-copy-staggered` | 40d3bd3b | kept | 127ca913: broke P3b ([claims-beside-copied-stores](bug-claims-beside-copied-stores.md)) |
+| `archive-copy-two` | 127ca913 | kept | |
+| `archive-lost-file` | 72a76822 | kept | |
 | `archive-outage` | 127ca913 | broke P3b ([one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md)) | |
-| `big-snapshot` | | not run | |
+| `big-snapshot` | b0e33be2 | broke P3b, P10 ([claims-wait-for-a-snapshot](bug-claims-wait-for-a-snapshot.md)) | |
 | `clock-all-ahead` | | not run | |
-| `clock-one` | | not run | |
-| `clock-skew` | | not run | |
-| `clock-two-ahead` | | not run | |
+| `clock-one` | b0e33be2 | kept | |
+| `clock-skew` | b0e33be2 | kept | |
+| `clock-two-ahead` | b0e33be2 | kept | |
 | `cold-restore` | 03f8f630 | kept | |
-| `cold-restore-faults` | 03f8f630 | kept | |
-| `crashes` | fc558d79 | kept | |
+| `cold-restore-faults` | 40d3bd3b | kept | 03f8f630: kept |
+| `crashes` | 40d3bd3b | kept | fc558d79: kept |
 | `damage-log` | 127ca913 | kept | |
 | `damage-running` | 127ca913 | kept | |
 | `damage-spool` | 127ca913 | kept | |
-| `damage-stopped` | | not run | |
-| `damage-two-logs` | | not run | |
+| `damage-stopped` | 127ca913 | kept | |
+| `damage-two-logs` | 127ca913 | kept | |
 | `elections-in-outage` | 127ca913 | kept | |
-| `empty-and-restart` | | not run | |
-| `empty-disk` | | not run | |
-| `expiry` | | not run | |
+| `empty-and-restart` | b0e33be2 | broke P7, P8, P12, P13 ([empty-disk-and-restart](bug-empty-disk-and-restart.md)) | |
+| `empty-disk` | b0e33be2 | kept | |
+| `expiry` | 127ca913 | kept | |
 | `false-vouch` | 33d41e11 | kept | |
-| `five` | | not run | |
+| `five` | 127ca913 | kept | |
 | `garbled-log-ends` | 127ca913 | kept | |
 | `garbled-two-logs` | 127ca913 | kept | |
-| `hung-follower` | | not run | |
-| `hung-leader` | | not run | |
+| `hung-follower` | b0e33be2 | kept | |
+| `hung-leader` | b0e33be2 | kept | |
 | `last-write-all` | fc558d79 | kept | |
 | `last-write-two` | fc558d79 | kept | |
-| `leader-cut` | | not run | |
-| `leader-without-archive` | | not run | |
+| `leader-cut` | 72a76822 | kept | |
+| `leader-without-archive` | 72a76822 | kept | |
 | `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md), [stopped-replica-serves-the-feed](bug-stopped-replica-serves-the-feed.md)) |
 | `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md), [stopped-replica-serves-the-feed](bug-stopped-replica-serves-the-feed.md)) | |
-| `lost-tail-splits` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
-| `machine-id` | | not run | |
+| `lost-tail-splits` | 40d3bd3b | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) |
+| `machine-id` | b0e33be2 | kept | |
 | `moves` | 127ca913 | kept | |
-| `namesakes` | | not run | |
+| `namesakes` | b0e33be2 | kept | |
 | `old-across-splits` | 03f8f630 | kept by refusing | |
 | `old-after-move` | 03f8f630 | kept | |
 | `old-all` | 03f8f630 | kept by refusing | |
 | `old-disk` | 03f8f630 | kept | |
 | `old-hung-second` | 03f8f630 | kept | |
 | `old-in-copy` | 03f8f630 | kept | |
-| `old-in-outage` | 03f8f630 | kept | |
+| `old-in-outage` | 40d3bd3b | kept | 03f8f630: kept |
 | `old-last-second` | 03f8f630 | kept by refusing | |
 | `old-majority` | 03f8f630 | kept by refusing | |
 | `old-marks-lost-in-one` | fc558d79 | kept by refusing | |
@@ -468,25 +477,25 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The term
 | `old-window` | 33d41e11 | kept by refusing | |
 | `old-with-store` | 33d41e11 | kept by refusing | |
 | `one-reboot-in-outage` | | not run | |
-| `overload` | | not run | |
-| `overload-links` | | not run | |
+| `overload` | b0e33be2 | broke P10, P13 ([stale-copies-pile-up](bug-stale-copies-pile-up.md)) | |
+| `overload-links` | b0e33be2 | broke P10 ([claims-queue-on-narrow-links](bug-claims-queue-on-narrow-links.md)) | |
 | `partitions` | 127ca913 | kept | |
-| `partner-down` | | not run | |
-| `power` | fc558d79 | kept | |
-| `quiet` | | not run | |
-| `reboot-in-outage` | | not run | |
+| `partner-down` | b0e33be2 | kept | |
+| `power` | 40d3bd3b | kept | fc558d79: kept |
+| `quiet` | 40d3bd3b | kept | |
+| `reboot-in-outage` | 72a76822 | broke P13 ([reboot-in-an-outage](bug-reboot-in-an-outage.md)) | |
 | `reboot-store-lost` | 127ca913 | broke P13 ([reboot-with-a-store-down](bug-reboot-with-a-store-down.md)) | |
-| `remove-in-repair` | | not run | |
-| `remove-needed` | | not run | |
+| `remove-in-repair` | 40d3bd3b | broke P7, P8, P12, P13 ([restart-stall](bug-restart-stall.md)) | |
+| `remove-needed` | 40d3bd3b | kept | |
 | `replayed-split` | fc558d79 | kept by refusing | |
 | `reshard-voter-down` | | not run | |
-| `restart-in-outage` | | not run | |
+| `restart-in-outage` | 72a76822 | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md), [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md)) | |
 | `restore-no-marks` | fc558d79 | kept | |
 | `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
 | `restore-twice` | fc558d79 | kept | |
 | `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
 | `routine` | | not run | |
-| `routine-in-outage` | | not run | |
+| `routine-in-outage` | 72a76822 | kept | |
 | `slow-250` | | not run | |
 | `slow-400` | | not run | |
 | `slow-700` | | not run | |
@@ -498,14 +507,14 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The term
 | `stalled-disk` | | not run | |
 | `stand-in` | 127ca913 | kept | |
 | `starved` | | not run | |
-| `store-copy` | | not run | |
-| `store-hung` | | not run | |
-| `store-lost` | | not run | |
-| `store-rot` | | not run | |
+| `store-copy` | 72a76822 | kept | |
+| `store-hung` | 127ca913 | kept | |
+| `store-lost` | b0e33be2 | broke P3b, P4b ([store-lost-before-a-copy-is-believed](bug-store-lost-before-a-copy-is-believed.md), [claims-beside-copied-stores](bug-claims-beside-copied-stores.md)) | 72a76822: broke P3b, P4b, P7, P8, P10, P12, P13 ([copied-store-stops-every-node](bug-copied-store-stops-every-node.md)) |
+| `store-rot` | 72a76822 | kept | |
 | `twins` | 127ca913 | kept | |
 | `unmounted-two` | | not run | |
-| `voter-and-archive` | | not run | |
-| `voter-and-hung-store` | | not run | |
+| `voter-and-archive` | 72a76822 | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) | |
+| `voter-and-hung-store` | 72a76822 | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) | |
 | `voter-and-store` | 127ca913 | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) | |
 | `vouch-last-second` | fc558d79 | kept by refusing | |
 | `vouched-twin` | fc558d79 | kept | |
@@ -513,7 +522,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The term
 | `vouched-twin-power` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
 | `vouched-twin-snapshots` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
 | `vouched-twin-splits` | fc558d79 | kept | |
-| `vouched-twin-splits-b` | fc558d79 | kept | |
+| `vouched-twin-splits-b` | 40d3bd3b | kept | fc558d79: kept |
 | `vouched-twin-stores` | fc558d79 | broke P3b, P4b, P7, P8, P10, P12, P13 ([twins-with-a-store-each](bug-twins-with-a-store-each.md), [voter-and-store-down](bug-voter-and-store-down.md)) | |
 
 ### The new schedules
@@ -549,5 +558,6 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The term
 ### What this pass does not show
 
 - Each verdict is that of one run on one build. A link names the bug whose fault and symptoms match the run. We did not trace each violation through the code.
+  The weakest matches are the P10 of `overload`, and that of `overload-links`, which is one answer.
 - The checker cannot revert a machine with its memory, so it does not test the bugs that need that. It does not check P17 to P21, and of P16 it checks only one revocation.
 - The new schedules that passed did not run on the code from before the fixes that they aim at, so they have not been shown able to fail.
