@@ -41,3 +41,5 @@ An independent reviewer read the change and the output of the three runs, and ra
   But `scale-out` stops no node, and the tests of those two bugs do. Its 12.0 s may be [rivals on slow disks](bug-rivals-on-slow-disks.md), which has such a test, but nobody has shown that.
 - **No test that is expected to fail shows the rest:** marks that slow the logs on a shared disk, and moves that have not ended after 180 s. Those moves may have been stuck rather than slow, since each had under 16 kB to copy
   and the cluster went on taking payments. That needs tracing. The README's line for a slow archive now names these symptoms.
+
+We then read that run's logs. The moves were slow and not stuck: nodes installed 6, 12 and 8 snapshots in three successive minutes, against 78 in the minute before and 51 in the one after. The two moves that we followed ended by themselves.
