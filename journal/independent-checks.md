@@ -386,8 +386,8 @@ This pass followed the change that makes [every answer wait for a mark](bug-shor
 13 did not run: `all-with-archive`, `clock-all-ahead`, `one-reboot-in-outage`, `reshard-voter-down`, `routine`, `slow-250`, `slow-400`, `slow-700`, `slow-survivor`, `snapshot`, `stalled-disk`, `starved`, `unmounted-two`.
 There were 110 runs, with 118 million requests and 6.9 million accepted payments. No schedule ran twice on one build. Fixes landed meanwhile, so the runs are spread over these commits, oldest first: fc558d79, 03f8f630, 33d41e11, 127ca913, 72a76822, b0e33be2, 40d3bd3b.
 
-**No schedule ran on the released commit.** The last build checked is 40d3bd3b, and only 10 schedules ran on it: `archive-copy-staggered`, `cold-restore-faults`, `crashes`, `lost-tail-splits`, `old-in-outage`, `power`, `quiet`, `remove-in-repair`, `remove-needed`, `vouched-twin-splits-b`.
-Later commits changed how a new store is vetted, when rounds fail after a store has lost marks, and what a sole voter keeps of its log. The checker has not tested those changes.
+[Further runs on the released code](#on-the-released-code) followed. Before those, the last build checked was 40d3bd3b, and only 10 schedules ran on it: `archive-copy-staggered`, `cold-restore-faults`, `crashes`, `lost-tail-splits`, `old-in-outage`, `power`, `quiet`, `remove-in-repair`, `remove-needed`, `vouched-twin-splits-b`.
+Later commits changed how a new store is vetted, when rounds fail after a store has lost marks, and what a sole voter keeps of its log.
 
 The control `lying-disks`, whose disks ignore syncs, failed as it must. The control that loses a file from both stores did not run. The terms are those of [the earlier table](#the-check-against-the-list-of-promises), which also says what the older schedules do.
 
@@ -561,3 +561,20 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
   The weakest matches are the P10 of `overload`, and that of `overload-links`, which is one answer.
 - The checker cannot revert a machine with its memory, so it does not test the bugs that need that. It does not check P17 to P21, and of P16 it checks only one revocation.
 - The new schedules that passed did not run on the code from before the fixes that they aim at, so they have not been shown able to fail.
+
+### On the released code
+
+The developers then ran 44 of the checker's schedules, unchanged, on 62cd11d9. Only documents have changed since. They include the 13 that had not run, and `all-hung-rivals`, in which every store hangs among rivals.
+Each ran once, on three cores of its own. **37 kept every promise, in some cases by refusing, and 7 did not.** We matched failures to bugs by their faults and symptoms.
+
+| schedule | broke | bug |
+| --- | --- | --- |
+| `all-with-archive` | P1, P2, P4a, P6, P7, P9, P12: 25,073 coins were spent twice | [everything-goes-back](bug-everything-goes-back.md) |
+| `archive-copy-each` | P3b: a claim of 21.8 s, after every node had restarted | [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md) |
+| `clock-all-ahead` | P11 | [all-clocks-ahead](bug-all-clocks-ahead.md) |
+| `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md) |
+| `slow-400` | P10: a contest of 10.8 s | [rivals-on-slow-disks](bug-rivals-on-slow-disks.md) |
+| `slow-700` | P3b, P10 | [claims-on-slow-machines](bug-claims-on-slow-machines.md) |
+| `starved` | P13: 3,304 of the closing audit's requests were not decided in time, with six nodes on one core | **Not traced, and without a test.** f27bd9e and 79912c2 passed it. |
+
+These kept every promise: `all-hung-rivals`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `crashes`, `damage-running`, `empty-disk`, `false-vouch`, `five`, `hung-leader`, `last-write-all`, `leader-cut`, `moves`, `old-after-move`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-stores-swap`, `partitions`, `power`, `reshard-voter-down`, `restore-no-marks`, `restore-twice`, `routine`, `slow-250`, `slow-survivor`, `snapshot`, `splits`, `stalled-disk`, `stand-in`, `store-copy`, `store-lost`, `twins`, `unmounted-two`, `vouched-twin`, `vouched-twin-splits-b`.

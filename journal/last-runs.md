@@ -2,7 +2,7 @@
 
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
 - **Status:** Done in part. Only 14,000 of the 100,000 seeds were run, and most runs are from before the last fixes.
-- **Key figure:** No run gave a wrong answer. They found one delay of the feed and one false alarm of the simulator, which are both fixed. One more seed fails that same check.
+- **Key figure:** No run gave a wrong answer. They found one delay of the feed and two false alarms of the simulator, which are all fixed.
 - **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
 
 ## The simulator
@@ -53,5 +53,5 @@ All 38 ran once at 9f590ff3, for their usual time, with `--seed 9100 --rate 2000
 | `feed` | 127ca913 | 140 to 490 | Stopped after 210 s, with no violation until then. |
 | `sweep-fan-in` | 127ca913 | 140 to 490 | **Failed** again with payments undecided after 60 s, and was stopped. |
 
-The runs at 127ca913 shared seven cores with several builds. `sweep-fan-in` and `thousand` have not passed at these sizes, nor has `feed` after 9f590ff3.
-We take the load for the cause, but have not shown that: run all three on a quiet machine.
+The runs at 127ca913 shared seven cores with several builds. On the code of 62cd11d9, `sweep-fan-in` and `feed` then ran side by side on an otherwise idle machine, with the same options, and both passed.
+`thousand` has not passed with 60 nodes, and did not run again.
