@@ -65,10 +65,15 @@ impl ArchiveChecker {
         self.streams.entry(at.shard()).or_insert(new)
     }
 
+    /// An upload begins at the front of its spool, which must never have passed the end of the true archive.
+    pub fn check_front(&self, at: &StreamCursor) {
+        let end = self.streams.get(&at.shard()).map_or(0, |stream| stream.end.position);
+        assert!(at.position <= end, "shard {:08x} trimmed what was not archived", at.shard());
+    }
+
     pub fn note_idle(&mut self, at: &StreamCursor, watermark: u64) {
         // A deposed leader's mark may arrive after later records, which it must not contradict either.
         let stream = self.stream(at);
-        assert!(at.position <= stream.end.position, "shard {:08x} trimmed what was not archived", at.shard());
         stream.watermark = stream.watermark.max(watermark);
         self.move_cut();
     }
