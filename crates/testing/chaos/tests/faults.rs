@@ -9,13 +9,10 @@ use tollgate_local::{LocalCluster, Spec};
 const CHAOS: &str = env!("CARGO_BIN_EXE_tollgate-chaos");
 const LIGHT: [&str; 4] = ["--rate", "500", "--coins", "20000"];
 
-/// Limits how many clusters run at once, since the 10 s limit on claims applies however many share the machine. Each keeps
-/// about two cores busy. Each also syncs its logs and its archive's marks without a pause, and all share one disk.
-static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new(cores.div_ceil(6).min(CLUSTERS_ON_ONE_DISK))
-});
-const CLUSTERS_ON_ONE_DISK: usize = 2;
+/// Limits how many clusters run at once. Each keeps about two cores busy, and the 10 s limit on claims applies however
+/// many share the machine.
+static ROOM: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(6)));
 
 /// Runs a command that must succeed, and returns its JSON.
 fn report(command: &mut Command) -> serde_json::Value {
