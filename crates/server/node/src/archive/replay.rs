@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use tokio::task::spawn_blocking;
-use tollgate_archive::{Error, Mirrors, Writer};
+use tollgate_archive::{Error, Mirrors, StreamCursor, Writer};
 use tollgate_lane::{Keep, ReplayOutcome, ReplayRead, SpoolSlice, StreamRead, Upload, spent_from_elsewhere};
+use tollgate_payment::{Input, LedgerId};
 use tollgate_topology::{GroupId, IdRange, Now, Timestamp};
 
 use super::health::Work;
@@ -102,40 +103,152 @@ async fn read_spends(
     streams: Option<Vec<StreamRead>>,
 ) -> Result<ReplayOutcome, Error> {
     let any = stores.any().ok_or(Error::Untrusted)?;
-    let old_stream = |origin| StreamRead::new(origin, true);
     let streams = streams.unwrap_or_else(|| any.roots().into_iter().map(old_stream).collect());
-    let (mut spent, mut unread, mut steps) = (Vec::new(), Vec::new(), 0);
+    let mut reader =
+        SpendReader { stores, ledger: any.ledger(), range, since, spent: Vec::new(), unread: Vec::new() };
+    let (mut steps_left, mut has_progressed) = (STEPS_AT_ONCE, false);
     'streams: for mut stream in streams {
         while let Some(fence) =
-            stream.fenced_at.filter(|_| steps < STEPS_AT_ONCE && spent.len() < SPENDS_AT_ONCE)
+            stream.fenced_at.filter(|_| steps_left > 0 && reader.spent.len() < SPENDS_AT_ONCE)
         {
-            let is_owed = stream.cursor.position < fence;
-            if std::mem::take(&mut stream.may_skip) && is_owed {
-                let later = stores.skip_until(&stream.cursor, since.0).await?;
-                if let Some((start, origins)) = later.as_deref().and_then(<[_]>::split_first) {
-                    stream.cursor = *start;
-                    unread.extend(origins.iter().copied().map(old_stream));
+            match reader.step(&mut stream, fence).await {
+                Ok(Step::Advanced) => (steps_left, has_progressed) = (steps_left - 1, true),
+                Ok(Step::AwaitsUpload) => break,
+                Ok(Step::Ended) => {
+                    has_progressed = true;
+                    continue 'streams;
                 }
-                steps += 1;
-                continue;
+                // A read makes hundreds of requests, so one that had to succeed as a whole might never do so.
+                // The next read meets the error again if it lasts.
+                Err(_) if has_progressed => steps_left = 0,
+                Err(error) => return Err(error),
             }
-            // Looking for signs of a lost segment takes many requests, and only one before the fence matters.
-            let next = match is_owed {
-                true => stores.next_segment(&stream.cursor).await?,
-                false => stores.segment_at(&stream.cursor).await?,
-            };
-            let segment = match next {
-                Some(segment) => segment,
-                None if is_owed => break,
-                None => continue 'streams,
-            };
-            let new_stream = segment.header.new_stream(any.ledger());
-            unread.extend(new_stream.map(|(origin, born)| StreamRead::new(origin, born < since.0)));
-            (stream.cursor, steps) = (segment.header.end, steps + 1);
-            let found = spawn_blocking(move || spent_from_elsewhere(&segment, range, since)).await;
-            spent.extend(found.expect("it does not panic"));
         }
-        unread.push(stream);
+        reader.unread.push(stream);
     }
-    Ok(ReplayOutcome::Spends { spent, unread })
+    Ok(ReplayOutcome::Spends { spent: reader.spent, unread: reader.unread })
+}
+
+fn old_stream(origin: StreamCursor) -> StreamRead {
+    StreamRead::new(origin, true)
+}
+
+/// Collects the coins of `range` that other shards' streams have spent after `since`.
+struct SpendReader<'a> {
+    stores: &'a Mirrors,
+    ledger: LedgerId,
+    range: IdRange,
+    since: Timestamp,
+    spent: Vec<Input>,
+    unread: Vec<StreamRead>,
+}
+
+enum Step {
+    Advanced,
+    AwaitsUpload,
+    Ended,
+}
+
+impl SpendReader<'_> {
+    /// Makes one search, or reads one segment. A step that fails has changed nothing that the next attempt needs.
+    async fn step(&mut self, stream: &mut StreamRead, fence: u64) -> Result<Step, Error> {
+        let (range, since, is_owed) = (self.range, self.since, stream.cursor.position < fence);
+        if stream.may_skip && is_owed {
+            let later = self.stores.skip_until(&stream.cursor, since.0).await?;
+            if let Some((start, origins)) = later.as_deref().and_then(<[_]>::split_first) {
+                stream.cursor = *start;
+                self.unread.extend(origins.iter().copied().map(old_stream));
+            }
+            stream.may_skip = false;
+            return Ok(Step::Advanced);
+        }
+        stream.may_skip = false;
+        // Looking for signs of a lost segment takes many requests, and only one before the fence matters.
+        let next = match is_owed {
+            true => self.stores.next_segment(&stream.cursor).await?,
+            false => self.stores.segment_at(&stream.cursor).await?,
+        };
+        let Some(segment) = next else { return Ok(if is_owed { Step::AwaitsUpload } else { Step::Ended }) };
+        let new_stream = segment.header.new_stream(self.ledger);
+        self.unread.extend(new_stream.map(|(origin, born)| StreamRead::new(origin, born < since.0)));
+        stream.cursor = segment.header.end;
+        let found = spawn_blocking(move || spent_from_elsewhere(&segment, range, since)).await;
+        self.spent.extend(found.expect("it does not panic"));
+        Ok(Step::Advanced)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tollgate_archive::{
+        Accepted, Appended, Archive, ArchiveLimits, ArchiveManifest, Record, Store, names,
+    };
+    use tollgate_payment::{Amount, CoinId, Draft, Expiry, Output, PaymentId, SecretKey};
+    use tollgate_topology::NodeId;
+
+    use super::*;
+
+    const LEDGER: LedgerId = LedgerId([7; 16]);
+    const LOWER_HALF: IdRange = IdRange { first: 0, last: u32::MAX / 2 };
+
+    /// A payment whose home is in the upper half, and the coin of the lower half that it spends.
+    fn payment(serial: u64) -> (Record, Input) {
+        let (owner, amount) = (SecretKey::from_seed(&[1; 32]).public(), Amount::new(1).unwrap());
+        let coin = |byte| Input {
+            coin: CoinId { payment: PaymentId([byte; 32]), index: serial as u16 },
+            owner,
+            amount,
+        };
+        let draft = Draft::transfer(
+            vec![coin(0xf0), coin(1)],
+            vec![Output { owner, amount: Amount::new(2).unwrap() }],
+        );
+        let payment = draft.expiring(Expiry(1_800_000_000)).seal().unwrap();
+        let signed = payment.submission().clone();
+        (Record::Payment(Accepted { id: payment.id(), serial, timestamp: serial, signed }), coin(1))
+    }
+
+    #[tokio::test]
+    async fn a_replay_ends_although_every_read_of_the_streams_meets_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::directory(folder.path()).unwrap();
+        let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: 600 };
+        Archive::create(&store, manifest, &[IdRange::ALL]).await.unwrap();
+        let open = async || Archive::open(store.clone(), LEDGER, 0, ArchiveLimits::default()).await.unwrap();
+
+        let archive = open().await;
+        let (mut end, mut files, mut coins) = (archive.roots()[0], Vec::new(), Vec::new());
+        for (record, coin) in (1..=4).map(payment) {
+            files.push(folder.path().join(names::segment(&end)));
+            coins.push(coin);
+            let appended = archive.append(end, vec![record], 0).await.unwrap();
+            let Appended::TrimTo(next) = appended else { panic!("{appended:?}") };
+            end = next;
+        }
+        let read_without = async |segment: usize, unread: &Vec<StreamRead>| {
+            let stores = Mirrors::new(1);
+            let mirror = &stores.stores()[0];
+            mirror.set_opened(open().await);
+            mirror.confirm(stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+            let sound = fs::read(&files[segment]).unwrap();
+            fs::write(&files[segment], b"unreadable").unwrap();
+            let outcome = read_spends(&stores, LOWER_HALF, Timestamp::ZERO, Some(unread.clone())).await;
+            fs::write(&files[segment], sound).unwrap();
+            outcome
+        };
+
+        let whole =
+            StreamRead { fenced_at: Some(end.position), ..StreamRead::new(archive.roots()[0], false) };
+        let (mut unread, mut found) = (vec![whole], Vec::new());
+        assert!(read_without(0, &unread).await.is_err(), "a read that gets nowhere must raise the alarm");
+        for segment in [1, 2, 3, 1] {
+            if let Ok(ReplayOutcome::Spends { spent, unread: rest }) = read_without(segment, &unread).await {
+                found.extend(spent);
+                unread = rest;
+            }
+        }
+        assert_eq!((unread, found), (Vec::new(), coins));
+    }
 }
