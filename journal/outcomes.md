@@ -168,6 +168,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A removal counted on a partner that stored nothing](bug-removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](bug-remove-destroys-shards.md)
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](bug-replay-misses-spooled-payments.md)
+- [A replay made no progress while a few calls to the stores failed](bug-replay-on-a-flaky-store.md)
 - [A replay judged by its clock whether other shards had spent its coins, and they were spent again](bug-replay-trusts-clocks.md)
 - [A shard that replayed its own split behind a cut made a second new shard](bug-replayed-split-makes-a-twin.md)
 - [A node that restarted while half of the panel was dead could not use the archive](bug-restart-beside-a-dead-panel.md)
