@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `copies_do_not_pile_up_unread_after_a_surge_of_five_times_the_capacity`, in a model of one node, and `refusals_that_have_to_wait_all_arrive_though_nothing_is_served`. `copies_do_not_pile_up_unread_after_a_surge_of_twenty_times_the_capacity` is expected to fail.
 - **Cost:** A stream that is refused over seven times as often as it is served hears of the excess up to 3 s late. One that sends without waiting for answers can make the node refuse 64 requests for each that it serves, where it was 8.
-- **Still open:** Copies from clients that resend on a timer still pile up unread if their undecided payments are over three minutes of work, or if the public port's thread gets too little processor time, as when six nodes share one core. Recovery can then take minutes, and `/readyz` may not answer meanwhile. No answer is wrong.
+- **Still open:** Copies from clients that resend on a timer still pile up unread if their undecided payments are over three minutes of work. Recovery can then take minutes. No answer is wrong.
 
 ## How it showed
 
@@ -23,11 +23,13 @@ In the model nothing lies unread, and the surge takes 100 s. A client whose unde
 
 ## What is left
 
-**The schedule `overload` still fails.** In one run with the fix on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
-a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes, and have removed neither. No test shows them, since they lie in the kernel's scheduling.
+A client whose undecided payments are over three minutes of work still fills its socket, as the model shows.
 
-- The public port's thread runs at a lower priority. In one sample, two nodes' threads were runnable for all of 7.6 s and ran for 9 ms, while their sockets were full. Removing that priority is the next thing to try, but it protects replication from floods.
-- The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. That probably explains why later commits fail more often than f27bd9e. [Two of the three checks now have their own pace](bug-archive-checks-follow-uploads.md), which saves about 30% of that time.
+The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
+a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.
+
+- The public port's thread hardly ran, while its sockets were full. We blamed its lower priority, but [it was losing its turn at a lock](bug-starved-public-port.md). With that fixed, the schedule keeps every promise.
+- The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. [Two of the three checks now have their own pace](bug-archive-checks-follow-uploads.md), which saves about 30% of that time.
 
 ## Changed tests
 

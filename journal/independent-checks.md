@@ -575,6 +575,6 @@ Each ran once, on three cores of its own. **37 kept every promise, in some cases
 | `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md) |
 | `slow-400` | P10: a contest of 10.8 s | [rivals-on-slow-disks](bug-rivals-on-slow-disks.md) |
 | `slow-700` | P3b, P10 | [claims-on-slow-machines](bug-claims-on-slow-machines.md) |
-| `starved` | P13: 3,304 of the closing audit's requests were not decided in time, with six nodes on one core | **Not traced, and without a test.** f27bd9e and 79912c2 passed it. |
+| `starved` | P13: 3,304 of the closing audit's requests were not decided in time, with six nodes on one core | [starved-public-port](bug-starved-public-port.md), which has since been fixed. f27bd9e and 79912c2 passed it. |
 
 These kept every promise: `all-hung-rivals`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `crashes`, `damage-running`, `empty-disk`, `false-vouch`, `five`, `hung-leader`, `last-write-all`, `leader-cut`, `moves`, `old-after-move`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-stores-swap`, `partitions`, `power`, `reshard-voter-down`, `restore-no-marks`, `restore-twice`, `routine`, `slow-250`, `slow-survivor`, `snapshot`, `splits`, `stalled-disk`, `stand-in`, `store-copy`, `store-lost`, `twins`, `unmounted-two`, `vouched-twin`, `vouched-twin-splits-b`.

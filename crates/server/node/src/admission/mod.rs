@@ -16,7 +16,7 @@ mod tests;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tollgate_api::{JointStreams, Replier, Tag};
 use tollgate_flow::{Cause, Demand, FairQueue, Served, StreamQueue};
 pub use tollgate_flow::{TaggedRequest, cost};
@@ -107,7 +107,8 @@ impl Admission {
         mut requests: Vec<TaggedRequest>,
         replier: &Replier,
     ) {
-        let (now, offered, state) = (now - self.began, requests.len(), &mut *self.state.lock());
+        let mut guard = self.state.lock();
+        let (now, offered, state) = (now - self.began, requests.len(), &mut *guard);
         let client = state.clients.enter(&client_id, ClientQueues::default);
         let replier = &client.joint_streams.join(replier, &mut requests);
         let queued = client.streams.enter(replier, || {
@@ -126,11 +127,19 @@ impl Admission {
         queued.queue.push(now, offered, requests);
         state.demand.offer(now, offered);
         let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
-        if state.queued == 0 && !state.is_gap_timed || becomes_worthwhile {
-            self.has_work.notify_one();
-        }
+        let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
         state.queued += cost;
         state.queued -= queued.shed(now);
+        self.unlock_and_wake(guard, must_wake);
+    }
+
+    /// The order matters. A thread that is notified while the lock is held may be handed the lock before it runs. The
+    /// public port's thread would then wait for it at its next offer, and on a busy core lose its turn after every one.
+    fn unlock_and_wake(&self, state: MutexGuard<AdmissionState>, must_wake: bool) {
+        drop(state);
+        if must_wake {
+            self.has_work.notify_one();
+        }
     }
 
     /// Tells the client to retry requests that were not admitted.
@@ -160,9 +169,8 @@ impl Admission {
         let now = Instant::now();
         let batch = self.take_batch(&mut state, now);
         state.gap_ends = now - self.began + BATCH_GAP;
-        if state.queued > 0 {
-            self.has_work.notify_one();
-        }
+        let has_more = state.queued > 0;
+        self.unlock_and_wake(state, has_more);
         batch
     }
 

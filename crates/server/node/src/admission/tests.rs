@@ -307,3 +307,41 @@ fn small_batches_keep_their_gap_however_many_threads_take_them_and_none_is_left_
     }
     assert!(BATCH_GAP * small_batches <= began.elapsed() + BATCH_GAP, "{small_batches} small batches");
 }
+
+/// The two threads share a core, so the one that an offer wakes has seldom run by the time of the next offer. If it held the
+/// lock meanwhile, the public port would lose its turn on the processor after each offer.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_offer_does_not_leave_the_lock_with_a_thread_that_has_yet_to_run() {
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
+    const OFFERS: usize = 40;
+    let (admission, began) = with_room_for(100_000);
+    let (client, arrival) = (TestClient::of(1), began + Duration::from_secs(3600));
+    let (mut core, (taken, batches)) = (CpuSet::new(), std::sync::mpsc::channel());
+    core.set(sched_getcpu());
+    let signatures = || {
+        sched_setaffinity(None, &core).unwrap();
+        crate::process::yield_to_other_threads();
+        (0..OFFERS).for_each(|_| taken.send(admission.next_batch().len()).unwrap());
+    };
+    let admission = &admission;
+    let port = move || {
+        sched_setaffinity(None, &core).unwrap();
+        let finds_it_locked = |_: &usize| {
+            std::thread::sleep(4 * BATCH_GAP);
+            client.ask(admission, arrival, 1);
+            let is_locked = admission.state.is_locked();
+            batches.recv().unwrap();
+            is_locked
+        };
+        (0..OFFERS).filter(finds_it_locked).count()
+    };
+    let locked = std::thread::scope(|scope| {
+        scope.spawn(signatures);
+        scope.spawn(port).join().unwrap()
+    });
+    println!("the lock was held after {locked} of {OFFERS} offers");
+    // The kernel may now and then interrupt the signature thread in the microseconds for which it needs the lock.
+    assert!(locked < OFFERS / 5);
+}
