@@ -209,6 +209,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A voter's word that it had saved a revocation outlived its disk](bug-stale-word-of-a-saved-revocation.md)
 - [A working archive counted as out, as it did just after a start](bug-start-counts-as-an-outage.md)
 - [A move never ended among starved nodes](bug-starved-move.md)
+- [On a busy core, the public port read only about twenty batches a second](bug-starved-public-port.md)
 - [Queries that no follower could answer crowded out those that one could](bug-statuses-crowded-out.md)
 - [Status queries for a dead shard held up a stream's other requests](bug-statuses-fill-a-stream.md)
 - [The status of an acked payment was refused during an election, or as `overloaded`](bug-statuses-refused.md)
