@@ -1,8 +1,9 @@
 # Claims lasted over 10 s when the nodes' stores became unshared copies
 
 - **Outcome:** Fixed.
-- **Test:** `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores` on real nodes, and `the_first_objection_shortens_the_wait_until_it_is_withdrawn`.
-- **Cost:** Beside stores that a node cannot confirm because of an objection, it answers [without a mark](bug-outage-forgotten.md) after 3 s instead of 10 s.
+- **Test:** `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores` on real nodes, and `an_objection_that_lasts_ends_the_wait_until_it_is_withdrawn`.
+  For the gap that the first fix left, `a_peer_that_objects_for_a_moment_and_falls_silent_does_not_put_the_archive_out` on real nodes, and `objections_that_are_not_repeated_do_not_end_the_wait`.
+- **Cost:** Beside stores that a node cannot confirm because of an objection, it answers [without a mark](bug-outage-forgotten.md) after 3 to 4 s instead of 10 s.
 
 ## How it showed
 
@@ -16,7 +17,7 @@ Since [an earlier fix](bug-start-counts-as-an-outage.md), a store that takes pro
 ## The fix
 
 A check meets an **objection** if the store has replaced the one that the node knew, if another node does not see the probe, or if another node's store does not work.
-[The wait](../crates/server/node/src/archive/awaited_stores.rs) now ends 3 s after the first objection, unless a later check has none. That leaves time for several checks, since a node that is just starting objects too.
+[The wait](../crates/server/node/src/archive/awaited_stores.rs) now ends when one node repeats its objection 3 s after it first made it, and has not withdrawn it or fallen silent in between. That leaves time for several checks, since a node that is just starting objects too.
 
 We did not simply shorten the 10 s. Nodes that are cut off or paused hold each check up for 5 s, so a limit of 5 s would lapse between two checks and open the shortcut beside stores that work.
 
@@ -25,7 +26,7 @@ We did not simply shorten the 10 s. Nodes that are cut off or paused hold each c
 Nothing where other nodes are only silent, or confirm the store, as in both tests of the earlier fix. Suppose that a node needs a certain peer to confirm its stores, and that the peer is up but takes between 3 and 10 s to open its own.
 The node now takes the archive to be out meanwhile, and answers what every voter has without a mark. That peer has itself done so after 2 s.
 
-If a node of the panel hangs as well, the first objection is noted when that check ends, so the wait can last 8 s. No test shows that case.
+If a node of the panel hangs as well, the objection is repeated only in the next check, so the wait lasts about 6 s. It lasts 11 s or more if the checks were already failing for want of answers, and so ask every node too. No test shows those cases.
 
 ## A race in the test
 
@@ -36,5 +37,10 @@ Deleting that folder gave the same failure. The test now creates it first, and i
 
 An independent reviewer read the change, and ran nothing. It does not alter which stores are confirmed or believed, and only the end of a check without an objection lengthens a wait that is under way.
 
-By reading, the cost is wider than the section above says. An objection is withdrawn only when a later check ends, and silent nodes can hold that check up for 5 s. So a peer that objects for just a moment as it starts,
-while most of the panel is cut off or paused, lets the wait lapse for about 2 s beside stores that work. The node may then answer what every voter has [without a mark](bug-outage-forgotten.md). The wait of 10 s covered that case. No test shows it.
+## A gap in the first fix
+
+That fix ended the wait 3 s after the first objection, and only the end of a later check could withdraw it. The reviewer saw that silent nodes hold such a check up for 5 s. So a peer that objected for just a moment,
+while most of the panel was cut off or paused, let the wait lapse for about 2 s beside stores that worked. The node could then answer what every voter had [without a mark](bug-outage-forgotten.md). The test on real nodes showed a lane that took the archive to be out in that way.
+
+Time alone now ends the wait only if a check makes no progress for 10 s, as when its probe hangs. Each probe that is stored is progress, and so is each node that answers or times out.
+The unit tests were rewritten for that rule. One had demanded that a second probe does not lengthen the wait, which was the limit for copies before there were objections.

@@ -4,7 +4,7 @@
 - **Test:** `a_node_that_starts_before_its_peer_does_not_take_the_archive_to_be_out` and `a_node_that_must_confirm_its_stores_again_does_not_take_the_archive_to_be_out`, on real processes.
   `rounds_that_fail_or_are_late_beside_a_working_archive_open_no_shortcut` and `a_round_is_not_late_while_its_thread_does_not_run`, on bare Raft groups.
   `an_exchange_that_needs_every_store_tells_of_the_first_and_waits_once_for_one_that_hangs`.
-- **Cost:** A leader answers nothing while its stores take probes and await confirmation. If other nodes cannot use those stores, that lasts [3 s from their first objection](bug-claims-beside-copied-stores.md). After a start beside stores that hang, it lasts 2 s.
+- **Cost:** A leader answers nothing while its stores take probes and await confirmation. If other nodes cannot use those stores, that lasts [until they repeat an objection after 3 s](bug-claims-beside-copied-stores.md). After a start beside stores that hang, it lasts 2 s.
   While one of a lane's shards needs every store or searches the marks, the lane's other answers wait with it: for up to 3 s in each round beside a slow store, and once beside one that hangs.
 
 ## How it showed

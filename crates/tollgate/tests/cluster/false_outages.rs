@@ -37,6 +37,32 @@ async fn a_node_that_starts_before_its_peer_does_not_take_the_archive_to_be_out(
     assert!(!cluster.has_logged(OUT), "a working archive counted as out");
 }
 
+/// The peer has other stores, but says so only for a moment. Its silence then holds each check up for 5 s.
+#[tokio::test]
+async fn a_peer_that_objects_for_a_moment_and_falls_silent_does_not_put_the_archive_out() {
+    let (mut cluster, [(node, shard), (peer, peers_shard)]) = two_hosts().await;
+    cluster.local.stop().await;
+    let copies = ["first", "second"].map(|name| cluster.local.dir().join(format!("{name}-copy")));
+    cluster.local.archive_dirs().iter().zip(&copies).for_each(|(store, to)| copy(store, to));
+    cluster.local.node_mut(peer).set("archive", copies[0].display());
+    cluster.local.node_mut(peer).set("archive_mirrors", format!("[{:?}]", copies[1]));
+    for (number, shard) in [(peer, peers_shard), (node, shard)] {
+        let leading = format!("leading group={} ", shard.group);
+        let terms = |it: &TestCluster| it.local.node(number).log_tail(10_000).matches(&leading).count();
+        let before = terms(&cluster);
+        cluster.local.node_mut(number).start().unwrap();
+        eventually("the node to lead", async || (terms(&cluster) > before).then_some(())).await;
+        if number == peer {
+            cluster.local.node_mut(peer).pause();
+        }
+    }
+    cluster.local.node_mut(peer).resume();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.local.node_mut(peer).pause();
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert!(!cluster.local.node(node).log_tail(10_000).contains(OUT), "a working archive counted as out");
+}
+
 /// A machine that is reverted with its memory finds its probes changed like this.
 #[tokio::test]
 async fn a_node_that_must_confirm_its_stores_again_does_not_take_the_archive_to_be_out() {

@@ -90,6 +90,7 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
     node.archive.awaited.note_probe(number, probed.is_ok(), Instant::now());
     let is_new = || probed.as_ref().is_ok_and(|left| node.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
+    node.archive.awaited.note_answer(number, node.id, is_new(), Instant::now());
     let answers = match node.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
         false => ask_panel(node, number, probe, is_new()).await,
@@ -98,11 +99,7 @@ async fn check(node: &Node, number: usize, genesis: &Genesis, has_waited: bool) 
         node.archive.known.note_reported_new(number);
     }
     let is_replaced = is_new();
-    if probed.is_ok() && !is_replaced && answers.blind.is_empty() && !answers.is_down_for_some {
-        node.archive.awaited.note_no_objection(number, Instant::now());
-    } else {
-        node.archive.awaited.note_objection(number, Instant::now());
-    }
+    node.archive.awaited.note_answer(number, node.id, is_replaced, Instant::now());
     let result = match probed {
         Ok(left) if answers.is_confirmed() => adopt(&node.archive, number, left, is_replaced, &answers).await,
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
@@ -187,8 +184,6 @@ struct Answers {
     seeing: usize,
     /// One of those has yet to compare the store with one that it knew.
     is_new_to_some: bool,
-    /// One of the silent ones is up, and cannot use its store.
-    is_down_for_some: bool,
     /// The names of those that have a store that works, and no such probe in it.
     blind: Vec<String>,
     silent: Vec<String>,
@@ -232,15 +227,24 @@ fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
 async fn ask_panel(node: &Node, number: usize, probe: Option<Probe>, needs_all: bool) -> Answers {
     let view = node.view.borrow().clone();
     let mut asked = FuturesUnordered::new();
-    for peer in panel(&view.nodes) {
+    let (panel, awaited) = (panel(&view.nodes), &node.archive.awaited);
+    awaited.note_panel(number, |id| id == node.id || panel.iter().any(|it| it.id == id));
+    for peer in panel {
         let answer = ask(node, peer, number, probe);
-        asked.push(async move { (peer.profile.name.clone(), answer.await) });
+        asked.push(async move { (peer.id, peer.profile.name.clone(), answer.await) });
     }
     let mut answers = Answers { size: asked.len(), ..Answers::default() };
     while (needs_all || !answers.is_confirmed())
-        && let Some((name, answer)) = asked.next().await
+        && let Some((id, name, answer)) = asked.next().await
     {
-        answers.is_down_for_some |= answer == Some(None);
+        if id != node.id {
+            awaited.note_answer(
+                number,
+                id,
+                matches!(answer, Some(None | Some(Sight::Blind))),
+                Instant::now(),
+            );
+        }
         let answer = answer.flatten();
         answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
         match answer {
@@ -265,6 +269,7 @@ async fn ask_everybody(node: &Node, number: usize, probe: Probe) -> bool {
     let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(node, peer, number, Some(probe))));
     let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
     while let Some(answer) = answers.next().await.map(Option::flatten) {
+        node.archive.awaited.note_progress(number, Instant::now());
         seeing += usize::from(matches!(answer, Some(Sight::Sees | Sight::SeesInNewStore)));
         if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
             return true;
