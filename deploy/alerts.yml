@@ -55,7 +55,7 @@ groups:
         expr: tollgate_archive_alarm{kind="answers_held"} == 1
         labels: { severity: critical }
         annotations:
-          summary: "A shard that {{ $labels.instance }} leads cannot answer until a voter or the archive is back."
+          summary: "A shard that {{ $labels.instance }} leads cannot answer, usually until the archive or a voter is back."
 
       - alert: TollgateArchiveMismatch
         expr: tollgate_archive_alarm{kind="mismatch"} == 1

@@ -47,7 +47,7 @@ const MAX_ANNOUNCED: usize = 4;
 /// Why a leader has for some time been unable to answer.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Hold {
-    /// Its rounds fail. It could do without them if it had the `missing` voters, unless there are none.
+    /// Its rounds fail or hang, and it may not take the shortcut. It needs every store while some voters are `missing`.
     Archive { missing: Vec<NodeId> },
     /// The archive has this mark, and the leader's log does not.
     OtherHistory(Mark),
