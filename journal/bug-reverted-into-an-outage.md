@@ -3,16 +3,18 @@
 - **Outcome:** Partly fixed.
 - **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once` and `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`, which are expected to fail.
   `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
-  and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass.
+  and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass. So do `machines_that_show_a_sign_of_their_revert_to_a_hung_archive_release_no_rival_and_no_stale_read`,
+  `requests_that_hang_beside_working_stores_do_not_make_an_exchange_late` and `a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exchange_late`.
 - **Cost:** In an outage whose exchanges fail quickly, each answer waits for one or two of them, and a busy lane tries the archive as often as it does when the archive works.
-- **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, they answer without it until their next exchange has ended, or for 300 ms if they begin none.
-  A coin that was spent after the snapshot can be spent again in that time.
+  In any outage, a lane's answers wait for up to half a second again after it has stood still for a second, its wall clock has been stepped, or a peer has connected anew. A small request to an object store is repeated every 200 ms while it has no answer.
+- **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, and the leader sees no sign of that, it answers without the archive until its next exchange has ended, or for 300 ms if it begins none.
+  A sign is a jump of a second in one of its clocks, or a new connection to a peer, unless another came in the 3 s before the snapshot. A coin that was spent after the snapshot can be spent again in that time.
 
 ## The cause
 
 A lane remembers that the archive is [out](../docs/replication.md#when-the-archive-is-out), so that only the first answers of an outage wait. A snapshot has that verdict too.
 
-## The fix so far
+## Quick failures
 
 Before [marks came first](bug-shortcut-forgotten.md), such machines never read the marks. Now the verdict lapses unless exchanges go on failing.
 
@@ -44,9 +46,32 @@ We also ran the independent checker on real nodes, with rivals, 37 s in which ev
 | valid spends that were refused at first | 3,068 | 14,601 |
 | longest time for which one was refused | 12.0 s | 15.3 s |
 
-## A fix to try
+## Signs of a revert
 
-A second exchange beside the late one would reach a store that works. That has not been tried. It would only shorten the time in which a rival can be released, unless answers also waited for it, at the price above.
+A revert that a lane can notice needs no wait for every answer. [Three signs](../crates/core/multiraft/src/revert_signs.rs) make it forget its verdict, so that the next answers wait as the first of an outage do.
+
+- Its monotonic clock has moved by a second between two polls, as where the machine's clock runs on through the revert.
+- Its wall clock has, either way, as where the clock is set right on resuming.
+- A replica's message has come on a new connection. The shortcut needs every voter's acknowledgement, so a connection that the revert has broken is noticed before any rival is released.
+  That counts once in 3 s, or a link that keeps breaking would stop all answers of an outage.
+
+The tests give these signs to bare Raft groups, and `a_message_shows_that_its_link_is_a_new_one` covers the transport. No test reverts a real machine.
+
+## A second request beside a hung one
+
+The half second only helps if the lane reaches the archive in it, and its one exchange may hang for 10 s on a connection that the revert has broken. A second exchange would wait for the same lock on the node's files, which the regular write can hold too.
+So [each request](../crates/server/archive/src/store.rs) of either gets a second one after 200 ms, which is replaced every 200 ms until one of the two is answered. At most two are under way. Without it, the tests' exchanges took as long as the hung request.
+
+A first request that arrives late does no harm, which `a_write_that_arrives_late_lowers_no_mark` shows. A file of marks is only ever created, under a name that fixes its contents, and a reader takes all that it finds. The floor is replaced, and so gets no second request.
+Nor does a directory, where it would wait for the same mount.
+
+## What remains
+
+Take a snapshot in an outage whose exchanges hang, and two histories that go on from it. In one the outage lasts. In the other the machines have been reverted, with their clocks and their connections to each other, and the archive works.
+Until a request to the archive has been answered, every node has the same inputs in both. So a lane that answers sooner than that in the first history also answers in the second, and may release a rival.
+
+The two tests that are expected to fail show no sign, and are that second history. Only a wait for every answer of such an outage closes it, which is the failed attempt above. It gives up the promises that only the first answers of an outage wait, and that a contest has a winner within 10 s.
+With second requests, the time at risk beside an object store is about 200 ms and two exchanges, where it was up to 10 s.
 
 ## Review
 

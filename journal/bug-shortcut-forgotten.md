@@ -24,7 +24,7 @@ Marks come first. A leader has the right to the shortcut as before, but uses it 
 | --- | --- |
 | A machine resumes from a snapshot with dead connections, or with a clock that has jumped. | One failure does not open the shortcut, and lateness is counted in the ticks that the lane has taken. |
 | It resumes with a probe that its later life has replaced, so it distrusts a directory for up to a second and all its rounds fail. | After a failed exchange, a node reads the marks in any store that can be read. They only stop a leader. That covers a full archive too. |
-| It resumes with the verdict that the archive is out. | Where exchanges failed quickly, each answer waits for one of its own. Otherwise the verdict [stands](bug-reverted-into-an-outage.md) until the first prompt exchange, or for 300 ms without any. |
+| It resumes with the verdict that the archive is out. | Where exchanges failed quickly, each answer waits for one of its own. Otherwise the verdict [stands](bug-reverted-into-an-outage.md) until the first prompt exchange or a sign of the revert, or for 300 ms without any exchange. |
 | One of two stores is down, or hangs. | The other's round counts once every voter has the entry. A store that hangs delays one exchange by 350 ms, and is then left out. |
 | One store is slower than the other. | A round used to wait 50 ms for it. It now waits until 350 ms have passed, so that both have the mark. |
 | The archive is slow. | Half a second is about the most that the claim protocol bears. With rounds of 500 ms, the longest contest of 12 seeds took 8.4 s of its 10 s. |

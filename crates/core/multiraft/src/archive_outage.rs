@@ -4,7 +4,8 @@
 //! verdict is therefore slow to be reached and quick to lapse. Only exchanges that go on failing or being late keep it up.
 //!
 //! A snapshot of the machine has the verdict too. So where exchanges fail quickly, each answer also waits for the failure of
-//! one that began after it. Where they hang, that wait would be too long.
+//! one that began after it. Where they hang, that wait would be too long, and only a [sign of the revert](crate::revert_signs)
+//! voids the verdict.
 //!
 //! Time is counted in the ticks that the host has taken. A process that was paused, or resumed from a snapshot, has not
 //! given the archive a chance meanwhile, however far its clock has moved. Nor has one whose thread for the archive is not running.
@@ -59,6 +60,11 @@ impl ArchiveOutage {
                 "rounds in the archive {cause}, so answers that every voter has are given without a mark"
             );
         }
+    }
+
+    /// Forgets all that has been seen of the archive. An exchange that is under way is timed from now.
+    pub fn judge_afresh(&mut self) {
+        (self.is_out, self.was_slow, self.failures, self.since) = (false, false, None, self.ticks);
     }
 
     pub fn begin_exchange(&mut self, writes: bool) {

@@ -240,7 +240,7 @@ impl MarkFiles {
         let hash = LogHash(start.0).followed_by(&[&sequence.to_le_bytes(), &bytes]).0;
         let supersedes = writer.last.as_ref().map_or(0, |(last, _)| last.hash);
         let name = FileName { sequence, start: start.0, hash, supersedes };
-        archive.store.create(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
+        archive.store.ensure(&format!("{}/{}", folder(archive, node), name.text()), bytes.into()).await?;
         if !writer.is_registered {
             register(archive, node).await?;
             writer.is_registered = true;
@@ -374,13 +374,13 @@ async fn read_floor(archive: &Archive, node: NodeId) -> Result<u64> {
 async fn may_have_written(archive: &Archive, node: NodeId) -> Result<bool> {
     let epoch = archive.epoch().number;
     let (entry, complete) = (names::writer(epoch, node), names::writers_complete(epoch));
-    let ((), entry, complete) =
-        try_join3(archive.check_present(), archive.store.get(&entry), archive.store.get(&complete)).await?;
+    let read = || try_join3(archive.check_present(), archive.store.get(&entry), archive.store.get(&complete));
+    let ((), entry, complete) = archive.store.with_second_request(read).await?;
     Ok(entry.is_some() || complete.is_none())
 }
 
 pub(crate) async fn register(archive: &Archive, node: NodeId) -> Result<()> {
-    archive.store.create(&names::writer(archive.epoch().number, node), Bytes::new()).await.map(drop)
+    archive.store.ensure(&names::writer(archive.epoch().number, node), Bytes::new()).await
 }
 
 /// The nodes that one store knows to have written marks.

@@ -11,6 +11,7 @@ use object_store::{
 };
 
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{Error, Result, archive::compute, cache::Cache};
 
@@ -24,6 +25,9 @@ const DOUBLINGS_BYTES: usize = 512 << 10;
 const DIRECTORY_CALLS_AT_ONCE: usize = 48;
 /// As many names as S3 gives in one response.
 const LISTING_PAGE: usize = 1000;
+/// An exchange of marks takes three requests in a row, and counts as an outage after half a second. So this leaves time for a
+/// second request, and a store that always needs this long is too slow anyway.
+const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
 
 /// Where an archive lives. Cloning it is cheap.
 #[derive(Debug, Clone)]
@@ -98,6 +102,47 @@ impl Store {
         self.put(name, bytes, PutMode::Create).await
     }
 
+    /// Creates a small file unless the name is taken. It must not matter who creates it, or how late.
+    pub(crate) async fn ensure(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.with_second_request(|| async {
+            // S3 also calls a name taken while another request is creating it, and that one may yet fail.
+            let is_there = self.create(name, bytes.clone()).await?
+                || self.is_directory()
+                || self.stamp(name).await?.is_some();
+            if is_there { Ok(()) } else { Err(Error::Busy) }
+        })
+        .await
+    }
+
+    /// A request can hang on a connection that has broken silently, while the store works. So a second one is made beside a late
+    /// one, and is replaced whenever it is late itself. The first is kept, since the store may just be slow.
+    ///
+    /// The request must be harmless if it is repeated, or takes effect late. A directory gets no second one, which would wait for
+    /// the same mount and keep another thread.
+    pub(crate) async fn with_second_request<T, F>(&self, request: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        if self.is_directory() {
+            return request().await;
+        }
+        let second = async {
+            let mut due = Instant::now() + SECOND_REQUEST_AFTER;
+            loop {
+                sleep_until(due).await;
+                due = Instant::now() + SECOND_REQUEST_AFTER;
+                if let Ok(Ok(answer)) = timeout_at(due, request()).await {
+                    return answer;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = request() => outcome,
+            answer = second => Ok(answer),
+        }
+    }
+
     /// Makes the directory entry of a file that another process wrote durable. That process may have died just before
     /// doing so.
     pub(crate) async fn sync_name(&self, name: &str) -> Result<()> {
@@ -168,7 +213,7 @@ impl Store {
     /// directory, since it then looks at each file and leaves out those that have gone.
     pub(crate) async fn list_at_once(&self, folder: &str) -> Result<Vec<String>> {
         let Some(root) = &self.directory else {
-            let names = self.list(folder).await?;
+            let names = self.with_second_request(|| self.list(folder)).await?;
             return Ok(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.1.into())).collect());
         };
         let path = root.join(folder);
@@ -256,7 +301,7 @@ impl Store {
         }
         let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
         let [own, last] = [name, folder].map(|key| self.doublings.get(key).map_or(0, |it| *it));
-        let (doublings, began) = (own.max(last), tokio::time::Instant::now());
+        let (doublings, began) = (own.max(last), Instant::now());
         let result = within(self.limit * (1 << doublings), name, call).await;
         let needed = (0..doublings).find(|it| began.elapsed() < self.limit * (1 << it)).unwrap_or(doublings);
         if result.is_err() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_topology::{GroupId, Marks, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, Marks, NodeId, Now, ReplicaId, Timestamp};
 
 use super::MultiRaft;
 use crate::StateMachine;
@@ -94,6 +94,16 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Time in which the thread that makes the exchange does not run says nothing about the archive.
     pub fn set_round_stalled(&mut self, is_stalled: bool) {
         self.io.outage.is_caller_stalled = is_stalled;
+    }
+
+    /// Call it before each poll. Only its jumps matter here, as signs that the machine has been reverted.
+    pub fn set_wall_clock(&mut self, wall_clock: Timestamp) {
+        self.io.revert_signs.wall_clock = wall_clock;
+    }
+
+    /// Names the connection on which a peer's message has come, for the same purpose. A later one has a higher number.
+    pub fn note_link(&mut self, peer: NodeId, link: u64) {
+        self.io.revert_signs.note_link(peer, link);
     }
 
     /// `None` if no store has finished.

@@ -4,9 +4,12 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::future::{join, join_all, join3};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use tokio::time::Instant;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use tokio::time::{Instant, sleep};
 use tollgate_archive::*;
 use tollgate_topology::{IdRange, Incarnation, Marks, NodeId};
 
@@ -58,6 +61,70 @@ async fn a_slower_store_is_waited_for_and_one_that_hangs_only_once() {
     delay(0, 20_000);
     delay(1, 0);
     assert_eq!([exchange(&node, 6).await, exchange(&node, 7).await], [(400, false), (0, false)]);
+}
+
+/// The requests of the first `hang_ms` get no answer for 20 s, as on connections that have broken. Later ones are answered at once.
+async fn break_connections(
+    links: &[Arc<ThrottledStore<InMemory>>],
+    hang: fn(&mut ThrottleConfig),
+    hang_ms: u64,
+) {
+    links.iter().for_each(|link| link.config_mut(hang));
+    sleep(Duration::from_millis(hang_ms)).await;
+    links.iter().for_each(|link| link.config_mut(|it| *it = ThrottleConfig::default()));
+}
+
+const HUNG: Duration = Duration::from_secs(20);
+const HANGS: [fn(&mut ThrottleConfig); 3] =
+    [|it| it.wait_get_per_call = HUNG, |it| it.wait_put_per_call = HUNG, |it| it.wait_list_per_call = HUNG];
+
+/// After half a second the lane would take the archive to be out, and answer without marks.
+#[tokio::test(start_paused = true)]
+async fn requests_that_hang_beside_working_stores_do_not_make_an_exchange_late() {
+    for hang in HANGS {
+        let (node, links) = node_with_links().await;
+        exchange(&node, 0).await;
+        assert_eq!(join(break_connections(&links, hang, 1), exchange(&node, 1)).await.1, (200, true));
+        // The end of a long outage is noticed as soon.
+        assert_eq!(join(break_connections(&links, hang, 5_001), exchange(&node, 2)).await.1, (5_200, true));
+        assert!(node.read_marks(WRITER).await.unwrap().covers(&marks(2, 2, 0)));
+    }
+}
+
+/// Exchanges wait for the regular write, since they share its files.
+#[tokio::test(start_paused = true)]
+async fn a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exchange_late() {
+    for hang in HANGS {
+        let (node, links) = node_with_links().await;
+        exchange(&node, 0).await;
+        let own = marks(1, 1, 0);
+        let regular = join_all(node.stores().iter().map(|store| store.raise_marks(OWN, &own)));
+        let (.., took) = join3(break_connections(&links, hang, 1), regular, exchange(&node, 2)).await;
+        assert_eq!(took, (200, true));
+    }
+}
+
+/// The first request of a write may reach the store long after the second, and put back a file that has been deleted since.
+#[tokio::test(start_paused = true)]
+async fn a_write_that_arrives_late_lowers_no_mark() {
+    let (node, links) = node_with_links().await;
+    exchange(&node, 1).await;
+    let mut late = Vec::new();
+    for link in &links {
+        let folder = names::marks(0, WRITER).into();
+        let file = link.list(Some(&folder)).next().await.unwrap().unwrap().location;
+        late.push((link, link.get(&file).await.unwrap().bytes().await.unwrap(), file));
+    }
+    for index in 2..6 {
+        for store in node.stores() {
+            store.raise_marks(OWN, &marks(index, index, 0)).await.unwrap();
+        }
+    }
+    for (link, bytes, file) in late {
+        link.put_opts(&file, bytes.into(), PutMode::Create.into()).await.unwrap();
+    }
+    assert!(node.read_marks(WRITER).await.unwrap().covers(&marks(5, 5, 0)));
+    assert_eq!(exchange(&node, 6).await, (0, true));
 }
 
 /// The lane's other shards wait for this exchange too, and must not take its length for an outage.

@@ -10,6 +10,7 @@ use tollgate_multiraft::{
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{
     ChangeKind, GroupChange, GroupId, IdRange, Incarnation, Marks, Membership, NodeId, Now, Route, Slowness,
+    Timestamp,
 };
 
 use crate::paying::PayingWords;
@@ -35,6 +36,9 @@ pub enum Input {
     HangDisk,
     /// Its clock has run on while it was paused.
     Wake(Duration),
+    WallClock(Timestamp),
+    /// A message of this node has come on the link with this number.
+    Link(NodeId, u64),
     Write(GroupId, String),
     Read(GroupId),
     Order(GroupChange),
@@ -124,6 +128,8 @@ impl Process {
             Input::NoticeMarks(marks) => self.host.notice_marks(self.now, &marks),
             Input::ExcuseRound => self.host.excuse_round(),
             Input::StallRounds(is_stalled) => self.host.set_round_stalled(is_stalled),
+            Input::WallClock(time) => self.host.set_wall_clock(time),
+            Input::Link(peer, link) => self.host.note_link(peer, link),
             Input::HangDisk => self.is_disk_hung = true,
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {

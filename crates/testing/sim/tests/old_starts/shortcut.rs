@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tollgate_known_bug::known_bug;
+use tollgate_topology::Timestamp;
 
 use crate::LOST;
 use crate::cluster::*;
@@ -278,6 +279,66 @@ fn machines_that_are_reverted_to_a_hung_exchange_release_no_rival() {
         cluster.with_hung_archive.clear();
         assert_no_rival(cluster);
     });
+}
+
+/// The leader's monotonic clock has run on, its wall clock is set right, or a follower has had to dial it again.
+fn signs_of_a_revert() -> [Input; 3] {
+    [Input::Wake(Duration::from_secs(2)), Input::WallClock(Timestamp(2_000_000)), Input::Link(node("b"), 1)]
+}
+
+fn hang(cluster: &mut Cluster) {
+    cluster.at("a").take(Input::Link(node("b"), 0));
+    cluster.with_hung_archive = ALL.into();
+}
+
+/// The exchange from before the snapshot hangs for another 300 ms, and then passes or fails.
+#[test]
+fn machines_that_show_a_sign_of_their_revert_to_a_hung_archive_release_no_rival_and_no_stale_read() {
+    let mut failures = Vec::new();
+    for (number, sign) in signs_of_a_revert().into_iter().enumerate() {
+        for does_fail in [false, true] {
+            let mut cluster = reverted_into(hang);
+            cluster.with_hung_archive = ALL.into();
+            cluster.at("a").take(sign.clone());
+            cluster.at("a").take(Input::Read(SHARD));
+            propose_rival(&mut cluster, 0.3);
+            if does_fail {
+                cluster.at("a").take(Input::RoundOver(None));
+                cluster.run(0.1);
+            }
+            cluster.with_hung_archive.clear();
+            cluster.run(5.0);
+            assert!(cluster.holds("a", SHARD, "avocado"), "the script needs a second history");
+            let has_read = cluster.at("a").host.machine(SHARD).unwrap().answered_reads > 0;
+            failures
+                .extend((has_read || cluster.is_released(SHARD, "avocado")).then_some((number, does_fail)));
+        }
+    }
+    assert_eq!(failures, [], "{RIVALS}, or a read has missed `apple`");
+}
+
+#[test]
+fn a_false_sign_of_a_revert_delays_only_the_next_answer_of_an_outage() {
+    for sign in signs_of_a_revert() {
+        let mut cluster = Cluster::form(&ALL);
+        hang(&mut cluster);
+        release(&mut cluster, "first");
+        cluster.at("a").take(sign);
+        assert!((150..=650).contains(&release(&mut cluster, "second")));
+        assert!((0..200).all(|word| release(&mut cluster, &word.to_string()) <= 50));
+    }
+}
+
+#[test]
+fn a_link_that_keeps_breaking_does_not_stop_the_answers_of_an_outage() {
+    let mut cluster = Cluster::form(&ALL);
+    hang(&mut cluster);
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    for link in 1..=10 {
+        cluster.at("a").take(Input::Link(node("b"), link));
+        cluster.run(0.1);
+    }
+    assert!(cluster.is_released(SHARD, "apple"));
 }
 
 /// Every round passes, after 700 ms.
