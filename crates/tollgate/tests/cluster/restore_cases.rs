@@ -9,6 +9,7 @@ use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, Input, SignedPayment};
 
 use crate::archive::{copy, spec};
+use crate::feed::{assert_exactly, read_to_now};
 use crate::restore::audit_after_the_replay;
 use crate::scattered_expiries::{prepare_machines, shift_clock};
 use crate::support::*;
@@ -208,16 +209,46 @@ async fn lose_a_payment_at_its_home_alone() -> (TestCluster, SignedPayment) {
     cluster.local.node_mut(restored).kill();
     links.iter().for_each(|link| fs::remove_file(link).unwrap());
     cluster.restore_alone(restored).await;
-    assert_eq!(cluster.via(kept).status(lost.id()).await.unwrap(), PaymentState::NotFound);
     (cluster, lost)
 }
 
 #[tokio::test]
 async fn a_payment_that_its_home_alone_has_lost_destroys_no_money() {
-    let (cluster, _) = lose_a_payment_at_its_home_alone().await;
+    let (cluster, lost) = lose_a_payment_at_its_home_alone().await;
+    cluster.assert_accepted(std::slice::from_ref(&lost)).await;
     let Audit { unspent, minted, .. } = audit_after_the_replay(&cluster).await;
-    known_bug("partial-loss-destroys-money", "holds 0 of the 10 that were minted", || {
-        assert!(unspent == minted, "the ledger holds {unspent} of the {minted} that were minted")
+    assert!(unspent == minted, "the ledger holds {unspent} of the {minted} that were minted");
+    let fed = read_to_now(&mut cluster.reader(Default::default())).await.unwrap();
+    assert_exactly(&fed, [lost.payment().input(0).coin.payment, lost.id()]);
+    cluster.assert_spent(&[lost.payment().input(0)]).await;
+    cluster.assert_spendable(&[lost.payment().spend(0)]).await;
+}
+
+/// The parent has one input, on its own shard, so no other shard ever hears of it. The child also spends a coin of a sound shard.
+#[tokio::test]
+async fn a_payment_that_its_home_has_lost_with_its_parent_destroys_no_money() {
+    let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
+    let far = cluster.coin_on(&of_coin, &cluster.alice).await;
+    let links = cluster.block_empty_stream(&home).await;
+    let near = cluster.coin_on(&home, &cluster.alice).await;
+    // The mint stays in the spool, and the backup must note that it was released.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.back_up().await;
+    let parent = cluster.spend_at(&home, near);
+    let child = cluster.sign(&with_home(&home, cluster.draft(&[parent.payment().spend(0), far])));
+    for payment in [&parent, &child] {
+        cluster.via(kept).submit(payment).await.unwrap();
+    }
+    cluster.admin(kept).audit_until(PATIENCE, |it| it.problems.is_empty()).await.unwrap();
+    cluster.wait_until_term_is_marked(restored, &home).await;
+
+    cluster.local.node_mut(restored).kill();
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    cluster.restore_alone(restored).await;
+    let status = cluster.via(kept).status(child.id()).await.unwrap();
+    let Audit { unspent, minted, .. } = audit_after_the_replay(&cluster).await;
+    known_bug("partial-loss-destroys-money", "holds 10 of the 20 that were minted", || {
+        assert!(unspent == minted, "the ledger holds {unspent} of the {minted} that were minted: {status:?}")
     });
 }
 

@@ -286,18 +286,20 @@ impl Spool {
         }
     }
 
-    /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored.
-    pub(crate) fn trim(&mut self, to: StreamCursor) {
+    /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored. Returns the cut
+    /// that this completes.
+    pub(crate) fn trim(&mut self, to: StreamCursor) -> Option<SpoolCut> {
         if to.position <= self.front.place().position {
-            return reached("spool: an old trim ignored");
+            reached("spool: an old trim ignored");
+            return None;
         }
         if to.position > self.end().position {
             self.has_forked = true;
-            return;
+            return None;
         }
         self.front = SpoolFront::Trimmed(to);
-        self.cut.take_if(|cut| cut.end.position <= to.position);
         self.drop_pages_before(to.position);
+        self.cut.take_if(|cut| cut.end.position <= to.position)
     }
 
     fn drop_pages_before(&mut self, position: u64) {
