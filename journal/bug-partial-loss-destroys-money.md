@@ -1,7 +1,7 @@
 # Money vanishes when a payment's home loses it and the shards of its inputs do not
 
 - **Outcome:** Tried and failed.
-- **Test:** `a_payment_that_its_home_alone_has_lost_destroys_no_money`, which is expected to fail.
+- **Test:** `a_payment_that_its_home_alone_has_lost_destroys_no_money` and `a_payment_that_its_home_has_lost_with_its_parent_destroys_no_money`, which are expected to fail.
 - **Cost:** None.
 - **Still open:** After `vouch --accept-loss`, a lost payment's inputs stay spent on any shard that has not lost that spend too. Its outputs are gone, and it is rejected if it is sent again,
   so the ledger holds that much less than was minted, for good, and the audit fails.
@@ -40,7 +40,7 @@ This ran on two real nodes, with the home's uploads blocked. Each figure is from
 
 ### Keeping a copy of the payment at the shards of its inputs
 
-We built this in full, in the ledger, the validator and the replay.
+The commit "Try keeping a copy of each unarchived payment at the shards of its inputs" builds this, in the ledger, the validator and the replay.
 
 - The home's `accepted` carried the payment, its timestamp and the home's era, to the validator and to the resolver alike. A shard deleted a coin only together with storing that copy.
 - After each upload the home told the other shards which copies to drop. With 256 MiB of copies, a shard answered new claims with `ledger_full`.

@@ -36,10 +36,6 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.has_forked())
     }
 
-    fn note_era(&mut self, era: u64) {
-        either!(self, machine => machine.note_era(era))
-    }
-
     fn begin_era(&mut self) {
         either!(self, machine => machine.begin_era())
     }

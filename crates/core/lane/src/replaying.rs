@@ -4,7 +4,7 @@ use tollgate_ledger::{ReplayRead, ReplayTask};
 use tollgate_multiraft::MultiRaft;
 use tollgate_multiraft::disk::{Disk, History};
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, Now};
-use tollgate_validator::{CollectOutcome, FenceOutcome, Validator};
+use tollgate_validator::{FenceOutcome, Validator};
 
 use crate::group::GroupMachine;
 
@@ -21,19 +21,10 @@ pub(crate) fn poll<D: Disk + History>(
             shard.finish_fence(now, asked, home, end);
         }
     }
-    for CollectOutcome { asker, asked, page } in validator.output.collected.drain(..) {
-        if let Some(GroupMachine::Shard(shard)) = host.machine_mut(asker) {
-            shard.finish_collect(now, asked, page);
-        }
-    }
     let mut splits = Vec::new();
     for (group, machine) in host.machines_mut() {
         let GroupMachine::Shard(shard) = machine else { continue };
-        if let Some(until) = shard.poll_archived(now) {
-            validator.drop_copies(shard.state().range(), until);
-        }
         match shard.poll_replay(now) {
-            Some(ReplayTask::Collect(asked, collect)) => validator.collect(asked, group, collect),
             Some(ReplayTask::Read(asked, read)) => reads.push((group, asked, read)),
             Some(ReplayTask::Split(at)) => splits.push((group, shard.state().range(), ChangeKind::Split(at))),
             Some(ReplayTask::Fence(asked, homes)) => {

@@ -5,7 +5,7 @@ use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
 
-use crate::{FenceToken, PaymentCopy, ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
+use crate::{FenceToken, ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -19,10 +19,6 @@ const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
 const FENCE: u64 = 13;
 const NOTE_RELEASED: u64 = 14;
-const SETTLE_WITH_COPY: u64 = 15;
-const COLLECT: u64 = 16;
-const DROP_COPIES: u64 = 17;
-const REPLAY_RESTORE: u64 = 19;
 const REPLAY_ACCEPT: u64 = 20;
 const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
@@ -95,22 +91,6 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(watermark.0);
             }
             Write::Replay(step) => step.pack(&mut to),
-            Write::SettleWithCopy { coin, copy } => {
-                to.number(SETTLE_WITH_COPY);
-                to.coin(coin);
-                pack_copy(&mut to, copy);
-            }
-            Write::Collect { at, home, era, after } => {
-                [COLLECT, (*at).into(), home.first.into(), home.last.into(), *era, after.is_some().into()]
-                    .into_iter()
-                    .for_each(|it| to.number(it));
-                after.iter().for_each(|id| to.id(id));
-            }
-            Write::DropCopies { at, home, until } => {
-                [DROP_COPIES, (*at).into(), home.first.into(), home.last.into(), until.0]
-                    .into_iter()
-                    .for_each(|it| to.number(it));
-            }
         }
     }
     // The log's cache counts an entry by its length. Repeated owners and parents pack to a twentieth of the estimate.
@@ -145,19 +125,6 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         FENCE => Write::Fence { home: from.number() as u32, ticket: Ticket::unpack(from, last) },
-        SETTLE_WITH_COPY => Write::SettleWithCopy { coin: from.coin(), copy: unpack_copy(from) },
-        COLLECT => Write::Collect {
-            at: from.number() as u32,
-            home: IdRange { first: from.number() as u32, last: from.number() as u32 },
-            era: from.number(),
-            after: (from.number() > 0).then(|| from.id()),
-        },
-        DROP_COPIES => Write::DropCopies {
-            at: from.number() as u32,
-            home: IdRange { first: from.number() as u32, last: from.number() as u32 },
-            until: Timestamp(from.number()),
-        },
-        REPLAY_RESTORE => Write::Replay(ReplayStep::Restore(unpack_copy(from))),
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
@@ -197,15 +164,6 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
     }
 }
 
-fn pack_copy(to: &mut Packer, PaymentCopy { payment, timestamp, era }: &PaymentCopy) {
-    to.payment(payment);
-    [timestamp.0, *era].into_iter().for_each(|number| to.number(number));
-}
-
-fn unpack_copy(from: &mut Unpacker) -> PaymentCopy {
-    PaymentCopy { payment: from.payment(), timestamp: Timestamp(from.number()), era: from.number() }
-}
-
 fn pack_cursor(to: &mut Packer, StreamCursor { epoch, range, position, serial, hash }: &StreamCursor) {
     [*epoch, range.first, range.last].into_iter().for_each(|number| to.number(number.into()));
     [*position, *serial].into_iter().for_each(|number| to.number(number));
@@ -241,10 +199,6 @@ impl ReplayStep {
                 to.number(REPLAY_UNDO);
                 to.payment(payment);
                 &[*serial, timestamp.0]
-            }
-            Self::Restore(copy) => {
-                to.number(REPLAY_RESTORE);
-                return pack_copy(to, copy);
             }
             Self::Spend(input) => {
                 to.number(REPLAY_SPEND);

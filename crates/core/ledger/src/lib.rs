@@ -32,7 +32,7 @@ pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{CopyPage, PaymentCopy, ReplayStep, Resumption, ShardAudit, ShardState};
+pub use state::{ReplayStep, Resumption, ShardAudit, ShardState};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

@@ -6,9 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
 use tollgate_payment::{CoinId, Expiry, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
-use tollgate_topology::{ClientId, IdRange, NodeId, Timestamp};
-
-use crate::{CopyPage, PaymentCopy};
+use tollgate_topology::{ClientId, NodeId, Timestamp};
 
 /// Names one attempt at a payment. Later attempts by one validator have higher tickets.
 #[derive(
@@ -67,13 +65,6 @@ pub enum Write {
     RaiseHorizon(Expiry),
     /// Made by the leader itself, while the shard replays the archive.
     Replay(crate::ReplayStep),
-    /// Sent to the coin's shard in place of a Settle, if the payment is not yet archived: keep this copy, and delete every coin
-    /// that the payment holds there. There is no reply.
-    SettleWithCopy { coin: CoinId, copy: PaymentCopy },
-    /// Sent by a home that replays the archive to the shard of the prefix `at`: give me the next page of the copies of my payments.
-    Collect { at: u32, home: IdRange, era: u64, after: Option<PaymentId> },
-    /// Sent by a home to the shard of the prefix `at`: my payments up to this timestamp are archived. There is no reply.
-    DropCopies { at: u32, home: IdRange, until: Timestamp },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -131,13 +122,12 @@ impl Write {
         match self {
             Self::Claim { input: Input { coin, .. }, .. }
             | Self::Settle { coin }
-            | Self::SettleWithCopy { coin, .. }
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::Fence { home: at, .. } | Self::Collect { at, .. } | Self::DropCopies { at, .. } => {
+            Self::Fence { home, .. } => {
                 let mut first = PaymentId([0; 32]);
-                first.0[..4].copy_from_slice(&at.to_be_bytes());
+                first.0[..4].copy_from_slice(&home.to_be_bytes());
                 Some(first)
             }
             Self::RaiseFloor(_)
@@ -166,9 +156,6 @@ impl Write {
             | Self::Replay(
                 crate::ReplayStep::Accept { payment, .. } | crate::ReplayStep::Undo { payment, .. },
             ) => 64 + payment.submission().len(),
-            Self::SettleWithCopy { copy, .. } | Self::Replay(crate::ReplayStep::Restore(copy)) => {
-                copy.size_bytes()
-            }
             Self::Replay(crate::ReplayStep::ReadOnFrom(streams)) => 64 * streams.len(),
             Self::Claim { .. } | Self::Replay(_) => 128,
             _ => 48,
@@ -217,11 +204,7 @@ impl Op {
             Self::Write(write) => {
                 matches!(
                     write,
-                    Write::Claim { .. }
-                        | Write::Commit { .. }
-                        | Write::Abort { .. }
-                        | Write::Fence { .. }
-                        | Write::Collect { .. }
+                    Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. } | Write::Fence { .. }
                 )
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
@@ -275,7 +258,7 @@ pub struct Requester {
     pub via: Option<NodeId>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum ShardReply {
     /// The dry run succeeded.
     Granted,
@@ -317,22 +300,9 @@ pub enum ShardReply {
     /// A reply to a Commit with claims: it lacks this token of the home. A deposed leader may say so too, so the ticket must be
     /// aborted before its claims are released.
     WrongToken(FenceToken),
-    /// Like `Accepted`, but the payment's claims may be settled only with this copy.
-    Unarchived(Box<PaymentCopy>),
-    /// A reply to a Collect.
-    Copies(Box<CopyPage>),
 }
 
 impl ShardReply {
-    /// The approximate size in bytes.
-    pub fn size_bytes(&self) -> usize {
-        32 + match self {
-            Self::Unarchived(copy) => copy.size_bytes(),
-            Self::Copies(page) => page.copies.iter().map(PaymentCopy::size_bytes).sum(),
-            _ => 0,
-        }
-    }
-
     /// Whether it only says that the write is waiting, and another reply follows.
     pub fn is_parked(&self) -> bool {
         matches!(self, Self::Parked { .. } | Self::ParkedBehindCopy)

@@ -25,11 +25,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::{Accepted, MAX_SEGMENT_BYTES, Record, Segment, StreamCursor};
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{Input, Payment, PaymentId};
+use tollgate_payment::{Input, Payment};
 use tollgate_topology::timeouts::MOST_CLOCK_DOUBT;
 use tollgate_topology::{IdRange, Now, Timestamp};
 
-use crate::{CopyPage, PaymentCopy, ReplayStep, ShardState, SpoolSlice, SpoolStart, Upload, Write};
+use crate::{ReplayStep, ShardState, SpoolSlice, SpoolStart, Upload, Write};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// The pause before asking again for a fence that was refused, or for a segment that its shard has yet to upload.
@@ -50,8 +50,6 @@ pub enum ReplayTask {
     /// A fence must be sent to each of these shards, and end in a call of
     /// [`Shard::finish_fence`](crate::Shard::finish_fence) with this time.
     Fence(Now, Vec<u32>),
-    /// This [`Write::Collect`] must be sent, and end in a call of [`Shard::finish_collect`](crate::Shard::finish_collect) with this time.
-    Collect(Now, Write),
 }
 
 #[derive(Debug, Clone)]
@@ -193,18 +191,8 @@ pub(crate) struct Replayer {
     has_checked_spool: bool,
     /// The fences that this leader has asked for, by shard.
     fences: BTreeMap<u32, Fence>,
-    collection: Collection,
     /// The time that a majority of the voters' clocks have reached, or zero.
     pub clock: Timestamp,
-}
-
-/// The copies that the other shards have of this one's payments. They are asked one after the other, in the order of their ranges.
-#[derive(Default)]
-struct Collection {
-    copies: BTreeMap<(Timestamp, PaymentId), PaymentCopy>,
-    /// The first prefix whose shard has yet to give all. It is beyond `u32` when none is left.
-    at: u64,
-    after: Option<PaymentId>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -256,14 +244,7 @@ impl Replayer {
             self.has_checked_spool |=
                 state.spool().stats().records == 0 || !(is_contested? || lone_after.is_some());
             if self.has_checked_spool {
-                let (home, Collection { at, after, .. }) = (state.range(), &mut self.collection);
-                if *at == home.first.into() {
-                    *at = u64::from(home.last) + 1;
-                }
-                let collect =
-                    Write::Collect { at: (*at).try_into().ok()?, home, era: state.era(), after: *after };
-                self.asked = Some(now);
-                return Some(ReplayTask::Collect(now, collect));
+                return None;
             }
             let shared = lone_after.filter(|_| is_contested == Some(false)).unwrap_or(Timestamp::ZERO);
             ReplayRead::SpoolEnd(end_of_spool(state), Keep::Until(shared.max(state.released_watermark())))
@@ -344,40 +325,14 @@ impl Replayer {
         }
     }
 
-    /// `page` is `None` if the shard has refused or been silent.
-    pub fn finish_collect(&mut self, now: Now, asked: Now, page: Option<CopyPage>) {
-        if self.asked.take_if(|it| *it == asked).is_none() {
-            return;
-        }
-        let Some(CopyPage { copies, done_through }) = page else { return self.pause_until = now + ASK_EVERY };
-        let collection = &mut self.collection;
-        match done_through {
-            Some(last) => (collection.at, collection.after) = (u64::from(last) + 1, None),
-            None => collection.after = copies.last().map(|it| it.payment.id()),
-        }
-        for copy in copies {
-            let kept = collection.copies.entry((copy.timestamp, copy.payment.id())).or_insert(copy.clone());
-            kept.era = kept.era.max(copy.era);
-        }
-    }
-
-    /// Whether the shard has the range that the archive gives it.
-    pub fn has_read_own_stream(&self) -> bool {
-        self.has_read_own_stream
-    }
-
-    /// The writes that end the first pass, if that is due. Ledger time then leaps, since what the lost history called `expired`
+    /// The write that ends the first pass, if it is due. Ledger time then leaps, since what the lost history called `expired`
     /// must stay so. It goes no further than it would have to be believed, in case the restored machines' clocks are wrong.
-    pub fn end_of_pass<H>(&mut self, state: &ShardState<H>) -> Vec<Write> {
+    pub fn end_of_pass<H>(&self, state: &ShardState<H>) -> Option<Write> {
         let time = match state.watermark() {
             Timestamp::ZERO => self.clock,
             watermark => self.clock.clamp(watermark, watermark + MOST_CLOCK_DOUBT),
         };
         let may_resume = state.is_replaying_own_stream() && self.clock > Timestamp::ZERO;
-        if !may_resume || u32::try_from(self.collection.at).is_ok() {
-            return Vec::new();
-        }
-        let restores = std::mem::take(&mut self.collection.copies).into_values().map(ReplayStep::Restore);
-        restores.chain([ReplayStep::Resume(time)]).map(Write::Replay).collect()
+        (self.has_checked_spool && may_resume).then_some(Write::Replay(ReplayStep::Resume(time)))
     }
 }

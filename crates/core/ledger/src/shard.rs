@@ -18,9 +18,8 @@ use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    CopyPage, Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats,
-    SpoolPlace, SpoolSlice, SpoolStart, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks,
-    Write, entry,
+    Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, SpoolPlace,
+    SpoolSlice, SpoolStart, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -29,9 +28,6 @@ const SAMPLES: usize = 256;
 /// Writes are prefetched in batches of this size, small enough that their coins stay in cache until they are
 /// applied.
 const WARM_WRITES: usize = 128;
-/// A leader tells the other shards how far it is archived so many times, and so often, since a notice may be lost.
-const NOTICES: u8 = 4;
-const NOTICE_EVERY: Duration = Duration::from_secs(5);
 
 /// A claim that is being resolved. It has a prefix in each of the two shards that this needs: the coin's shard and the
 /// home.
@@ -68,8 +64,6 @@ pub struct Shard<H> {
     restored: bool,
     /// When to raise the floor, and to where.
     next_floor: (Now, Option<Ticket>),
-    /// What the last notice of [`Self::poll_archived`] said, how often that has been said, and when the next is due.
-    notice: (Timestamp, u8, Now),
 }
 
 impl<H: History> Shard<H> {
@@ -98,7 +92,6 @@ impl<H: History> Shard<H> {
             next_resolve_as_follower: Now::ZERO,
             restored: false,
             next_floor: (Now::ZERO, None),
-            notice: Default::default(),
         }
     }
 
@@ -129,8 +122,6 @@ impl<H: History> Shard<H> {
         proposer.has_diverged = has_diverged;
         proposer.knows_its_payments =
             !self.state.is_replaying_own_stream() && !self.uploader.has_diverged(self.state.spool());
-        proposer.knows_its_range =
-            !self.state.is_replaying_own_stream() || self.replayer.has_read_own_stream();
         for request in requests {
             if let Op::Write(Write::Fence { .. }) = request.op {
                 self.uploader.hurry(self.state.spool());
@@ -311,21 +302,6 @@ impl<H: History> Shard<H> {
         self.replayer.poll(now, &self.state, self.held.is_old_tail_contested(), self.lone_after)
     }
 
-    pub fn finish_collect(&mut self, now: Now, asked: Now, page: Option<CopyPage>) {
-        self.replayer.finish_collect(now, asked, page);
-    }
-
-    /// The timestamp up to which the other shards should now be told to drop their copies of this one's payments.
-    pub fn poll_archived(&mut self, now: Now) -> Option<Timestamp> {
-        let (until, (told, count, due)) = (self.state.archived_until(), self.notice);
-        let count = if until == told { count } else { 0 };
-        if self.proposer.is_none() || until == Timestamp::ZERO || count >= NOTICES || now < due {
-            return None;
-        }
-        self.notice = (until, count + 1, now + NOTICE_EVERY);
-        Some(until)
-    }
-
     pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
         self.replayer.finish_fence(now, asked, home, end);
     }
@@ -480,10 +456,6 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn has_forked(&self) -> bool {
         self.state.spool().has_forked
-    }
-
-    fn note_era(&mut self, era: u64) {
-        self.state.note_era(era);
     }
 
     fn begin_era(&mut self) {

@@ -31,8 +31,6 @@ pub struct LedgerTuning {
     pub max_queued_bytes: usize,
     /// The limit on writes that wait for a coin or a parent. Offers have a quarter as much again.
     pub max_parked_bytes: usize,
-    /// With this much of copies of unarchived payments, a shard refuses the payments that would add one.
-    pub max_copy_bytes: usize,
     pub max_waiting_reads: usize,
     pub remembered_spenders: usize,
     /// The payments that are traced.
@@ -54,7 +52,6 @@ impl Default for LedgerTuning {
             max_entry_bytes: 512 << 10,
             max_queued_bytes: 4 << 20,
             max_parked_bytes: 48 << 20,
-            max_copy_bytes: 256 << 20,
             max_waiting_reads: 32_768,
             remembered_spenders: 4096,
             sampling: Sampling::default(),

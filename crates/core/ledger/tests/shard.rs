@@ -8,8 +8,6 @@ mod copies;
 mod full;
 #[path = "shard/held.rs"]
 mod held;
-#[path = "shard/lost_payments.rs"]
-mod lost_payments;
 #[path = "shard/replay.rs"]
 mod replay;
 #[path = "shard/spool.rs"]

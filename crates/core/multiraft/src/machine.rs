@@ -32,9 +32,6 @@ pub trait StateMachine: Sized {
         false
     }
 
-    /// It precedes [`StateMachine::begin_era`], with the number of that era.
-    fn note_era(&mut self, _era: u64) {}
-
     /// The entry that is applied next is the first of an [era](tollgate_topology::era): the group may have forgotten
     /// entries that it had committed.
     fn begin_era(&mut self) {}

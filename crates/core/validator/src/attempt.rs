@@ -223,7 +223,7 @@ impl Attempt {
         if !self.wants(call) {
             return;
         }
-        match (call, reply.clone(), self.stage) {
+        match (call, reply, self.stage) {
             (_, ShardReply::NoOffer, _) if planted(Bug::TrustDrop) => self.let_go(Next::Again(None), world),
             (_, ShardReply::Elsewhere | ShardReply::NoOffer, _) => {}
             // The home answers an Offer only when it has every grant, and may do so before they have all arrived here.

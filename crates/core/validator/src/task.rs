@@ -4,19 +4,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{FenceToken, Op, PaymentCopy, Read, ShardReply, Ticket, Waiting, Write};
+use tollgate_ledger::{FenceToken, Op, Read, ShardReply, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, RetryReason,
 };
 use tollgate_probe::reached;
 use tollgate_topology::timeouts::{TIME_FOR_REPLY, TIME_TO_FINISH};
-use tollgate_topology::{ClientId, GroupId, Now};
+use tollgate_topology::{ClientId, Now};
 
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::shard_client::{Call, ShardClient};
 use crate::tickets::TicketClock;
-use crate::{Attempt, AttemptContext, CallKind, CollectOutcome, Effect, FenceOutcome};
+use crate::{Attempt, AttemptContext, CallKind, Effect, FenceOutcome};
 
 /// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
 /// deadline would be spent on a rapid series of attempts.
@@ -47,7 +47,6 @@ pub(crate) enum TaskKind {
         coins: BTreeSet<CoinId>,
     },
     Fence(FenceOutcome),
-    Collect(CollectOutcome),
 }
 
 #[derive(Clone, Copy)]
@@ -70,8 +69,6 @@ pub(crate) struct TaskContext<'a> {
     pub contested: &'a mut Vec<(CoinId, PaymentId)>,
     pub answer: Option<ClientResponse>,
     pub is_too_old: bool,
-    /// The copy that came with the reply, and the shards that have been sent it.
-    pub copy: Option<(PaymentCopy, BTreeSet<GroupId>)>,
 }
 
 pub(crate) fn is_wanted(tasks: &Slab<Task>, purpose: &CallOwner) -> bool {
@@ -96,13 +93,6 @@ impl TaskKind {
     /// Handles a reply, and returns true if that ends the task. A task that has produced a response is over whatever
     /// this returns.
     pub fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut TaskContext) -> bool {
-        let reply = match reply {
-            ShardReply::Unarchived(copy) => {
-                world.copy = Some((*copy, BTreeSet::new()));
-                ShardReply::Accepted
-            }
-            reply => reply,
-        };
         world.answer = Some(match (&mut *self, reply) {
             (Self::Submit(attempt), reply) => {
                 attempt.hear(call, reply, world);
@@ -111,10 +101,6 @@ impl TaskKind {
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
             (Self::Fence(outcome), ShardReply::Fenced { end }) => {
                 outcome.end = Some(end);
-                return true;
-            }
-            (Self::Collect(outcome), ShardReply::Copies(page)) => {
-                outcome.page = Some(*page);
                 return true;
             }
             (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
@@ -149,7 +135,7 @@ impl TaskKind {
                 coins.iter().for_each(|&coin| world.emit(Effect::Tell(Write::Release { coin, ticket })));
                 return true;
             }
-            (_, reply) => panic!("{reply:?} is no reply to {call:?}"),
+            _ => panic!("{reply:?} is no reply to {call:?}"),
         });
         true
     }
@@ -178,7 +164,7 @@ impl TaskKind {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve { .. } | Self::Fence(_) | Self::Collect(_) => {}
+            Self::Resolve { .. } | Self::Fence(_) => {}
         }
         true
     }
@@ -257,13 +243,6 @@ impl AttemptContext for TaskContext<'_> {
                 let offer = self.offer.expect("the attempt made an Offer");
                 self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None, false));
                 self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
-            }
-            // If the map is old, one copy does not reach all those coins, and the resolver settles the rest.
-            Effect::Tell(Write::Settle { coin }) if let Some((copy, sent)) = &mut self.copy => {
-                if sent.insert(self.shard_client.map().route(coin.payment.prefix()).group) {
-                    let settle = Write::SettleWithCopy { coin, copy: copy.clone() };
-                    self.shard_client.tell(ClientId(0), Op::Write(settle));
-                }
             }
             Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
             Effect::Withdraw { coin, ticket } => {

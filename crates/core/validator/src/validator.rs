@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use slab::Slab;
 use tollgate_flow::{Cause, Refusals};
-use tollgate_ledger::{CopyPage, Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
+use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
 };
@@ -51,15 +51,6 @@ pub struct ValidatorOutput {
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
     pub fences: Vec<FenceOutcome>,
-    pub collected: Vec<CollectOutcome>,
-}
-
-/// How a [request for copies](Validator::collect) has ended.
-#[derive(Debug, Clone)]
-pub struct CollectOutcome {
-    pub asker: GroupId,
-    pub asked: Now,
-    pub page: Option<CopyPage>,
 }
 
 /// How a [fence](Validator::fence) has ended.
@@ -183,28 +174,6 @@ impl Validator {
         });
     }
 
-    /// Sends a [`Write::Collect`]. Exactly one outcome follows.
-    pub fn collect(&mut self, now: Now, asker: GroupId, collect: Write) {
-        self.start(now, None, ClientId(0), |world| {
-            world.emit(Effect::Ask {
-                call: CallKind::Read,
-                op: Op::Write(collect),
-                empty_handed: true,
-                seniority: None,
-                is_slowed: false,
-            });
-            TaskKind::Collect(CollectOutcome { asker, asked: now, page: None })
-        });
-    }
-
-    /// Tells every other shard that the home's payments up to this timestamp are archived.
-    pub fn drop_copies(&mut self, home: IdRange, until: Timestamp) {
-        let others = self.map().routes().iter().map(|it| it.range.first).filter(|&at| at != home.first);
-        for at in Vec::from_iter(others) {
-            self.shard_client.tell(ClientId(0), Op::Write(Write::DropCopies { at, home, until }));
-        }
-    }
-
     /// Sends the home a grant that one of this lane's shards has made. If it is lost, the payment takes a hop more.
     pub fn send_grant(&mut self, client: ClientId, grant: Grant) {
         self.shard_client.tell(client, Op::Grant(grant));
@@ -234,7 +203,6 @@ impl Validator {
             contested,
             answer: None,
             is_too_old: false,
-            copy: None,
         });
         self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
     }
@@ -325,7 +293,7 @@ impl Validator {
             shard_client,
             commit_order,
             tickets,
-            output: ValidatorOutput { contested, responses, fences, collected },
+            output: ValidatorOutput { contested, responses, fences },
             ..
         } = self;
         let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
@@ -341,7 +309,6 @@ impl Validator {
             contested,
             answer: None,
             is_too_old: false,
-            copy: None,
         };
         let is_over = act(work, &mut world);
         if let (true, &mut TaskKind::Resolve { payment, ticket, ref mut coins }) =
@@ -374,7 +341,6 @@ impl Validator {
                     )
                 }
                 TaskKind::Fence(outcome) => fences.push(outcome),
-                TaskKind::Collect(outcome) => collected.push(outcome),
                 _ => {}
             }
         }
@@ -530,11 +496,7 @@ mod tests {
         validator.dispatch(now, None, |_, dispatch| sent.push(dispatch));
         for dispatch in sent {
             if let Dispatch::Requests { group, requests, .. } = dispatch {
-                validator.take_replies(
-                    now,
-                    group,
-                    requests.iter().map(|it| (it.call, reply.clone())).collect(),
-                );
+                validator.take_replies(now, group, requests.iter().map(|it| (it.call, reply)).collect());
             }
         }
     }
@@ -605,7 +567,7 @@ mod tests {
             reply(&mut validator, call, stray).call
         });
 
-        let commit = reply(&mut validator, first, claimed.clone());
+        let commit = reply(&mut validator, first, claimed);
         let abort = reply(&mut validator, commit.call, ShardReply::WrongToken(token));
         assert!(matches!(abort.op, Op::Write(Write::Abort { .. })));
         assert_eq!(token_in(reply(&mut validator, second, claimed).op), Default::default());

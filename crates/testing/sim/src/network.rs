@@ -253,7 +253,7 @@ fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
             .collect(),
         LaneMessage::Replies { group, to, ref replies, has_backpressure } => replies
             .iter()
-            .map(|it| LaneMessage::Replies { group, to, replies: vec![it.clone()], has_backpressure })
+            .map(|&it| LaneMessage::Replies { group, to, replies: vec![it], has_backpressure })
             .collect(),
         _ => return None,
     })

@@ -166,8 +166,6 @@ pub(crate) struct Proposer {
     pub has_diverged: bool,
     /// It has every payment whose home it is, although others may have spent coins that it still holds.
     pub knows_its_payments: bool,
-    /// No split is left to replay, so no other shard has copies that this one would be taken to answer for.
-    pub knows_its_range: bool,
 }
 
 impl Proposer {
@@ -200,7 +198,6 @@ impl Proposer {
             capacity: Capacity::new(ceiling),
             has_diverged: false,
             knows_its_payments: false,
-            knows_its_range: false,
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
         }
@@ -214,9 +211,7 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
-        // Shards that replay at once collect from each other before any of them knows its payments.
-        let is_collect = self.knows_its_range && matches!(request.op, Op::Write(Write::Collect { .. }));
-        if self.has_diverged && !is_collect && !(self.knows_its_payments && needs_no_coin(&request.op)) {
+        if self.has_diverged && !(self.knows_its_payments && needs_no_coin(&request.op)) {
             return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
         }
         let ShardRequest { client, waiting, op, .. } = request;
@@ -240,9 +235,6 @@ impl Proposer {
             // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
             Op::Write(Write::Settle { coin })
                 if state.holder(&coin).is_none() || !self.settling.insert(coin, ()) => {}
-            Op::Write(Write::SettleWithCopy { coin, .. })
-                if state.holder(&coin).is_none() || !self.settling.insert(coin, ()) => {}
-            Op::Write(Write::DropCopies { home, until, .. }) if !state.has_copies_until(home, until) => {}
             // Several replicas may resolve one claim, and one that is behind resolves claims that have ended.
             Op::Write(Write::Release { coin, ticket }) if !self.claiming.knows(state, &coin, ticket) => {}
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
@@ -359,9 +351,7 @@ impl Proposer {
             Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen }) => {
                 (Awaited::Parent(coin_at(&pending.write, input).payment), patience, reply)
             }
-            Err(reply) => {
-                return pending.caller.reply(&mut self.replies, state.with_copy(&pending.write, reply));
-            }
+            Err(reply) => return pending.caller.reply(&mut self.replies, reply),
         };
         if is_new {
             let notice = match reply {
@@ -437,20 +427,12 @@ impl Proposer {
                 reached("spool: a payment refused for lack of disk");
                 return Some(RetryReason::LedgerFull);
             }
-            Write::Claim { .. } if state.copy_bytes() >= self.tuning.max_copy_bytes => {
-                return Some(RetryReason::LedgerFull);
-            }
-            Write::Commit { claimed, .. }
-                if !claimed.is_empty() && state.copy_bytes() >= self.tuning.max_copy_bytes =>
-            {
-                return Some(RetryReason::LedgerFull);
-            }
             Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
                 return Some(RetryReason::LedgerFull);
             }
             // Settles and Releases are never refused. Nobody would send them again, and there are no more of them than
             // there are claims.
-            Write::Settle { .. } | Write::SettleWithCopy { .. } | Write::Release { .. } => return None,
+            Write::Settle { .. } | Write::Release { .. } => return None,
             // A ticket's later claims get more room than its first, since refusing one would waste those already
             // admitted.
             Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
@@ -546,15 +528,15 @@ impl Proposer {
                 }
                 reply => {
                     if let (ShardReply::Claimed { .. }, &Write::Claim { ticket, input, .. }) =
-                        (&reply, &pending.write)
+                        (reply, &pending.write)
                     {
                         self.contests.note_holder(&pending);
                         if pending.waiting.is_slowed {
                             self.contests.note_slowed(input.coin, ticket, state.claim_age(&input.coin, now));
                         }
                     }
-                    self.grant(&pending, reply.clone());
-                    pending.caller.reply(&mut self.replies, state.with_copy(&pending.write, reply));
+                    self.grant(&pending, reply);
+                    pending.caller.reply(&mut self.replies, reply);
                 }
             }
         }
@@ -574,15 +556,8 @@ impl Proposer {
                 self.spenders.remember(*coin, spender);
             }
         }
-        let mut settled = Vec::new();
-        if let Write::SettleWithCopy { coin, copy } = write {
-            self.settling.remove(coin);
-            settled = state.coins_settled_by(copy);
-            settled.iter().for_each(|&coin| self.spenders.remember(coin, copy.payment.id()));
-        }
         let releases = matches!(write, Write::Release { coin, ticket } if state.has_ticket(coin, *ticket));
         let reply = state.apply_prepared(write, tags);
-        settled.into_iter().for_each(|coin| self.parking.wake(Awaited::Coin(coin), &mut self.backlog));
         match *write {
             Write::Settle { coin } => self.parking.wake(Awaited::Coin(coin), &mut self.backlog),
             Write::Release { coin, .. } if releases && state.holder(&coin).is_none() => {
@@ -602,7 +577,7 @@ impl Proposer {
             if self.taking.remove(&coin).is_some() || matches!(reply, ShardReply::Claimed { .. }) {
                 self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
-            if let (Write::Commit { payment, .. }, ShardReply::Accepted) = (write, &reply) {
+            if let (Write::Commit { payment, .. }, ShardReply::Accepted) = (write, reply) {
                 self.spenders.remember(coin, payment.id());
             }
         }
@@ -705,7 +680,7 @@ impl Proposer {
             return;
         }
         let end = |pending: &PendingWrite| match pending.write {
-            Write::Settle { coin } | Write::SettleWithCopy { coin, .. } => Some((coin, None)),
+            Write::Settle { coin } => Some((coin, None)),
             Write::Release { coin, ticket } => Some((coin, Some(ticket))),
             _ => None,
         };
@@ -724,12 +699,7 @@ fn needs_no_coin(op: &Op) -> bool {
         op,
         Op::Read(Read::Status(_))
             | Op::Write(
-                Write::Abort { .. }
-                    | Write::Settle { .. }
-                    | Write::SettleWithCopy { .. }
-                    | Write::DropCopies { .. }
-                    | Write::Release { .. }
-                    | Write::Fence { .. }
+                Write::Abort { .. } | Write::Settle { .. } | Write::Release { .. } | Write::Fence { .. }
             )
     )
 }

@@ -89,7 +89,7 @@ impl Proposer {
         if progress == ScreeningProgress::LastLook
             && let Err(reply) = state.judge(&pending.write, |_| false)
         {
-            return pending.caller.reply(&mut self.replies, state.with_copy(&pending.write, reply));
+            return pending.caller.reply(&mut self.replies, reply);
         }
         self.screen(state, pending, progress == ScreeningProgress::New);
     }

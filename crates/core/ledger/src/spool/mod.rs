@@ -286,20 +286,18 @@ impl Spool {
         }
     }
 
-    /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored. Returns the cut
-    /// that this completes.
-    pub(crate) fn trim(&mut self, to: StreamCursor) -> Option<SpoolCut> {
+    /// Drops the records before `to`. Two leaders may log trims in either order, so an old one is ignored.
+    pub(crate) fn trim(&mut self, to: StreamCursor) {
         if to.position <= self.front.place().position {
-            reached("spool: an old trim ignored");
-            return None;
+            return reached("spool: an old trim ignored");
         }
         if to.position > self.end().position {
             self.has_forked = true;
-            return None;
+            return;
         }
         self.front = SpoolFront::Trimmed(to);
+        self.cut.take_if(|cut| cut.end.position <= to.position);
         self.drop_pages_before(to.position);
-        self.cut.take_if(|cut| cut.end.position <= to.position)
     }
 
     fn drop_pages_before(&mut self, position: u64) {

@@ -5,14 +5,11 @@ use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 
-use tollgate_topology::IdRange;
-
-use super::{PaymentCopy, ShardState, Totals};
+use super::{ShardState, Totals};
 use crate::{StreamRead, Ticket, spool::SpoolPiece};
 
 /// Claims, abort records or unbacked coins in one piece.
 const ROWS_PER_PIECE: usize = 4096;
-const COPY_BYTES_PER_PIECE: usize = 256 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StateChunk {
@@ -23,8 +20,6 @@ enum StateChunk {
     Spool(SpoolPiece),
     Unbacked(Vec<(CoinId, Amount)>),
     Unread(Vec<StreamRead>),
-    Copies(Vec<PaymentCopy>),
-    Collected(Vec<(IdRange, u64)>),
 }
 
 impl StateChunk {
@@ -51,18 +46,6 @@ impl<H: History> ShardState<H> {
         let unbacked = Vec::from_iter(self.unbacked.iter().map(|(&coin, &amount)| (coin, amount)));
         let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
         let rows = claims.chain(aborts).chain(unbacked).chain(self.unread.clone().map(StateChunk::Unread));
-        let (mut copies, mut bytes) = (Vec::<Vec<PaymentCopy>>::new(), 0);
-        for copy in self.copies.of(IdRange::ALL, None) {
-            if copies.is_empty() || bytes >= COPY_BYTES_PER_PIECE {
-                copies.push(Vec::new());
-                bytes = 0;
-            }
-            bytes += copy.size_bytes();
-            copies.last_mut().expect("one was added").push(copy.clone());
-        }
-        let collected = Vec::from_iter(self.copies.collected.clone());
-        let collected = collected.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Collected(rows.to_vec()));
-        let rows = rows.chain(copies.into_iter().map(StateChunk::Copies)).chain(collected);
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -89,8 +72,6 @@ impl<H: History> ShardState<H> {
             }
             StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
             StateChunk::Unread(streams) => self.unread = Some(streams),
-            StateChunk::Copies(copies) => copies.into_iter().for_each(|copy| self.copies.insert(copy)),
-            StateChunk::Collected(rows) => self.copies.collected.extend(rows),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }

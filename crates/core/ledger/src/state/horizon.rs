@@ -51,7 +51,5 @@ impl<H> ShardState<H> {
         reached("horizon: raised");
         self.totals.horizon = self.totals.horizon.max(to);
         self.authors.forget_below(self.totals.horizon);
-        // No spool has these payments any more. This catches the copies whose homes' notices were all lost.
-        self.copies.remove_if(tollgate_topology::IdRange::ALL, |it| it.payment.expiry() < to);
     }
 }

@@ -14,7 +14,7 @@ use tollgate_probe::reached;
 use tollgate_topology::Timestamp;
 
 use super::ShardState;
-use crate::{PaymentCopy, StreamRead};
+use crate::StreamRead;
 
 /// A replay that is under way. The new shard of a split inherits it.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -30,8 +30,6 @@ pub(crate) struct ReplayProgress {
     pub is_begun_again: bool,
     /// An earlier accepted loss may have given up what the spool has beyond the stream, and let rivals spend those coins.
     pub is_spool_given_up: bool,
-    /// The last era in which the shard may have served. A copy from before it may be of a payment that was given up.
-    pub lost_era: u64,
 }
 
 /// Where a shard's stream went on after its last replay.
@@ -68,8 +66,6 @@ pub enum ReplayStep {
     ReadOnFrom(Vec<StreamRead>),
     /// The shard serves again.
     End,
-    /// Another shard has kept this copy. It follows the shard's own stream, in the order of the timestamps.
-    Restore(PaymentCopy),
 }
 
 impl<H> ShardState<H> {
@@ -81,20 +77,15 @@ impl<H> ShardState<H> {
             has_resumed: false,
             is_begun_again,
             is_spool_given_up: false,
-            lost_era: 0,
         };
         let progress = self.totals.replay.get_or_insert(first);
         (progress.has_resumed, progress.is_begun_again) = (false, is_begun_again);
-        if !is_begun_again {
-            progress.lost_era = self.totals.era.saturating_sub(1);
-        }
         self.unread = None;
     }
 
     pub(crate) fn give_up_spool(&mut self) {
         let progress = self.totals.replay.as_mut().expect("an era has just begun");
         (progress.is_spool_given_up, progress.since) = (true, Timestamp::ZERO);
-        progress.lost_era = self.totals.era.saturating_sub(1);
     }
 
     /// Whether the stream in the archive may be ahead of this state. The ledger time stands still, and nothing is uploaded.
@@ -146,7 +137,6 @@ impl<H: History> ShardState<H> {
                 }
             }
             ReplayStep::Undo { ref payment, serial, timestamp } => self.undo(payment, serial, timestamp),
-            ReplayStep::Restore(ref copy) => self.restore(copy),
             ReplayStep::ExpectSplit(split) => {
                 if self.range.split(split.at).is_some() {
                     progress.split = Some(split);
@@ -173,7 +163,7 @@ impl<H: History> ShardState<H> {
     }
 
     /// A claim on the coin goes with it, whoever holds it: any other payment's must have been released since.
-    pub(super) fn spend(&mut self, input: &Input) {
+    fn spend(&mut self, input: &Input) {
         let parent = input.coin.payment;
         if !self.range.contains(&parent) {
             return;

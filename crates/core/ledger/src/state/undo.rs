@@ -46,7 +46,6 @@ impl<H: History> ShardState<H> {
             self.coins.insert(self.tag(&input), input.amount);
         }
         self.spool.pop_payment(payment);
-        self.copies.remove(&payment.id());
 
         let totals = &mut self.totals;
         match payment.kind() {

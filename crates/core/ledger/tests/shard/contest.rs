@@ -119,7 +119,7 @@ fn a_released_coin_goes_to_the_senior_and_all_others_start_again() {
 
     leader.call(release(coin, 2));
     let held = refused(Obstacle::Held { holder: pay(coin, 8).id() });
-    assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held.clone(), held]);
+    assert_eq!([leader.reply(on_trust), leader.reply(junior)], [held, held]);
     leader.round();
     assert!(is_claimed(leader.reply(senior)));
 }

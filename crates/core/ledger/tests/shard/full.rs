@@ -52,7 +52,7 @@ impl FullShard {
     fn pay(&mut self, here: usize, elsewhere: u16, made: usize) -> Option<ShardReply> {
         self.leader.wait(50);
         let commit = self.commit(here, elsewhere, made);
-        self.leader.call(commit).map(crate::support::without_copy)
+        self.leader.call(commit)
     }
 
     fn commit(&mut self, here: usize, elsewhere: u16, made: usize) -> Op {

@@ -27,12 +27,12 @@ fn replies_and_grants_wait_for_the_release_even_if_they_need_no_entry() {
     let writes = [Op::Offer(claim), commit(&mint(2), 3)].map(|op| leader.send(op, true));
     leader.round();
     let status = leader.send(Op::Read(Read::Status(mint(2).id())), true);
-    assert_eq!([writes[0], writes[1], status].map(|call| leader.reply(call)), [const { None }; 3]);
+    assert_eq!([writes[0], writes[1], status].map(|call| leader.reply(call)), [None; 3]);
     assert_eq!(leader.shard.take_grants().count(), 0);
 
     release_everything(&mut leader);
     assert!(is_claimed(leader.reply(writes[0])));
-    assert_eq!([writes[1], status].map(|call| leader.reply(call)), [const { Some(ShardReply::Accepted) }; 2]);
+    assert_eq!([writes[1], status].map(|call| leader.reply(call)), [Some(ShardReply::Accepted); 2]);
     assert_eq!(leader.shard.take_grants().count(), 1);
 }
 
@@ -44,7 +44,7 @@ fn a_deposed_leader_sends_those_who_wait_to_the_next() {
     assert_eq!(leader.reply(held), None);
     let untaken = leader.send(commit(&mint(2), 3), true);
     leader.shard.lead(Duration::ZERO, false);
-    assert_eq!([held, untaken].map(|call| leader.reply(call)), [const { Some(ShardReply::Elsewhere) }; 2]);
+    assert_eq!([held, untaken].map(|call| leader.reply(call)), [Some(ShardReply::Elsewhere); 2]);
 }
 
 #[test]

@@ -54,10 +54,6 @@ pub fn step(leader: &mut TestLeader, segment: Option<&Segment>, spent: &[Input])
             };
             leader.shard.finish_replay_read(NOW, asked, outcome);
         }
-        Some(ReplayTask::Collect(asked, _)) => {
-            let page = tollgate_ledger::CopyPage { copies: Vec::new(), done_through: Some(u32::MAX) };
-            leader.shard.finish_collect(NOW, asked, Some(page));
-        }
         Some(ReplayTask::Fence(..)) => unreachable!("no other stream is named"),
         None => {}
     }
@@ -119,7 +115,7 @@ fn a_replay_ends_alike_wherever_it_is_interrupted_and_whatever_claims_the_backup
         replay(&mut leader, Some(&segment), &[elsewhere]);
 
         assert_eq!(leader.call(Op::Read(Read::Status(payment.id()))), Some(ShardReply::Accepted));
-        assert_eq!([at_home, elsewhere].map(|it| coin(&mut leader, it)), [const { ShardReply::Spent }; 2]);
+        assert_eq!([at_home, elsewhere].map(|it| coin(&mut leader, it)), [ShardReply::Spent; 2]);
         assert_eq!(Vec::from_iter(leader.shard.state().claims().map(|it| it.0)), [still_claimed.coin]);
         assert_eq!(leader.shard.stats().spool.archived, Some(segment.header.end));
         leader.shard.state().audit()
@@ -242,7 +238,7 @@ fn spends_after_a_late_commit(ticket_us: u64) -> usize {
         token: Default::default(),
     };
     let replies = [restored.call(commit(&pay(input, 0), 9)), home.call(Op::Write(late))];
-    replies.into_iter().flatten().map(without_copy).filter(|it| *it == ShardReply::Accepted).count()
+    replies.into_iter().filter(|it| *it == Some(ShardReply::Accepted)).count()
 }
 
 pub fn scattered(input: Input, nonce: u64) -> Payment {
@@ -288,14 +284,14 @@ fn a_fence_token_outlasts_a_restart_but_neither_another_fence_nor_the_homes_own_
     home.call(fence(5));
     let first = token_of(&mut home);
     restart(&mut home);
-    assert_eq!(home.call(claimed_elsewhere(1, first)).map(without_copy), Some(ShardReply::Accepted));
+    assert_eq!(home.call(claimed_elsewhere(1, first)), Some(ShardReply::Accepted));
 
     // A copy of a fence counts as a new one. A home that goes back has applied as many fences as before once it has fenced itself.
     for (home, fence) in [(&mut home, fence(5)), (&mut backup, fence(4))] {
         home.call(fence);
         let token = token_of(home);
         assert_eq!(home.call(claimed_elsewhere(2, first)), Some(ShardReply::WrongToken(token)));
-        assert_eq!(home.call(claimed_elsewhere(2, token)).map(without_copy), Some(ShardReply::Accepted));
+        assert_eq!(home.call(claimed_elsewhere(2, token)), Some(ShardReply::Accepted));
     }
 }
 

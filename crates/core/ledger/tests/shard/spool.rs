@@ -42,7 +42,7 @@ fn of_two_copies_with_different_signatures_every_replica_keeps_the_first() {
     let copies = [signed(&payment, 1), signed(&payment, 2)];
     let calls = copies.each_ref().map(|copy| leader.send(commit(copy, 1), true));
     leader.round();
-    assert_eq!(calls.map(|call| leader.reply(call)), [const { Some(ShardReply::Accepted) }; 2]);
+    assert_eq!(calls.map(|call| leader.reply(call)), [Some(ShardReply::Accepted); 2]);
 
     let mut follower = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), LedgerTuning::default());
     leader.log.iter().for_each(|entry| follower.apply(Duration::ZERO, entry, false));

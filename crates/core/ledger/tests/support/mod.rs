@@ -109,7 +109,7 @@ impl TestLeader {
         for (call, reply) in replies.filter(|(_, reply)| !reply.is_parked()) {
             assert_eq!(self.replies[call as usize].replace(reply), None, "a request is answered once");
         }
-        self.replies[call].clone()
+        self.replies[call]
     }
 
     /// What the shard says at once of this request, even if only that it is parked. Replies to others are dropped.
@@ -218,10 +218,6 @@ pub fn abort(payment: &Payment, time_us: u64) -> Op {
 
 pub fn release(input: Input, time_us: u64) -> Op {
     Op::Write(Write::Release { coin: input.coin, ticket: ticket(time_us) })
-}
-
-pub fn without_copy(reply: ShardReply) -> ShardReply {
-    if let ShardReply::Unarchived(_) = reply { ShardReply::Accepted } else { reply }
 }
 
 pub fn is_claimed(reply: Option<ShardReply>) -> bool {

@@ -53,7 +53,6 @@ impl<M: StateMachine> AppliedState<M> {
         let before = std::mem::replace(&mut self.applied, Position { term: entry.term, index: entry.index });
         self.lineage.note_entry(entry);
         if self.membership.follow_era(before.term, self.applied) {
-            self.machine.note_era(era(entry.term));
             self.machine.begin_era();
             if era(entry.term) > era(before.term) + 1 {
                 self.machine.note_missed_era();

@@ -272,10 +272,7 @@ impl<T: Copy> ShardClient<T> {
                 (&request.op, reply),
                 (
                     Op::Write(_) | Op::Offer(_),
-                    ShardReply::Granted
-                        | ShardReply::Claimed { .. }
-                        | ShardReply::Accepted
-                        | ShardReply::Unarchived(_)
+                    ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted
                 )
             );
             self.replies.count(owed_since.filter(|_| logged && !parked).map(|since| now - since));

@@ -35,8 +35,8 @@ pub fn slow_log(script: &mut AttackScript) {
 
     assert!(script.has_reached("resolver: settled"), "the resolver must have asked");
     assert_eq!(script.world.no_claims(), Ok(()), "all must be over by now");
-    // A Claim for each far input, one Settle for them all, the Commit and one Abort.
-    assert_eq!(writes(script) - before, u64::from(INPUTS) + 3, "writes for one payment");
+    // A Claim and a Settle for each far input, the Commit and one Abort.
+    assert_eq!(writes(script) - before, 2 * u64::from(INPUTS) + 2, "writes for one payment");
 }
 
 /// The other shard's logs hang, but its leader stays in office and passes dry runs, which need no log. The owner's

@@ -91,7 +91,7 @@ pub fn play(script: &mut AttackScript, event: LeaderEvent) {
         |script| unaccepted(script, &everyone).len() == RIVALS - 1,
     );
     script.wait(script.world.mix.tuning.ledger.patience + Duration::from_secs(1));
-    let is_forgotten = |request: &TappedRequest| request.reply.as_ref().is_some_and(|it| it.is_parked());
+    let is_forgotten = |request: &TappedRequest| request.reply.is_some_and(|it| it.is_parked());
     let forgotten = requests(script, &everyone).into_iter().filter(is_forgotten).count();
     assert!(forgotten == 0 || event == LeaderEvent::Crash, "{forgotten} parked requests were never answered");
     script.untap();
@@ -206,7 +206,7 @@ fn requests(script: &AttackScript, payments: &[Payment]) -> Vec<TappedRequest> {
                 }
             }
             LaneMessage::Replies { group: SHARD, to, replies, .. } => {
-                for (call, reply) in replies.iter().cloned() {
+                for &(call, reply) in replies {
                     if let Some(request) = seen.iter_mut().find(|it| it.call == (to.node, call)) {
                         request.reply = Some(reply);
                     }

@@ -139,7 +139,7 @@ impl ModelState {
     /// Reads from the shard, or from the archive if the shard has forgotten the payment.
     fn read(&self, read: Read) -> ShardReply {
         match self.read_shard(read) {
-            ShardReply::TooOld => self.sealed_status.clone().expect("only what is sealed is forgotten"),
+            ShardReply::TooOld => self.sealed_status.expect("only what is sealed is forgotten"),
             reply => reply,
         }
     }
