@@ -62,7 +62,7 @@ The tests give these signs to bare Raft groups, and `a_message_shows_that_its_li
 The half second only helps if the lane reaches the archive in it, and its one exchange may hang for 10 s on a connection that the revert has broken. A second exchange would wait for the same lock on the node's files, which the regular write can hold too.
 So [each request](../crates/server/archive/src/store.rs) of either gets a second one after 200 ms, which is replaced every 200 ms until one of the two is answered. At most two are under way. Without it, the tests' exchanges took as long as the hung request.
 
-A first request that arrives late does no harm, which `a_write_that_arrives_late_lowers_no_mark` shows. A file of marks is only ever created, under a name that fixes its contents, and a reader takes all that it finds. The floor is replaced, and so gets no second request.
+A first request that arrives late does no harm, which `a_write_that_arrives_late_lowers_no_mark` shows. A file of marks is only ever created, under a name that fixes its contents, and a reader takes all that it finds. It is deleted only once another covers it. The floor is replaced, and so gets no second request.
 Nor does a directory, where it would wait for the same mount.
 
 ## What remains

@@ -149,7 +149,8 @@ impl MarkFiles {
         } else {
             let obsolete = self.take_over(archive, own, writer).await?;
             // The marks are stored, and the regular tidying reports a store that cannot delete.
-            _ = archive.store.delete(&folder(archive, own.0), &obsolete).await;
+            let folder = folder(archive, own.0);
+            _ = archive.store.with_second_request(|| archive.store.delete(&folder, &obsolete)).await;
             Ok(())
         }
     }

@@ -104,6 +104,18 @@ async fn a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exch
     }
 }
 
+/// An exchange deletes old files if there have been many writes since the regular tidying.
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_hangs_beside_a_working_store_does_not_make_an_exchange_late() {
+    let (node, links) = node_with_links().await;
+    let mut longest = 0;
+    for index in 0..200 {
+        let hang = break_connections(&links, |it| it.wait_delete_per_call = HUNG, 1);
+        longest = longest.max(join(hang, exchange(&node, index)).await.1.0);
+    }
+    assert_eq!(longest, 200);
+}
+
 /// The first request of a write may reach the store long after the second, and put back a file that has been deleted since.
 #[tokio::test(start_paused = true)]
 async fn a_write_that_arrives_late_lowers_no_mark() {
