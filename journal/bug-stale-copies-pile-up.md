@@ -28,7 +28,7 @@ A client whose undecided payments are over three minutes of work still fills its
 The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
 a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.
 
-- The public port's thread hardly ran, while its sockets were full. We blamed its lower priority, but [it was losing its turn at a lock](bug-starved-public-port.md). With that fixed, the schedule keeps every promise.
+- The public port's thread hardly ran, while its sockets were full. We blamed its lower priority, but [it was losing its turn at a lock](bug-starved-public-port.md). With that fixed, the backlog is gone by the end of the load, and the audit is answered.
 - The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. [Two of the three checks now have their own pace](bug-archive-checks-follow-uploads.md), which saves about 30% of that time.
 
 ## Changed tests

@@ -25,14 +25,17 @@ f27bd9e has the same code, and passed this schedule with a median of 16 s for a 
 
 ## The fix
 
-[Admission](../crates/server/node/src/admission/mod.rs) releases its lock before it wakes a thread. Each figure is from one run, on cores that nothing else used.
+[Admission](../crates/server/node/src/admission/mod.rs) releases its lock before it wakes a thread. We ran each schedule twice with the fix, on cores that nothing else used. The figures are from the first runs.
 
 | | e0184e40 | with the fix |
 | --- | --- | --- |
-| `starved` | broke P13 | kept every promise |
+| `starved` | broke P13 | kept every promise in both runs |
 | requests open after 50 s | 457,024 | 725 |
 | the port's thread, in each 5 s of the fault | about 4 ms | about 70 ms |
-| `overload` | not run; b0e33be2 broke P10 and P13 | kept every promise |
+| `overload` | not run; b0e33be2 broke P10 and P13 | kept P13 in both runs, and P10 in one |
+
+In the second run of `overload`, one of 218,000 payments was still undecided 12.2 s after a try that was told `no_majority`, while the killed node was coming back and the core was still full. Its next two tries were told `overloaded`,
+which the schedule allows. The third was let in, waited 3.2 s beside a valid rival, and was told `input_held`. The rival had won 0.1 s later. We did not trace that wait. It looks like [a contest on slow machines](bug-rivals-on-slow-disks.md), and we changed nothing for it.
 
 ## Wrong guesses
 

@@ -69,4 +69,4 @@ In the independent checker's schedule `overload`, six nodes share one core, and 
 95,000 payments after 75 s, and f27bd9e 153,000. Its backlog was gone about a minute later than f27bd9e's, which was past the checker's limit for recovery. No answer was
 wrong, and every request was answered in the end. A run of 79912c2, on a core that also served the disk's interrupts, was worse: a claim lasted 18.4 s. [The checker's entry](independent-checks.md) has both.
 
-Further runs showed that f27bd9e fails in the same way, in one run of three. [Stale copies piled up](bug-stale-copies-pile-up.md), and [the public port's thread lost its turns at a lock](bug-starved-public-port.md). With both fixes, the schedule keeps every promise.
+Further runs showed that f27bd9e fails in the same way, in one run of three. [Stale copies piled up](bug-stale-copies-pile-up.md), and [the public port's thread lost its turns at a lock](bug-starved-public-port.md). With both fixes, the cluster recovered in time in two runs of two.
