@@ -19,7 +19,7 @@ use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Pie
 use crate::io::HostContext;
 use crate::log::RaftLog;
 use crate::message::Payload;
-use crate::timeouts::{ALIVE_FOR, ASK_AGAIN_AFTER, FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
+use crate::timeouts::{ALIVE_FOR, ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
 /// How many pieces of an urgent snapshot may be on their way or unwritten. Any other snapshot has one at a time.
 /// More would hold up the heartbeats that share a slow link with them.
@@ -37,6 +37,10 @@ pub(crate) struct Fetch<M> {
     pub bytes: u64,
     /// When the last piece arrived, or would have at the limited rate. The next is not asked for any sooner.
     last_piece: Now,
+    /// When the sender last offered this very checkpoint, which shows that it is alive and still has it.
+    last_offer: Now,
+    /// The last piece that arrived did not fit on the disk.
+    is_out_of_room: bool,
     /// True if the last offer said that the group cannot commit until a snapshot is installed.
     pub is_urgent: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
@@ -82,6 +86,8 @@ impl<M> Fetch<M> {
             token,
             bytes: 0,
             last_piece: now,
+            last_offer: now,
+            is_out_of_room: false,
             is_urgent: false,
             next: Some(Cursor::State(0)),
             asked: Vec::new(),
@@ -114,6 +120,12 @@ impl<M> Fetch<M> {
     /// Whether the sender has owed a piece for longer than `limit`.
     fn is_stalled(&self, now: Now, limit: Duration) -> bool {
         self.deadline().is_some() && now > self.last_piece + limit
+    }
+
+    /// On a slow disk, the sender's read waits for other groups' checkpoints. To begin again would not shorten that wait.
+    fn has_timed_out(&self, now: Now) -> bool {
+        let is_only_slow = now <= self.last_offer + FETCH_TIMEOUT && !self.is_out_of_room;
+        self.is_stalled(now, if is_only_slow { SLOW_FETCH_TIMEOUT } else { FETCH_TIMEOUT })
     }
 }
 
@@ -149,6 +161,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         header: CheckpointHeader,
         may_fetch: &dyn Fn(IdRange) -> Option<M>,
     ) {
+        if let Some(fetch) = self.job.fetch_mut()
+            && (fetch.sender, fetch.header.position) == (sender, header.position)
+        {
+            fetch.last_offer = io.now;
+        }
         // The old sender may have died, and the new leader may need this replica for its majority.
         if self
             .job
@@ -225,7 +242,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
         let must_stop = |it: &Fetch<M>| self.lacks_room(io) && !it.is_urgent && !it.is_installing;
-        if self.job.fetch().is_some_and(|it| it.is_stalled(io.now, FETCH_TIMEOUT) || must_stop(it)) {
+        if self.job.fetch().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
             self.abandon_fetch(io);
         }
     }
@@ -234,8 +251,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// so is given up if the group waits for that reader.
     pub fn retain_checkpoint(&mut self, io: &HostContext<D>, reader: ReplicaId) {
         self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
+        self.last_reader = Some((reader, io.now));
         if self.raft.leader() == Some(self.id) && self.waits_for_snapshot_of(io, reader) {
             self.abandon_capture(io);
+        }
+    }
+
+    /// A receiver asks for nothing while its disk has yet to write the last piece. But it answers heartbeats, so the offers go on.
+    pub(super) fn retain_offered_checkpoint(&mut self, io: &HostContext<D>, to: ReplicaId) {
+        let is_reading =
+            |(reader, asked)| reader == to && io.now + FETCH_TIMEOUT <= asked + SLOW_FETCH_TIMEOUT;
+        if self.last_reader.is_some_and(is_reading) && !self.raft.store().checkpoint_wanted.get() {
+            self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
         }
     }
 
@@ -264,12 +291,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 tracing::warn!(group = %self.group, fetched = fetch.bytes, "the disk has no room for a snapshot");
             }
             io.snapshot_room = io.snapshot_room.and(Some(0));
+            fetch.is_out_of_room = true;
             return;
         };
         if let Piece::State(state) = &piece {
             fetch.machine.restore_piece(state);
         }
         io.snapshot_room = io.snapshot_room.and(Some(room));
+        fetch.is_out_of_room = false;
         let rest = if fetch.is_urgent { Duration::ZERO } else { pace(bytes, io.tuning.snapshot_bytes_per_s) };
         fetch.last_piece = (fetch.last_piece + rest).max(io.now);
         fetch.bytes += bytes as u64;

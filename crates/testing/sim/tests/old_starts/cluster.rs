@@ -34,6 +34,8 @@ pub enum Input {
     Turn,
     /// From now on its disk finishes nothing.
     HangDisk,
+    /// From now on its files thread is busy with other groups, and gets round to these only so often.
+    ServeFilesEvery(Duration),
     /// Its clock has run on while it was paused.
     Wake(Duration),
     WallClock(Timestamp),
@@ -72,6 +74,8 @@ pub struct Process {
     pub host: MultiRaft<PayingWords, SimDisk>,
     pub is_paused: bool,
     pub is_disk_hung: bool,
+    /// How often the files thread takes the jobs that wait, and when it next does.
+    busy_files: Option<(Duration, Now)>,
     mark_reads: Vec<NodeId>,
     pub round: Option<RoundRequest>,
 }
@@ -104,6 +108,7 @@ impl Process {
             host: host.unwrap(),
             is_paused: false,
             is_disk_hung: false,
+            busy_files: None,
             mark_reads: Vec::new(),
             round: None,
         };
@@ -131,6 +136,7 @@ impl Process {
             Input::WallClock(time) => self.host.set_wall_clock(time),
             Input::Link(peer, link) => self.host.note_link(peer, link),
             Input::HangDisk => self.is_disk_hung = true,
+            Input::ServeFilesEvery(wait) => self.busy_files = Some((wait, self.now + wait)),
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {
                 self.round = None;
@@ -140,9 +146,16 @@ impl Process {
                 self.now += STEP;
                 self.host.set_slowness(Some(Slowness(1_000)));
                 let jobs = mem::take(&mut self.disk.drive.borrow_mut().observations).len();
-                for queue in
-                    [DiskQueue::Log, DiskQueue::Bulk].repeat(if self.is_disk_hung { 0 } else { jobs })
-                {
+                let mut queues =
+                    [DiskQueue::Log, DiskQueue::Bulk].repeat(if self.is_disk_hung { 0 } else { jobs });
+                if let Some((wait, next)) = &mut self.busy_files {
+                    queues.retain(|&queue| queue == DiskQueue::Log);
+                    if self.now >= *next {
+                        *next = self.now + *wait;
+                        queues.extend([DiskQueue::Bulk; 100]);
+                    }
+                }
+                for queue in queues {
                     let done = self.disk.drive.borrow_mut().work(0, queue);
                     done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
                 }

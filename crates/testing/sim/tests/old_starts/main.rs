@@ -18,6 +18,7 @@ mod restarts;
 mod reverted;
 mod revived_routes;
 mod shortcut;
+mod slow_files;
 mod stalls;
 mod twins;
 mod two_histories;

@@ -1,4 +1,4 @@
-//! A node dies under load, and those that are left have slow disks, too little processor time, or a slow archive.
+//! Nodes under load have slow disks, too little processor time, or a slow archive. In most cases one of them dies too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{iter::repeat_with, time::Duration};
@@ -48,6 +48,8 @@ enum Case {
     SlowArchive(u64),
     /// The same, and no node dies.
     SlowArchiveAlone(u64),
+    /// No node dies, and the logs share a slow disk with the stores: a sync takes the first time, and a round the second.
+    SharedDisk(u64, u64),
 }
 
 fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
@@ -80,6 +82,10 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
             script.world.archive.round_time = Some(Duration::from_millis(round_ms));
             (0, 0, Vec::new())
         }
+        Case::SharedDisk(sync_ms, round_ms) => {
+            script.world.archive.round_time = Some(Duration::from_millis(round_ms));
+            (sync_ms, 0, Vec::new())
+        }
         Case::SlowSurvivor(stall_ms) => {
             shards = vec![SHARD];
             (0, stall_ms, vec![script.members::<3>()[2]])
@@ -98,7 +104,7 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
         if !is_dead && time >= death {
             let shard = script.world.rng.pick(&shards);
             if let Some(node) = leader(script, shard) {
-                if !matches!(case, Case::SlowArchiveAlone(_)) {
+                if !matches!(case, Case::SlowArchiveAlone(_) | Case::SharedDisk(..)) {
                     script.world.crash(script.server(node));
                 }
                 is_dead = true;
@@ -274,4 +280,25 @@ fn claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_u
             it.longest_claim.max(it.longest_contest)
         });
     }
+}
+
+#[test]
+fn claims_end_and_rivals_find_a_winner_while_every_voter_is_up_on_a_somewhat_slow_disk() {
+    expect_within_limit(Case::SharedDisk(100, 450), 3, "a claim or a contest", |it| {
+        it.longest_claim.max(it.longest_contest)
+    });
+}
+
+#[test]
+fn claims_end_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too() {
+    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SharedDisk(700, 450), MANY, "a claim", |it| it.longest_claim)
+    });
+}
+
+#[test]
+fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too() {
+    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
+        expect_within_limit(Case::SharedDisk(300, 450), MANY, "a contest", |it| it.longest_contest)
+    });
 }
