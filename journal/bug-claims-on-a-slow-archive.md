@@ -2,11 +2,11 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `claims_end_when_a_node_dies_beside_a_very_slow_archive`, `claims_end_when_a_node_dies_among_starved_ones` and `claims_end_when_a_majority_includes_one_very_slow_follower` in the simulator, all expected to fail. `claims_end_when_a_node_dies_beside_a_slow_archive` and `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` pass.
-  `a_dead_validators_claim_ends_quickly_beside_any_archive` is expected to fail too.
+  `a_dead_validators_claim_ends_quickly_beside_any_archive` and `claims_end_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too` are expected to fail too.
 - **Cost:** None.
-- **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 800 ms or more together, claims can last over 10 s and many payments are told `overloaded`. They last over a minute if each sync of the disks and of the stores takes that long. On an overloaded machine whose logs and stores shared one disk, we also saw a claim last 12 s with every node up, and moves not end within 180 s, which no test reproduces. No answer is wrong.
+- **Still open:** While a shard lacks a voter, each answer waits for a write and a read in the archive. If those take about 800 ms or more together, claims can last over 10 s and many payments are told `overloaded`. They last over a minute if each sync of the disks and of the stores takes that long. With every node up, claims can last over 10 s if each sync of the logs takes 500 ms or more and a round nearly half a second, as when logs and stores share an overloaded disk. No answer is wrong.
 
-[Another entry](bug-scenarios-share-one-disk.md) describes those runs on a shared disk.
+[Another entry](bug-scenarios-share-one-disk.md) has the figures for a shared disk.
 
 ## How it showed
 

@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Tried and failed.
-- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` in the simulator, expected to fail.
+- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too` in the simulator, both expected to fail.
 - **Cost:** None.
-- **Still open:** If every disk takes 400 ms or more to sync, or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. No answer is wrong.
+- **Still open:** If every disk takes 400 ms or more to sync, or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. Syncs of 300 ms are enough if rounds in the archive take nearly half a second, even with every node up. No answer is wrong.
 
 ## How it showed
 

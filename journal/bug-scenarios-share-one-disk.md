@@ -1,12 +1,12 @@
 # Fault scenarios failed when several clusters shared one disk
 
-- **Outcome:** Fixed, in the tests only. The nodes still [miss the limit beside a slow archive](bug-claims-on-a-slow-archive.md), which is open. Its tests cover only part of what failed here, as the review says.
-- **Test:** the scenarios of `crates/testing/chaos/tests/faults.rs`.
-- **Cost:** Those scenarios take longer on a machine with over 12 cores.
+- **Outcome:** Fixed, in that the failures are explained and the scenarios pass as they were written. The nodes still miss the limit on claims when their disks are slow enough, which is open in [two](bug-claims-on-a-slow-archive.md) [entries](bug-rivals-on-slow-disks.md).
+- **Test:** the scenarios of `crates/testing/chaos/tests/faults.rs`, and the three tests of `Case::SharedDisk` in the simulator, two of which are expected to fail.
+- **Cost:** None.
 
 ## How it showed
 
-The scenarios ran one cluster for every six cores, each with its logs and both stores on the machine's one disk. Other tests used that disk and the cores during each of these runs, and the load average was often over 200 on 32 cores. No failure that we read had a wrong answer.
+The scenarios run one cluster for every six cores, each with its logs and both stores on the machine's one disk. Other tests used that disk and the cores during each of these runs, and the load average was often over 200 on 32 cores. No failure that we read had a wrong answer.
 
 | clusters at once | what failed |
 | --- | --- |
@@ -16,30 +16,53 @@ The scenarios ran one cluster for every six cores, each with its logs and both s
 
 In the first of those runs, eight cluster tests also gave up waiting for a horizon, a seal or an answer from the archive. They passed in the second, while the machine was quieter.
 
-## The likely cause
+## A change of the test that we undid
 
-Since [marks come first](bug-shortcut-forgotten.md), a busy node creates and syncs a file in each store for every round, as fast as the store takes them. With six clusters and two or three from other tests, the disk did
-about 40,000 writes a second, and some task waited for it 80% of the time. Nodes logged rounds of over half a second. So each scenario had a slow archive and slow logs besides its own fault, to a degree that depended on its neighbours.
-No run separated the busy disk from the busy cores, and no failure was traced.
+For a time we ran at most two clusters at once. An independent reviewer found that this eased the test and mended nothing, and that no run had shown the old number to fail with the machine to itself.
 
-## Changed test
+So we restored it. On a quiet machine, all 27 scenarios of e0184e40 passed in one run with six clusters at once, in 396 s. The disk then did 40,000 to 65,000 writes a second, and some task waited for it about 80% of the time.
+One cluster at 500 payments a second makes 5,000 to 10,000 of those. So the margin is small, and nothing else should use the disk while the scenarios run.
 
-At most two clusters now run at once. No scenario's faults, load, timing, seed or limits changed. This does take away stress that the scenarios had by accident, and that the nodes bore before marks came first.
+## Why moves crawled
 
-We did not change the nodes. A longer gap between rounds would spare the disk, but add to each answer's wait. Fewer writes for each round need another format for marks. Neither has been tried.
-Operators should keep the archive's stores off the disks of the logs.
+In the failed run, nodes installed 6, 12 and 8 snapshots in three successive minutes, against 78 in the minute before. Its nodes' logs are gone, so we made the symptom again: one cluster on a file system in memory, with each sync delayed by 30 to 90 ms.
+`reshard-faults` then installed about 25 snapshots a minute. These are the steps of the moves that we followed.
 
-## Review
+| step | took |
+| --- | --- |
+| from adding the learner to the offer of a checkpoint that includes it | 1.5 to 3 s |
+| fetching and installing about 16 kB | 4 to 7 s |
+| promoting the learner and removing the old voter | about 1 s |
 
-An independent reviewer read the change and the output of the three runs, and ran nothing. The verdict is mixed.
+The time goes into the thread that writes a node's files. The scenarios ask for a checkpoint after 64 KiB of log, where the default is 32 MiB. Each checkpoint takes at least eight syncs in a row, for the history, its manifest and the checkpoint itself,
+so on a slow disk that thread is never idle. Every piece of a snapshot waits behind such a checkpoint at both ends. A move thus lasts over a hundred syncs, and the failed run's rate would fit syncs of about 200 ms.
+Nothing promises how quickly a move ends, and we left that alone. But the trace did lead to [a defect](bug-snapshot-restarts-on-a-slow-disk.md), which is fixed: a snapshot began again for ever if one such wait passed 5 s.
 
-- **The test had a flaw, but its failures were real.** It budgeted cores and not the disk, so a scenario's result depended on its neighbours. Yet the nodes did miss their limits, and their own marks made part of the load.
-  Nor do these runs show that the old number fails when the scenarios have the machine to themselves, or that two at once pass.
-- **Every check is as strict, but the suite is gentler** on a machine with over 12 cores. On a smaller one nothing changes. This eases the test's conditions, and mends nothing in the nodes.
-- **No wrong answer is hidden in the four reports.** They count 560 violations of the limit on claims, one of a scenario's wait, and none of another kind. Why `empty-disk` failed is unknown, so that cannot be said of it.
-- **The open bugs cover only part of this.** The late claims of `old-disk` and `reshard-faults` came amid kills and cuts, and fit those of [a slow archive](bug-claims-on-a-slow-archive.md) and [slow machines](bug-claims-on-slow-machines.md), whose tests are expected to fail.
-  But `scale-out` stops no node, and the tests of those two bugs do. Its 12.0 s may be [rivals on slow disks](bug-rivals-on-slow-disks.md), which has such a test, but nobody has shown that.
-- **No test that is expected to fail shows the rest:** marks that slow the logs on a shared disk, and moves that have not ended after 180 s. Those moves may have been stuck rather than slow, since each had under 16 kB to copy
-  and the cluster went on taking payments. That needs tracing. The README's line for a slow archive now names these symptoms.
+**We had suspected the rounds,** since a change of voters may begin only within 120 ms of one. That was wrong. In the simulator, with quick logs, a drain of 15 replicas took 8 s with rounds of 10 ms, 11 s with 300 ms, 15 s with 250 to 750 ms,
+and 22 s with 0.5 to 1.5 s. With syncs of 100 ms it took 26 s beside quick rounds, and 28 s beside rounds of 400 ms. Syncs that varied between 50 and 150 ms made that 55 and 77 s, with 31 and 49 handovers between nodes that were equally slow on the whole. Each figure is of one seed.
 
-We then read that run's logs. The moves were slow and not stuck: nodes installed 6, 12 and 8 snapshots in three successive minutes, against 78 in the minute before and 51 in the one after. The two moves that we followed ended by themselves.
+## Why claims lasted 12 s with every node up
+
+A payment's steps follow each other, and each waits for a commit and then for one or two rounds. The worst rounds are those of just under half a second, since slower ones open the shortcut. Rivals repeat those steps each time that one gives way.
+These are the longest of six seeds in the simulator, with no fault and rounds of 450 ms.
+
+| a sync takes | one claim | a contest among rivals |
+| --- | --- | --- |
+| 100 ms | 5.4 s | 4.7 s |
+| 200 ms | 6.2 s | 8.4 s |
+| 300 ms | 7.5 s | 15.2 s |
+| 500 ms | 10.5 s | over 30 s |
+| 700 ms | 12.9 s | over 30 s |
+
+What the checker saw in `scale-out` was one payment that was refused for 12 s because its coins were held, perhaps by several rivals in turn. That fits the third row, though we cannot show that it was the cause.
+On real nodes whose syncs took 65 to 195 ms, `scale-out` passed, with a longest claim of 6.2 s. We found no timer or rule to blame, and no fix short of fewer steps for each payment.
+
+## What marks cost the disk
+
+Since [marks come first](bug-shortcut-forgotten.md), a busy node creates a file in each store for every round. We looked for a cheaper way, and changed nothing.
+
+- **A round makes two syncs in each store,** one of the file and one of its folder. We counted them over 300 rounds. A file that must appear whole, and survive a power cut, needs both. We had guessed that each deletion syncs too, but none does.
+- **Rounds slow down with the disk,** since a node writes one file at a time in each store. With syncs of 60 ms, marks made 316 of one node's 1,225 syncs in 12 s. Uploads and the other writes to the archive made 365, and its logs and files the rest.
+- **A pause after each slow round** would spare the disk, but lengthen every step of a payment just when claims are nearest to their limit. It would do so beside an object store too, where it gains nothing. We did not try it.
+
+Fewer writes need another format for marks. Operators should keep the archive's stores off the disks of the logs.
