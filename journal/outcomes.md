@@ -203,6 +203,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A snapshot of a lost history replaced entries that were acked during its fetch](bug-snapshot-over-later-entries.md)
 - [A snapshot and the state beside it overwrote each other's spool pages](bug-snapshot-overwrites-pages.md)
 - [A snapshot could replace a released entry unnoticed, in an outage](bug-snapshot-replaces-a-released-entry.md)
+- [A snapshot began again and again if a disk took over 5 s for one piece](bug-snapshot-restarts-on-a-slow-disk.md)
 - [A snapshot could use up the reserve of a full disk](bug-snapshots-use-the-reserve.md)
 - [Voters that restarted together on old disks answered without a round](bug-stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](bug-stale-tail-outlives-a-loss.md)
