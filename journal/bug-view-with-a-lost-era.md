@@ -1,11 +1,12 @@
 # A view of an era that the directory has lost unnoticed can spread
 
 - **Outcome:** Partly fixed.
-- **Test:** `a_view_with_an_era_that_was_lost_unnoticed_does_not_spread`, in the directory's tests, which is expected to fail.
-  `a_token_that_was_lost_with_an_era_of_the_directory_is_refused`, on real nodes, covers the part that is fixed.
+- **Test:** `a_view_with_an_era_that_was_lost_unnoticed_does_not_spread`, in the directory's tests. On real nodes, `a_token_that_was_lost_with_an_era_of_the_directory_is_refused` and
+  `a_node_takes_no_token_from_a_peer_whose_era_the_directory_has_lost`. `a_node_with_a_lost_era_doubts_its_tokens_though_its_peers_are_unconfirmed` is expected to fail.
 - **Cost:** A node that its own voters do not confirm answers 503 to a token that a confirmed peer of another history lacks, even if that history has been given up.
-- **Still open:** If the directory and the archive both go back to before a `vouch --accept-loss` at the directory, it serves no node that remembers that loss. Peers take such a node's view while the directory is silent,
-  and then take its lost tokens and refuse newer ones. Revocations still hold. Start those nodes empty, and never restore the archive together with the disks.
+  After an accepted loss, a node with a given-up view takes no peer's view until the directory has met that history, so until then it answers 503 to newer tokens.
+- **Still open:** If the directory and the archive both go back to before a `vouch --accept-loss` at the directory, it serves no node that remembers that loss. While the directory is down, such a node takes the lost tokens,
+  a peer whose view is from before the backup may take its view, and other peers answer 503 to newer tokens. Revocations still hold. Start those nodes empty, and never restore the archive together with the disks.
 
 ## How it showed
 
@@ -17,19 +18,26 @@ An independent reviewer accepted a loss, issued a token, and put the directory's
 
 ## The fix
 
-A peer that the directory's voters confirm now disputes the tokens of any other history, whatever its era. The validator answers 503 to the lost token. This does not help once a majority of the voters have taken the lost view themselves.
+1. A peer that the directory's voters confirm now disputes the tokens of any other history, whatever its era. The validator answers 503 to the lost token.
+2. A node takes a peer's view only if that contains its own, or if the directory has passed its own. A later era used to be enough. So no node that has heard of a change by the restored directory takes the lost view,
+   and its voters stay able to dispute it. Such a node answers 503 to newer tokens while the voters do not confirm it and the holder disputes them.
+3. The alarm `node_down` called the holder silent, and advised starting it. It now says that the node is running and that its reports are ignored, provided that they reach the leader.
+   That only helps an operator to find the node. Its test is `the_alarm_for_a_node_with_a_lost_era_says_that_its_reports_are_ignored`.
+
+Without the second part, the directory's test fails, and so does the second test on real nodes, where the peer takes the lost token. With it, both pass, as do all other tests of the directory and the cluster's tests of old views.
+`a_node_whose_view_was_given_up_takes_a_peers_once_the_directory_has_passed_it` shows that its cost ends. No format changes.
 
 ## What is left
 
-A node that meets a view of a later era cannot tell whether its own history was given up, or that era was. It could take such a view only from the directory, and treat a peer's as a dispute. But nodes would then refuse new tokens after every accepted loss,
+A view from before the backup is a part of both histories. Its node cannot tell the lost view from a newer one, and takes it if the directory is silent.
+
+The holder cannot tell whether an unconfirmed peer's history was given up, or its own era was lost: the two labels are the same in both cases. It could doubt its tokens in both. But nodes would then refuse new tokens after every accepted loss,
 whenever the voters are down and one peer has yet to hear of it.
 
-An independent reviewer tried that, by taking the comparison of eras out of `ViewLabel::is_later_than`, and ran the directory's tests of lost views. The lost view no longer spreads.
-But `a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders` fails. It would cost every cluster that has accepted a loss, to protect one whose whole archive has also gone back.
+An independent reviewer tried that, by taking the comparison of eras out of `ViewLabel::is_later_than`, and ran the directory's tests of lost views.
+`a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders` fails. It would cost every cluster that has accepted a loss, to protect one whose whole archive has also gone back.
 By reading, a node that joined in the given-up history is never passed, so it would cast that doubt in every outage of the directory. We did not keep the change, and did not run it on real nodes.
 
-Two things are left to try. A node could refuse a peer's view of a later era while that peer still dismisses the node's. That would stop the spread, although the holder would take its lost tokens while no confirmed peer answers it.
-The directory could also raise an alarm when it ignores a report.
+## Changed tests
 
-A second reviewer wrote the first of these, as one more condition in `ViewLabel::supersedes`: the view must contain the other, or have passed it. It was not kept, and **no test was run on it**, so it is still left to try.
-By reading, the lost view would then dispute its peers' views, so unconfirmed peers would still refuse newer tokens. And after every accepted loss, a node with the given-up view could no longer catch up from a peer until the directory had passed it.
+`a_view_with_an_era_that_was_lost_unnoticed_does_not_spread` has only lost its marker.

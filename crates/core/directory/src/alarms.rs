@@ -52,6 +52,12 @@ fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
     let NodeStatus { name, zone, silent_s, memory, .. } = node;
     let (kind, message) = match node.state {
         NodeState::Drained | NodeState::Replaced | NodeState::Removed => return None,
+        _ if cluster.hosts[node.id].is_ignored => {
+            let trouble =
+                "knows of an accepted loss or a move that this directory lacks, so its reports are ignored";
+            let advice = "Do not wipe or remove it before you have read \"node_down\" in the runbook";
+            (AlarmKind::NodeDown, format!("{name} in zone {zone} is running, but {trouble}. {advice}"))
+        }
         NodeState::GivenUp => {
             let advice = match &groups_at_stake(cluster, &[node.id], Now::ZERO)[..] {
                 [] => {

@@ -5,6 +5,7 @@
 //! and where the directory has moved. Whoever compares two views can then tell a delay from a fork, and these rules decide:
 //!
 //! 1. A later [era](tollgate_topology::era()) prevails, as it does between replicas, since an operator has given the other history up.
+//!    But an era can be lost together with the archive, so a node takes its view from a peer only as rule 3 allows.
 //! 2. Within an era, a view is never replaced by one from a history that lacks one of its moves. That is what former members have
 //!    forgotten. The exception is a history that began an era of that number later, by the version of the directory's membership.
 //! 3. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
@@ -185,10 +186,10 @@ impl ViewLabel {
         revision.version <= self.version && self.provenance.agrees_with(revision)
     }
 
-    /// Whether a node that has that view should take this one from a peer. Between two histories of one era only the
-    /// directory can choose, and it does so by passing the one that it has lost.
+    /// Whether a node that has that view should take this one from a peer. Between two histories only the directory
+    /// can choose, and it does so by passing the one that it has lost. A later era is not enough, since that may be lost too.
     pub fn supersedes(&self, other: &Self) -> bool {
-        self.version > other.version && self.is_later_than(other)
+        self.version > other.version && self.succeeds(other)
     }
 
     /// Whether a node that has that view cannot take this one, and cannot dismiss it either.
@@ -197,11 +198,13 @@ impl ViewLabel {
     }
 
     fn is_later_than(&self, other: &Self) -> bool {
-        let (ours, theirs) = (&self.provenance, &other.provenance);
-        ours.may_replace(theirs)
-            && (self.contains(other)
-                || ours.era.number > theirs.era.number
-                || ours.has_passed(theirs.revision(other.version)))
+        self.provenance.era.number > other.provenance.era.number || self.succeeds(other)
+    }
+
+    /// Whether this history has had that view, or has been chosen over it.
+    fn succeeds(&self, other: &Self) -> bool {
+        self.provenance.may_replace(&other.provenance)
+            && (self.contains(other) || self.provenance.has_passed(other.revision()))
     }
 }
 

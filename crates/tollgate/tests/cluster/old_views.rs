@@ -375,6 +375,29 @@ async fn an_unconfirmed_peer_disputes_a_token_that_was_lost_with_64_leaders() {
     wait_for_answer(&cluster, 1, "lost", "directory_unavailable").await;
 }
 
+/// The revocation shows when the second validator has had the first one's answer.
+#[tokio::test]
+async fn a_node_takes_no_token_from_a_peer_whose_era_the_directory_has_lost() {
+    let (mut cluster, kept) = start_without_a_directory().await;
+    change_view(&mut cluster, 1, |view| {
+        add_leaders(view, 1);
+        let mut provenance = serde_json::to_value(&view.provenance).unwrap();
+        provenance["era"]["number"] = 1.into();
+        view.provenance = serde_json::from_value(provenance).unwrap();
+        view.credentials.push(Credential::new("lost", [Scope::Admin], "lost"));
+        view.revoked.insert(Credential::hash(&kept));
+    })
+    .await;
+    cluster.local.node_mut(2).start().unwrap();
+    wait_for_answer(&cluster, 2, &kept, "credential_revoked").await;
+    assert_ne!(ask_for_metrics(&cluster, 2, "lost").await, "ok", "the lost view has spread");
+
+    cluster.local.node_mut(0).start().unwrap();
+    let heir = issue_admin(&cluster, "heir", Some(2)).await;
+    wait_for_answer(&cluster, 2, &heir, "ok").await;
+    wait_for_answer(&cluster, 1, "lost", "directory_unavailable").await;
+}
+
 #[tokio::test]
 async fn a_peer_that_has_missed_100_leaders_casts_no_doubt_on_a_newer_token() {
     let (mut cluster, kept) = start_without_a_directory().await;

@@ -112,16 +112,47 @@ fn a_view_that_has_missed_64_leaders_is_replaced_by_a_peers_and_casts_no_doubt()
     }
 }
 
+fn accept_a_loss(model: &mut SimulatedCluster) {
+    begin_an_era(&mut model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route);
+    model.run(20);
+}
+
 #[test]
 fn a_view_with_an_era_that_was_lost_unnoticed_does_not_spread() {
-    let accept_a_loss = |model: &mut SimulatedCluster| {
-        begin_an_era(&mut model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route);
-        model.run(20);
-    };
     let (lost, restored) = labels(accept_a_loss, false);
-    known_bug("view-with-a-lost-era", "peers take the lost view", || {
-        assert!(!lost.supersedes(&restored), "peers take the lost view");
+    assert!(!lost.supersedes(&restored), "peers take the lost view");
+}
+
+#[test]
+fn a_node_with_a_lost_era_doubts_its_tokens_though_its_peers_are_unconfirmed() {
+    let (lost, restored) = labels(accept_a_loss, false);
+    known_bug("view-with-a-lost-era", "goes on taking the lost token", || {
+        assert!(restored.disputes(&lost), "its node goes on taking the lost token");
     });
+}
+
+#[test]
+fn the_alarm_for_a_node_with_a_lost_era_says_that_its_reports_are_ignored() {
+    let (mut model, holder) = lose(accept_a_loss, false);
+    let is_called_ignored = |model: &mut SimulatedCluster| {
+        model.run(10);
+        let alarm = model.status().alarms.into_iter().find(|it| it.node == Some(holder)).unwrap();
+        alarm.message.contains("ignored")
+    };
+    model.start(holder.0);
+    assert!(is_called_ignored(&mut model));
+    model.stop(holder.0);
+    assert!(!is_called_ignored(&mut model));
+}
+
+/// It takes none before that, since it cannot tell whether its own history has been given up, or the peer's era was lost.
+#[test]
+fn a_node_whose_view_was_given_up_takes_a_peers_once_the_directory_has_passed_it() {
+    let (mut model, holder) = lose(make_a_move, true);
+    let given_up = model.saved_views[&holder].label();
+    model.start(holder.0);
+    model.run(20);
+    assert!(model.view().label().supersedes(&given_up));
 }
 
 /// The loss is accepted at former members by mistake, and their directory makes a move. The operator then chooses the true
