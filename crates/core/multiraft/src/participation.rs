@@ -8,9 +8,11 @@ use tollgate_topology::{GroupId, Incarnation, ReplicaId};
 #[derive(Debug, Clone, Copy)]
 pub enum Participation {
     /// A replica here has completed its first recovery round.
-    Rejoined { group: GroupId, replica: ReplicaId },
+    Rejoined { group: GroupId, replica: ReplicaId, generation: u64 },
     /// In that round, this start of `by` answered for its replica.
     Answered { group: GroupId, replica: ReplicaId, by: ReplicaId, start: Incarnation },
+    /// A replica here has been given an envelope that names this start of `of`, which its table lacks.
+    Heard { group: GroupId, of: ReplicaId, start: Incarnation, generation: u64 },
     /// The replica `by`, which is here, has given Raft a message from this start of the voter `from`.
     Counted { group: GroupId, by: ReplicaId, from: ReplicaId, start: Incarnation },
 }

@@ -7,7 +7,7 @@
 //! moment at which it rejoined the group. One that skipped the rejoin dates from the birth of its process, since it has
 //! asked nobody what was promised after that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_multiraft::Participation;
 use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId};
@@ -22,6 +22,8 @@ pub struct TwinChecker {
     /// When the newest message that each process has taken had reached it. A paused one takes its messages late.
     last_arrivals: BTreeMap<Incarnation, Arrival>,
     replicas: BTreeMap<(GroupId, ReplicaId), BTreeMap<Incarnation, ReplicaStart>>,
+    /// The starts of each replica that envelopes have named to each process, with their generations.
+    heard: BTreeMap<(GroupId, ReplicaId, Incarnation), BTreeSet<(Incarnation, u64)>>,
 }
 
 /// The checker's clock when an input reached a process.
@@ -36,6 +38,8 @@ struct Lifetime {
 #[derive(Default)]
 struct ReplicaStart {
     since: u64,
+    /// Its process, and the generation with which it rejoined. It may have sent envelopes with lower ones before that.
+    rejoined_as: Option<(Incarnation, u64)>,
     /// When the newest message had arrived that its process had taken by the rejoin.
     last_arrival: Option<Arrival>,
     has_counted: bool,
@@ -82,10 +86,12 @@ impl TwinChecker {
         self.processes.entry(process).or_insert(Lifetime { born: now, last_ran: now }).last_ran = now;
         for event in events {
             match event {
-                Participation::Rejoined { group, replica } => {
+                Participation::Rejoined { group, replica, generation } => {
                     let members = true_members(group).cloned().unwrap_or_default();
                     let last_arrival = self.last_arrivals.get(&process).copied();
-                    let start = ReplicaStart { since: now, last_arrival, members, ..Default::default() };
+                    let rejoined_as = Some((process, generation));
+                    let start =
+                        ReplicaStart { since: now, rejoined_as, last_arrival, members, ..Default::default() };
                     self.replicas.entry((group, replica)).or_default().insert(process, start);
                 }
                 Participation::Answered { group, replica, by, start } => {
@@ -93,14 +99,21 @@ impl TwinChecker {
                         self.replicas.get_mut(&(group, replica)).and_then(|it| it.get_mut(&process));
                     rejoined.expect("it has just rejoined").answered_by.insert(by, start);
                 }
+                Participation::Heard { group, of, start, generation } => {
+                    self.heard.entry((group, of, process)).or_default().insert((start, generation));
+                }
                 Participation::Counted { group, by, from, start } => {
                     // No later start registers with a replica that has left the group, or that is itself replaced.
                     let has_left = true_members(group).is_some_and(|it| it.has_removed(by));
                     if !has_left && self.replacements(group, by, process).next().is_none() {
                         self.count(group, from, start);
+                        let heard = self.heard.get(&(group, from, process));
+                        let cannot_know = |later: &ReplicaStart| {
+                            self.passed_over(later, group, by, process)
+                                && !heard.zip(later.rejoined_as).is_some_and(|(all, it)| all.contains(&it))
+                        };
                         assert!(
-                            self.replacements(group, from, start)
-                                .all(|later| self.passed_over(later, group, by, process)),
+                            self.replacements(group, from, start).all(cannot_know),
                             "{by} counted a start of {from} in {group}, though a later one has counted"
                         );
                     }
@@ -129,8 +142,8 @@ impl TwinChecker {
     }
 
     /// Whether `later` rejoined on the answer of a stand-in for `process`, or on those of a majority without it. Such a
-    /// process cannot know of `later`, but needs a third replica for a quorum, and learns of it from that one. The attacks
-    /// `two-twins` and `twin-beside-silent-voter` check that.
+    /// process cannot know of `later` until an envelope names it. But it needs a third replica for a quorum, and learns of it
+    /// from that one. The attacks `two-twins` and `twin-beside-silent-voter` check that.
     ///
     /// A silent voter may also have been paused, and rejoin after `later` on messages that had all arrived before it. No
     /// node can tell that from a rejoin which came first.
@@ -163,11 +176,12 @@ mod tests {
     use super::*;
 
     /// Node 1 hangs, and its stand-in rejoins while the last voter is paused. That one then rejoins, and counts the hung process.
-    fn resume_last_of(voters: u32, takes_a_later_message: bool) {
+    /// It may first hear of the stand-in, which has rejoined with the second generation.
+    fn resume_last_of(voters: u32, takes_a_later_message: bool, heard_generation: Option<u64>) {
         let (group, members) = (GroupId::DIRECTORY, Membership::founding((1..=voters).map(NodeId)));
         let id = |node| members.on(NodeId(node)).unwrap().id;
         let (hung, paused, stand_in) = (Incarnation(1), Incarnation(voters.into()), Incarnation(10));
-        let rejoined = |node| Participation::Rejoined { group, replica: id(node) };
+        let rejoined = |node| Participation::Rejoined { group, replica: id(node), generation: 2 };
         let answered = |by: u32| Participation::Answered {
             group,
             replica: id(1),
@@ -188,23 +202,36 @@ mod tests {
 
         checker.note_message(paused, if takes_a_later_message { later } else { earlier });
         checker.check(paused, vec![rejoined(voters)], truth);
+        let heard = |generation| Participation::Heard { group, of: id(1), start: stand_in, generation };
+        checker.check(paused, Vec::from_iter(heard_generation.map(heard)), truth);
         checker.check(paused, counted(voters, hung), truth);
     }
 
     #[test]
     fn a_fifth_voter_that_rejoins_on_its_backlog_cannot_know_of_a_stand_in() {
-        resume_last_of(5, false);
+        resume_last_of(5, false, None);
+    }
+
+    #[test]
+    #[should_panic(expected = "though a later one has counted")]
+    fn a_fifth_voter_that_has_heard_of_the_stand_in_must_know() {
+        resume_last_of(5, false, Some(2));
+    }
+
+    #[test]
+    fn a_generation_that_the_stand_in_has_since_raised_tells_a_fifth_voter_nothing() {
+        resume_last_of(5, false, Some(1));
     }
 
     #[test]
     #[should_panic(expected = "though a later one has counted")]
     fn a_fifth_voter_that_rejoins_on_later_messages_must_know() {
-        resume_last_of(5, true);
+        resume_last_of(5, true, None);
     }
 
     #[test]
     #[should_panic(expected = "though a later one has counted")]
     fn a_backlog_does_not_excuse_a_voter_that_the_stand_in_needed() {
-        resume_last_of(4, false);
+        resume_last_of(4, false, None);
     }
 }
