@@ -190,8 +190,6 @@ fn expect_a_leader(script: &mut AttackScript, loss: &str) {
 
 /// Only one of the present members is on an old disk. The newcomer's clock is slowed so that it speaks only when asked.
 pub fn forgotten_swap(script: &mut AttackScript) {
-    // The promotion waits for a round, and must come before the leader misses the laggard.
-    script.hasten_rounds();
     let ([leader, laggard, leaver], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
     move_directory_away(script);
     script.silence_directory();

@@ -1,5 +1,5 @@
 //! The attacks that count on answers coming quickly. Every answer waits for a round in the archive, and some seeds draw one
-//! whose rounds take a second. So these attacks run with quick rounds, and the test here runs them beside any archive.
+//! whose rounds take a second. So these attacks run with quick rounds, and the tests here run them beside any archive.
 
 use std::time::Duration;
 
@@ -9,6 +9,10 @@ use super::script::MOMENT;
 impl Attack {
     pub(super) fn longest_round(self) -> Option<Duration> {
         self.need_for_quick_rounds().map(|(longest, _)| longest)
+    }
+
+    pub(super) fn longest_round_after_set_up(self) -> Option<Duration> {
+        self.need_after_set_up().map(|(longest, _)| longest)
     }
 
     /// The longest round that the script bears, and how it complains of slower ones.
@@ -30,6 +34,21 @@ impl Attack {
             Self::SlowLog => (Duration::ZERO, &["the resolver must have asked", "all must be over by now"]),
             // Its payment must come before the planner undoes the second move.
             Self::TwinAsNewMember => (MOMENT, &["timed out waiting for a payment"]),
+            _ => return None,
+        })
+    }
+
+    /// The same for the attacks whose clusters are set up beside any archive.
+    fn need_after_set_up(self) -> Option<(Duration, &'static [&'static str])> {
+        Some(match self {
+            // The validator may be a voter too, and the limit leaves no time for rounds.
+            Self::DeadValidator => (Duration::ZERO, &[" waited for "]),
+            // After slow moves, the planner would have time to move the directory back.
+            Self::RevivalInTheDark => (MOMENT, &["cannot be rolled back without breaking"]),
+            // The promotion waits for a round, and must come before the leader misses the laggard.
+            Self::ForgottenSwap => (MOMENT, &["timed out waiting for the swap"]),
+            // The source's leader must release the split before it steps down.
+            Self::TwinVouchedAcrossSplit => (MOMENT, &["timed out waiting for the new shard's leader"]),
             _ => return None,
         })
     }
@@ -56,7 +75,7 @@ mod tests {
     fn play_beside_any_archive(attack: Attack, seed: u64, complaints: &[&str]) -> Option<String> {
         let mut complaint = None;
         let report = judge(seed, World::new(seed, |rng| attack.mix(rng)), |world| {
-            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| attack.play_script(world))) {
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| attack.play_script(world, None))) {
                 let text =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 match text.filter(|text| complaints.iter().any(|it| text.contains(it))) {
@@ -68,6 +87,15 @@ mod tests {
         });
         assert_eq!(report.failures, [], "{attack:?}");
         complaint
+    }
+
+    /// Three of these scripts may miss their step. The limit of `dead-validator` has its own test in `claim_limit`.
+    #[test]
+    fn attacks_that_miss_a_step_beside_a_slow_archive_fail_no_other_check() {
+        for &attack in Attack::value_variants() {
+            let Some((_, complaints)) = attack.need_after_set_up() else { continue };
+            (0..USUAL_SEEDS).for_each(|seed| _ = play_beside_any_archive(attack, seed, complaints));
+        }
     }
 
     #[test]

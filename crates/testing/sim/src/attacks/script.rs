@@ -42,11 +42,6 @@ impl<'a> AttackScript<'a> {
         self.world.finish();
     }
 
-    /// Has each round take at most a moment, for a script whose steps would otherwise miss each other.
-    pub fn hasten_rounds(&mut self) {
-        self.world.archive.longest_round = Some(MOMENT);
-    }
-
     /// Loses all marks in half of the runs, for a script that tests a rule which they would otherwise make up for.
     pub fn perhaps_lose_marks(&mut self) {
         if self.world.rng.chance(0.5) {
