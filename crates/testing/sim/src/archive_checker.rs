@@ -28,6 +28,8 @@ pub struct ArchiveChecker {
 struct CheckedStream {
     origin: StreamCursor,
     end: StreamCursor,
+    /// Where each of its segments ends, by position.
+    segment_ends: BTreeMap<u64, StreamCursor>,
     watermark: u64,
     earliest: u64,
     /// Whether a reader can find it: it is a root, or an archived split names it.
@@ -61,14 +63,27 @@ impl ArchiveChecker {
     }
 
     fn stream(&mut self, at: &StreamCursor) -> &mut CheckedStream {
-        let new = CheckedStream { origin: *at, end: *at, watermark: 0, earliest: u64::MAX, is_named: false };
-        self.streams.entry(at.shard()).or_insert(new)
+        self.streams.entry(at.shard()).or_insert(CheckedStream {
+            origin: *at,
+            end: *at,
+            segment_ends: BTreeMap::new(),
+            watermark: 0,
+            earliest: u64::MAX,
+            is_named: false,
+        })
     }
 
-    /// An upload begins at the front of its spool, which must never have passed the end of the true archive.
+    /// An upload begins at the front of its spool, which must never have passed the end of the true archive, and must be where
+    /// one of its segments ends. The stores would merely refuse any other upload.
     pub fn check_front(&self, at: &StreamCursor) {
-        let end = self.streams.get(&at.shard()).map_or(0, |stream| stream.end.position);
+        let stream = self.streams.get(&at.shard());
+        let end = stream.map_or(0, |stream| stream.end.position);
         assert!(at.position <= end, "shard {:08x} trimmed what was not archived", at.shard());
+        let segment_end = stream.and_then(|stream| stream.segment_ends.get(&at.position));
+        assert!(
+            at.position == 0 || segment_end == Some(at),
+            "an upload does not start where a segment ended"
+        );
     }
 
     pub fn note_idle(&mut self, at: &StreamCursor, watermark: u64) {
@@ -96,6 +111,7 @@ impl ArchiveChecker {
         let before = stream.watermark;
         (stream.end, stream.watermark) = (header.end, before.max(header.watermark));
         stream.earliest = stream.earliest.min(header.earliest);
+        stream.segment_ends.insert(header.end.position, header.end);
 
         if let Some((origin, watermark)) = header.new_stream(ledger) {
             let stream = self.stream(&origin);
