@@ -124,5 +124,8 @@ fn a_flood_that_is_held_back_still_gives_way_to_a_client_that_needs_most_of_the_
     let clients = run(&[24, 100], 0..0, 10_000);
     assert_eq!(clients[0].refused, 0);
     assert!(clients[0].last_trouble_ms < 1000, "{}", clients[0].last_trouble_ms);
-    assert!(clients[1].unread + clients[1].refusals.delayed() > 100_000);
+    let flood = &clients[1];
+    assert!(flood.unread + flood.refusals.delayed() > 800_000);
+    // Its backlog waits, and does not go round as refusals and copies.
+    assert!(flood.refused < 20 * flood.accepted, "{} for {}", flood.refused, flood.accepted);
 }

@@ -2,6 +2,7 @@
 //! was written, or report damage and remember it.
 
 use std::{
+    collections::BTreeSet,
     fs, panic,
     path::{Path, PathBuf},
     sync::LazyLock,
@@ -52,11 +53,16 @@ pub fn check(data: &[u8]) {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, bytes).unwrap();
     }
+    let mut edited = BTreeSet::new();
     for &[file, action, high, low, operand] in data.as_chunks::<EDIT_BYTES>().0.iter().take(MAX_EDITS) {
-        let path = copy.path().join(&files[usize::from(file) % files.len()].0);
-        edit(&path, action % ACTIONS, u16::from_be_bytes([high, low]).into(), operand);
+        let name = &files[usize::from(file) % files.len()].0;
+        edit(&copy.path().join(name), action % ACTIONS, u16::from_be_bytes([high, low]).into(), operand);
+        edited.insert(name);
     }
     let is_damaged = sample.check(copy.path());
+    if let [name] = Vec::from_iter(edited)[..] {
+        sample.check_others_are_spared(copy.path(), name);
+    }
     assert!(
         !is_damaged || data.len() >= EDIT_BYTES,
         "a copy with no edit counts as damaged, so edits show nothing"

@@ -68,20 +68,19 @@ impl SampleData {
         true
     }
 
-    /// Call it after [`Self::check`]. Damage to a checkpoint or to history may cost only the replica that needs that file.
+    /// Call it after [`Self::check`]. Damage to one file never shuts the directory, and may cost only replicas that need that
+    /// file. `log_damage.rs` also asks whose entries lay in the damaged bytes.
     pub fn check_others_are_spared(&self, copy: &Path, damaged_file: &Path) {
-        let owner = if damaged_file.starts_with("history") {
-            WITH_HISTORY
-        } else if let Ok(name) = damaged_file.strip_prefix("checkpoints") {
-            let is_named = |group: &GroupId| name.to_string_lossy().contains(&group.to_string());
-            let Some(owner) = [CHECKPOINTED, WITH_HISTORY].into_iter().find(is_named) else { return };
-            owner
-        } else {
-            return;
+        let name = damaged_file.to_string_lossy();
+        let needs_it = |group: &GroupId| match name.split_once('/') {
+            Some(("history", file)) => file != "manifest" && *group == WITH_HISTORY,
+            Some(("checkpoints", file)) => file.contains(&group.to_string()),
+            Some(("log", _)) => !self.log.0[group].1.is_empty(),
+            _ => false,
         };
-        let dropped =
-            on_new_thread(|| TestStorage::open(copy).map(|node| node.dropped())).unwrap_or_default();
-        assert!(dropped.iter().all(|&group| group == owner), "a sound replica is among {dropped:?}");
+        let dropped = on_new_thread(|| TestStorage::open(copy).map(|node| node.dropped()));
+        let dropped = dropped.unwrap_or_else(|failure| panic!("{name} has cost every replica: {failure}"));
+        assert!(dropped.iter().all(needs_it), "{name} has cost a sound replica, among {dropped:?}");
     }
 
     /// Returns whether a replica has been dropped.
