@@ -58,4 +58,4 @@ The simulator's twin fault asked one question of whether a node may lose data, a
 or copied". Both now ask the stricter one, as every other loss does, and the simulator asserts that they agree. The reviewer saw that seed fail at its commit, and pass with only this change. The fault was in the simulator, and no check was weakened.
 
 A second independent reviewer read the last two of the three fixes, and the simulator's new assertion, and found no fault. Every read of an entry checks its hash, a purge keeps the hash valid, and history's files are replaced by renaming, so
-the links keep the old contents. `damage_is_reported_or_loses_nothing` now also demands that damage to a checkpoint or to history drops no other replica. It does not ask that of damage to the log, nor does the fuzz target.
+the links keep the old contents. `damage_is_reported_or_loses_nothing` now also demands that damage to a checkpoint or to history drops no other replica. It and the fuzz target have [since](last-review.md#made-strict-again) come to ask that of damage to any one file.

@@ -44,3 +44,11 @@ The new check is looser than it need be in one way. Like the older excuse, this 
 A second reviewer judged the change for the second false alarm by reading, ran nothing, and accepts it. No seed, limit, timing or workload has changed, and a backlog is fed in the same order. The check now passes more runs, but only where
 the stand-in had a majority without the voter, and the voter had taken no message that arrived after the stand-in rejoined. The earlier check was wrong to demand that such a voter know. The excuse for a voter that a stand-in answered for is no wider.
 The new excuse does not ask whether the voter was paused, and it does not lapse either.
+
+## The excuses now lapse
+
+A replica now records each start that an envelope names and its table lacks. Once a process has been told of the stand-in, with the generation that it rejoined with, no excuse covers that process.
+Two unit tests show the lapse, and that an earlier generation does not cause it.
+
+To try it, we made replicas learn only the sender's own start from an envelope. With the old check, 11 of 20 seeds of `twin-beside-silent-voter` failed, and 10 of `two-twins`. With the new one, all 20 of each fail.
+Without that change, 60 seeds of each of those attacks pass, as do 300 random runs with twins.

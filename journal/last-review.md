@@ -25,11 +25,26 @@ Two runs in three ended with one store still down. With the second fix above, ev
 
 ## Lines that were removed from fault tests
 
-Two independent reviewers read what 25 fault tests and checkers have lost since f27bd9e. Most are as strict or stricter. These are not.
+Two independent reviewers read what 25 fault tests and checkers have lost since f27bd9e. Most are as strict or stricter. They listed the exceptions, and a third reviewer compared each with f27bd9e.
+None of the stricter tests found a fault in the system. Nobody else has read the third reviewer's changes.
 
-- **The simulator's archive refused an upload beyond its end, before the checker could call that a trim of unarchived payments.** That check is back as `check_front`, for every upload to a true store. It catches the planted bug `trim-unwitnessed`.
-- The simulator's [check of twins](bug-twin-check-of-five.md) excuses a silent voter, and ten attacks also run with [quick rounds](bug-answers-wait-for-the-archive.md). `DeadValidator` runs with instant rounds.
-- The storage tests accept [a dropped replica](bug-damage-costs-every-replica.md) after damage, and check that the others are spared only for history and checkpoints. Their limits on the size of history follow [the larger rows](bug-rows-of-a-lost-history.md) and manifest.
-- The cluster's test of a full disk retries more kinds of error, for no recorded reason. Two cluster tests [sign an expired mint again](bug-flaky-tests.md). The model of flow counts [delayed refusals](bug-stale-copies-pile-up.md) towards its flood.
+### Made strict again
 
-Only the first has been made strict again.
+| test | what it had lost | what it demands now |
+| --- | --- | --- |
+| The simulator's archive | It refused an upload beyond its end, before the checker could call that a trim of unarchived payments. | e0184e40 added `check_front` for every upload to a true store, which catches the planted bug `trim-unwitnessed`. Its second reader found it right, but the same refusal also hid an upload that starts inside a segment or with another hash. That fails too now, although no run has been seen to trip it. |
+| The simulator's [check of twins](bug-twin-check-of-five.md) | It excused a silent voter for good. | The excuse ends once an envelope has named the stand-in to that voter. So does the older excuse, which makes that part stricter than at f27bd9e. |
+| `dead-validator` | With ordinary rounds, it stopped at its first late answer and made no closing checks. Three more attacks ran with quick rounds alone: `forgotten-swap`, `twin-vouched-across-split` and `revival-in-the-dark`. | All four also run their eight seeds beside any archive, through to the closing checks. Each may make only one listed complaint. In 250 seeds of each, nothing else failed. |
+| The sweep of damage in storage | It asked whether other replicas are spared only for history and checkpoints, and passed if the whole directory was shut. | Damage to any one file must leave the directory open, and drop only replicas that need that file. The fuzz target asks the same when it edits one file, and passed 1,500 random inputs of that kind. |
+| The size of history | It left the manifest out, and allowed 800 bytes for the rest. | The manifest's two blocks and 300 bytes, of which 252 are used. |
+| The cluster's test of a full disk | It retried any refusal and any lost connection, after the restart that it had gained. | One look-up waits out the restart. Each payment before the disk has room again is sent once, and must get `accepted` or `ledger_full` as the disk allows. |
+| The model of flow | Its flood's backlog of 100,000 could be [delayed refusals](bug-stale-copies-pile-up.md), where it had to be unread requests. | The fix moves the backlog there on purpose. It must now be 800,000, and the flood may get 20 refusals for each payment served. It gets 16, and 60 without the pace, which fails. |
+
+### Left as they are
+
+- **Ten attacks run with [quick rounds](bug-answers-wait-for-the-archive.md), and `dead-validator` with instant ones.** They also run with ordinary rounds and their old limits, where a late answer is expected under an open bug and any other failure is not.
+  Those limits are shorter than the rounds that some seeds draw, and an answer must wait for its round.
+- **The storage tests accept [a dropped replica](bug-damage-costs-every-replica.md).** They used to accept the loss of every replica for the same damage, so nothing is lost.
+- **A row of history takes [48 bytes](bug-rows-of-a-lost-history.md) and not 40.** The test still demands the exact total, so it still shows that no row is written twice.
+- **Two cluster tests [sign an expired mint again](bug-flaky-tests.md).** They test horizons, and need mints that live for 3 s or 5 s. Nothing promises an answer so soon, so a true `expired` is a right answer.
+  An early `expired` or any other error still fails them, and their limits on horizons and spools are the same.
