@@ -405,7 +405,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
   [had yet to believe the new store](bug-store-lost-before-a-copy-is-believed.md) when the other was lost 16 s later, so it refused 273 statuses, and a claim lasted 10.4 s. The schedule did not run after the change for that.
 - **Two more schedules that used to pass now break P3b.** `voter-and-hung-store` and `restart-in-outage` last ran before [held answers](held-answers.md), and show their price.
 - **`replayed-split` left some of the shards without an answer until the run ended, six minutes later.** It keeps nodes that [the cold restore](../docs/deployment.md#the-cold-restore) says to set aside, and most of some shards' disks go back, so refusing passes.
-  But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later.
+  But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later. [It now raises `no_leader`](bug-restore-beside-newer-nodes.md).
 
 ### The verdicts
 

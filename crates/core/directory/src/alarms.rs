@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
-use tollgate_topology::{GroupId, NodeId, Now};
+use tollgate_topology::{GroupId, IdRange, NodeId, Now};
 
 use crate::{
     Alarm, AlarmKind, CommandError, NodeLifecycle, NodeRecord, NodeState, NodeStatus, ReplicaState,
@@ -139,7 +139,13 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
             rejoin_advice(cluster.view, name(node), &absent, false)
         );
         alarm(AlarmKind::RejoinStalled, Some(node), trouble)
-    } else if group.leaderless && (group.report.is_some() || 2 * up <= wanted) {
+    } else if let Some(IdRange { first, last }) = unserved(cluster, group) {
+        let trouble = format!(
+            "is not as the directory knows it, and no known shard serves the IDs from {first:08x} to {last:08x}. If disks \
+             were restored while newer nodes kept theirs, see \"no_leader\" in the runbook"
+        );
+        alarm(AlarmKind::NoLeader, None, trouble)
+    } else if group.leaderless && (group.report.is_some() || group.is_never_led || 2 * up <= wanted) {
         alarm(
             AlarmKind::NoLeader,
             None,
@@ -150,6 +156,21 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
     } else {
         None
     }
+}
+
+/// The part of a shard's recorded range that it no longer serves, if the directory cannot learn who does. That happens once the
+/// directory has gone back in time, since it hears no node that has joined since, and records no route that names one.
+fn unserved(cluster: &ClusterModel, group: &GroupInfo) -> Option<IdRange> {
+    let range = group.route.range;
+    if group.leaderless {
+        let lacks_replica = |node| cluster.hosts[node].is_present() && cluster.state(group, node).is_none();
+        let is_overdue = group.report.is_some() || group.is_never_led;
+        return (is_overdue && group.voters().all(lacks_replica)).then_some(range);
+    }
+    let reported = &group.report?.route;
+    let has_stranger = reported.membership.nodes().any(|node| cluster.view.node(node).is_none());
+    let (_, upper) = range.split(reported.range.last.checked_add(1)?).filter(|_| has_stranger)?;
+    Some(upper)
 }
 
 /// What to do about a node that cannot rejoin until it hears from the `awaited` ones.

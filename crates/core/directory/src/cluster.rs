@@ -69,6 +69,8 @@ pub(crate) struct GroupInfo<'a> {
     pub leader: Option<NodeId>,
     /// No leader has reported for a while, or ever.
     pub leaderless: bool,
+    /// None has ever reported, and the group is not just new to this leader of the directory.
+    pub is_never_led: bool,
     /// Its leader's last report, however old.
     pub report: Option<&'a ReplicaReport>,
     pub heat: f64,
@@ -102,6 +104,7 @@ impl<'a> ClusterModel<'a> {
                 route,
                 leader,
                 leaderless: !figures.is_some_and(|figures| figures.is_fresh(now)),
+                is_never_led: monitor.is_never_led(now, route.group),
                 report: figures.map(|figures| &figures.report),
                 heat,
                 weight: weight as u64,

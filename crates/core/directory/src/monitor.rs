@@ -36,6 +36,8 @@ pub(crate) struct ClusterMonitor {
     /// When each node last sent a report that was ignored, since its view has an era or a move that the directory lacks.
     last_ignored: BTreeMap<NodeId, Now>,
     groups: BTreeMap<GroupId, GroupFigures>,
+    /// The groups for which no leader has ever reported here, and since when they have been in the view.
+    unreported: BTreeMap<GroupId, Now>,
     sample_at: Now,
 }
 
@@ -101,7 +103,7 @@ impl GroupFigures {
 
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, last_in_outage, last_ignored, groups) = Default::default();
+        let (nodes, joined, last_in_outage, last_ignored, groups, unreported) = Default::default();
         Self {
             began: now,
             nodes,
@@ -109,6 +111,7 @@ impl ClusterMonitor {
             last_in_outage,
             last_ignored,
             groups,
+            unreported,
             sample_at: now + SAMPLE_EVERY,
         }
     }
@@ -168,6 +171,8 @@ impl ClusterMonitor {
 
     pub fn tick(&mut self, now: Now, view: &View) {
         self.postpone_repairs_in_outages(now, view);
+        let unreported = view.routes().map(|route| route.group).filter(|it| !self.groups.contains_key(it));
+        self.unreported = unreported.map(|it| (it, *self.unreported.get(&it).unwrap_or(&now))).collect();
         if now >= self.sample_at {
             self.sample_at = now + SAMPLE_EVERY;
             self.sample_heat();
@@ -281,6 +286,12 @@ impl ClusterMonitor {
     pub fn is_overdue(&self, now: Now, node: NodeId, view: &View) -> bool {
         let grace = Duration::from_secs(view.settings.grace_s.into()).max(DOWN_AFTER);
         self.silence(now, node) >= grace && self.last_in_outage.get(&node).is_none_or(|&at| now >= at + grace)
+    }
+
+    /// Whether no leader of the group has reported, though there has been time for an election and its report.
+    pub fn is_never_led(&self, now: Now, group: GroupId) -> bool {
+        !self.groups.contains_key(&group)
+            && self.unreported.get(&group).is_some_and(|&since| now >= since + 2 * DOWN_AFTER)
     }
 
     pub fn figures(&self, group: GroupId) -> Option<&GroupFigures> {

@@ -1,5 +1,6 @@
 //! A shard has moved to other nodes, and those that it left go back to their backups behind a cut.
 
+use tollgate_known_bug::known_bug;
 use tollgate_topology::{ChangeKind, GroupId};
 
 use crate::cluster::*;
@@ -111,4 +112,21 @@ fn a_provisional_replica_does_not_stop_a_first_shard_that_has_partly_moved() {
     cluster.order(UPPER, ChangeKind::Drop(node("a")));
     cluster.run(10.0);
     assert!(FOUNDERS.iter().all(|name| !cluster.holds(name, UPPER, REPLAYED)), "the second making is left");
+}
+
+/// The founders go back to before a split. The source shard has moved away and lost nothing, so it does not replay that split.
+#[test]
+fn a_restore_that_keeps_the_nodes_of_a_source_shard_leaves_no_range_without_a_replica() {
+    let mut cluster = Cluster::form(&NODES);
+    let backups = FOUNDERS.map(|name| (name, cluster.image(name)));
+    cluster.order(SHARD, ChangeKind::Split(prefix('n')));
+    make_moves(&mut cluster, SHARD, &MOVES);
+    cluster.commit(UPPER, "quince");
+    backups.into_iter().for_each(|(name, backup)| cluster.start(name, backup));
+    accept_the_loss_of_their_disks(&mut cluster);
+    cluster.assert_serves("berry");
+    let is_covered = cluster.processes.values().any(|it| it.host.shard_covering(prefix('q')).is_some());
+    known_bug("restore-beside-newer-nodes", "no node has the range", || {
+        assert!(is_covered, "no node has the range of the new shard")
+    });
 }

@@ -1,0 +1,31 @@
+# A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm
+
+- **Outcome:** Partly fixed.
+- **Test:** `a_shard_that_none_of_its_known_nodes_holds_raises_an_alarm` and `a_range_that_its_known_shard_has_split_off_raises_an_alarm_if_the_split_cannot_be_recorded`, in the directory's tests.
+  `a_restore_that_keeps_the_nodes_of_a_source_shard_leaves_no_range_without_a_replica` is expected to fail.
+- **Cost:** None.
+- **Still open:** If nodes go back to before a split while the source shard has moved to nodes that keep their disks, a new shard that was only on the restored nodes is not made again. Its IDs get no answer, and `no_leader` is raised
+  if the directory has gone back too, in which case `status` lists only the shards that it knew then. Stop every node, set the newer ones aside, and repeat [the cold restore](../docs/deployment.md#the-cold-restore) from the same copies.
+
+## How it showed
+
+The independent checker's schedule `replayed-split` backs up three nodes with one shard. That splits into twelve, and four of them, with the first, move to three new nodes. The first three nodes then go back to their copies and their loss is accepted,
+while the new ones keep running, although the cold restore says to set them aside. Eight shards never answered again. No answer was wrong, but `tollgate status` listed one shard and no alarm, until `horizon_stuck` rose three minutes later.
+
+## The cause
+
+**The refusal.** Only a replay of the source shard makes a lost shard again. The restored replicas of the source rightly learn that it has moved on without them, and are deleted. The source has lost nothing where it now is, so it replays nothing.
+
+**The silence.** The restored directory knew one shard, on three nodes that were all up. It hears no node that joined after its copy, so no leader ever reported that shard. It raised `no_leader` only for a shard that had once been reported to its present leader,
+or most of whose nodes were down, so that a shard which is only new would raise none.
+
+## The fix
+
+The directory now raises `no_leader` for any shard that has been in its view for 8 s with no report from a leader. If none of the shard's known nodes has a replica, the alarm names the IDs that no known shard serves, and points to the runbook.
+So it does if a shard reports a narrower range in a route that the directory cannot record, because it names a node that the directory does not know.
+
+## What is left
+
+The lost shard's first state was the upper part of the source at the split, which no disk has any more. It could be rebuilt only by replaying the source's stream from an older copy, in a replica that must never answer for the source's own range,
+or from the archive's beginning. The restored directory would also have to take in nodes whose IDs it may give out again. Each is a new way for one range to have two shards, and so for a coin to be spent twice. We did not build either,
+since the shards refuse safely and the documented restore replays every split.
