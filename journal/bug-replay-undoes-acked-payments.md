@@ -61,5 +61,8 @@ That reviewer judged the replaced test to be as strict. It runs the same script 
 With the exemption, the cluster tests `restore`, `restore_cases`, `restore_tails` and `missing_marks` passed in one run.
 
 A third reviewer read the exemption of a sole voter, ran nothing, and found it sound. No other replica can lead without that voter, so no rival can have replaced its tail, short of an earlier false vouch or accepted loss. Two voters are not exempt.
-The condition is slightly wider than its comment. During a joint membership it also exempts the only voter of either side. Every decision needs that voter too, so the argument holds until the move ends. If the old voter's disk
-is then used to accept a loss, with the new voter and the marks gone, an entry that it never committed could be kept. No test covers a sole voter's move.
+The condition was wider than its comment: during a move it exempted the only voter of either side, and no test covered that.
+
+It was wrong for the new voter. The old one sends an entry before it has synced it, so it can lose that entry, rejoin by a vouch as the sole voter, and write another in its place. Now only the old voter is exempt.
+Nobody is elected without it until its removal is committed, and a leader proposes nothing after the removal until then, so no entry that it has stored as a member can have been replaced.
+`the_successor_of_a_sole_voter_gives_up_what_only_it_has_stored` failed before. `the_newest_disks_keep_their_acked_entries_at_every_step_of_a_sole_voters_move` reboots both nodes without marks at each step of such a move, and finds no acked entry lone.

@@ -56,13 +56,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// For a replica that is rejoining: the furthest that another voter, or the `highest` mark, shows a log to have reached.
     /// `None` if no marks are missing, since they tell more, or if this replica is the sole voter and so commits alone.
+    ///
+    /// A sole voter stays exempt during its move, since nobody is elected without it until it has left. Its successor is not:
+    /// the sole voter may have lost an entry that it had already sent, and written another in its place.
     pub(super) fn end_of_shared_log(
         &self,
         io: &HostContext<D>,
         members: &Membership,
         highest: Position,
     ) -> Option<Position> {
-        if members.could_decide(|id| id == self.id) {
+        if members.old_voters().eq([self.id]) {
             return None;
         }
         let round = self.recovery.round().filter(|_| !self.members_without_marks(io).is_empty())?;

@@ -1,6 +1,9 @@
 //! An accepted loss, after which some log ends in entries that the lost history never had.
 
+use std::collections::BTreeSet;
+
 use tollgate_known_bug::known_bug;
+use tollgate_multiraft::MarkRefusal;
 use tollgate_sim::DiskImage;
 use tollgate_topology::{ChangeKind, Marks, era};
 
@@ -152,6 +155,66 @@ fn the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are() {
         cluster.assert_serves("cherry");
         assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
         assert!(!is_contested(&cluster) && lone_words(&cluster).is_empty(), "{names:?} undo an acked entry");
+    }
+}
+
+fn reboot_without_marks_and_accept_loss(cluster: &mut Cluster, names: &[Name]) {
+    cluster.in_flight.clear();
+    for name in names {
+        lose_marks(cluster, name);
+        cluster.restart(name);
+        cluster.at(name).take(Input::AcceptLossOf(SHARD));
+    }
+}
+
+fn begin_to_move_a_sole_voter() -> Cluster {
+    let mut cluster = Cluster::form_with(1, &["a", "b"]);
+    cluster.commit(SHARD, "apple");
+    cluster.send_order(SHARD, ChangeKind::Move { from: Some(node("a")), to: node("b") });
+    cluster
+}
+
+/// `a` sends an entry before it has synced it, and loses it in a power cut. It could then have written another in its place.
+#[test]
+fn the_successor_of_a_sole_voter_gives_up_what_only_it_has_stored() {
+    let mut cluster = begin_to_move_a_sole_voter();
+    cluster.run_until("the promotion", |it| it.status("a").route.unwrap().membership.is_joint());
+    cluster.at("a").take(Input::HangDisk);
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(0.03);
+    reboot_without_marks_and_accept_loss(&mut cluster, &["a", "b"]);
+    cluster.assert_serves("cherry");
+    assert!(cluster.holds("b", SHARD, "stale"), "the script needs the successor to win");
+    assert_eq!(lone_words(&cluster), ["stale"], "the stale entry is kept");
+}
+
+#[test]
+fn the_newest_disks_keep_their_acked_entries_at_every_step_of_a_sole_voters_move() {
+    let mut was_joint = false;
+    for steps in 1.. {
+        let mut cluster = begin_to_move_a_sole_voter();
+        for step in 0..steps {
+            if let Some(leader) = cluster.leader(SHARD) {
+                cluster.at(leader).take(Input::Write(SHARD, format!("fig{step}")));
+            }
+            cluster.run(0.006);
+        }
+        let mut acked = BTreeSet::new();
+        cluster.extend_released(&mut acked, 0);
+        let members = cluster.at("b").host.membership(SHARD);
+        was_joint |= members.is_joint();
+        reboot_without_marks_and_accept_loss(&mut cluster, &["a", "b"]);
+        cluster.run(6.0);
+        for machine in cluster.processes.values().filter_map(|it| it.host.machine(SHARD)) {
+            assert!(
+                machine.lone.iter().all(|it| !acked.contains(it)),
+                "an acked entry is undone at step {steps}"
+            );
+        }
+        if was_joint && !members.is_moving() {
+            return;
+        }
+        assert!(steps < 400, "the script needs the move to end");
     }
 }
 
