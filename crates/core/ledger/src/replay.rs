@@ -140,17 +140,18 @@ impl ReplayOutcome {
 
     /// `last` are the records before the position `end`. `None` if a split is in the way, since that cannot be undone.
     pub fn of_spool_end(last: Vec<Record>, end: u64, keep: Keep) -> Option<Self> {
-        let (mut writes, mut is_behind_split) = (Vec::new(), false);
+        let mut writes = Vec::new();
         for (record, position) in last.into_iter().rev().zip((0..end).rev()) {
             match (record, keep) {
                 (_, Keep::Before(first)) if position < first => break,
                 (Record::Payment(it), Keep::Until(time)) if it.timestamp <= time.0 => break,
-                (Record::Split(_), Keep::Until(_)) => is_behind_split = true,
-                (Record::Payment(Accepted { serial, timestamp, signed, .. }), _) if !is_behind_split => {
+                // A leader proposes a split only once all that came before it is released.
+                (Record::Split(_), Keep::Until(_)) => break,
+                (Record::Payment(Accepted { serial, timestamp, signed, .. }), _) => {
                     let (payment, timestamp) = (Payment::of_valid_bytes(signed), Timestamp(timestamp));
                     writes.push(Write::Replay(ReplayStep::Undo { payment, serial, timestamp }));
                 }
-                _ => return None,
+                (Record::Split(_), Keep::Before(_)) => return None,
             }
         }
         Some(if writes.is_empty() { Self::Kept } else { Self::Writes(writes) })

@@ -333,15 +333,15 @@ fn a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied() {
     });
 }
 
+/// A leader proposes a split only once all before it is released, so the split stands for the note of that.
 #[test]
-fn a_replay_ends_although_a_payment_before_an_unarchived_split_is_not_known_to_be_released() {
+fn a_replay_ends_although_the_log_does_not_note_the_release_of_a_payment_before_an_unarchived_split() {
     let (mut leader, ..) = with_tail();
     _ = leader.shard.split(1 << 31);
+    let before = records(&leader);
+    accept(&mut leader, &(3..).map(mint).find(|it| it.id().prefix() < 1 << 31).unwrap());
     begin_era(&mut leader, true);
     (0..20).for_each(|_| step(&mut leader, None, &[]));
-    let has_stopped = leader.shard.has_diverged();
-    assert!(!has_stopped || leader.shard.doubts_split(), "the new shard would serve");
-    known_bug("applied-split-stops-the-replay", "the replay has stopped", || {
-        assert!(!has_stopped, "the replay has stopped")
-    });
+    assert!(!leader.shard.has_diverged() && !leader.shard.doubts_split(), "the replay has stopped");
+    assert_eq!(records(&leader), before, "only the payment after the split is undone");
 }

@@ -15,7 +15,7 @@ use super::{Lifecycle, Replica};
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
-use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
+use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT, LONGEST_SPLIT_PAUSE};
 
 /// A member this few entries behind the commit index counts as caught up.
 pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
@@ -42,10 +42,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let (range, membership) = (state.range, state.membership.clone());
         let current = |order: &GroupChange| order.range == range && order.version == membership.version;
         if io.stopping {
+            serving.order = None;
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = serving.order.take().filter(|(order, _)| current(order)) {
             let is_done = self.carry_out(io, (order.step, since), &membership);
-            if !is_done && (io.now < since + ALIVE_FOR || self.is_in_round()) {
+            let may_wait = match self.may_pause_for(order.step) {
+                true => io.now < since + LONGEST_SPLIT_PAUSE && !self.is_stalled(io),
+                false => io.now < since + ALIVE_FOR || self.is_in_round(),
+            };
+            if !is_done && may_wait {
                 self.keep_order(order, since);
             }
         } else if let Some(learner) = membership.learner() {
@@ -61,6 +66,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reached("move: a member removed");
             self.propose_change(GroupEntry::Remove(leaving));
         }
+    }
+
+    fn may_pause_for(&self, step: ChangeKind) -> bool {
+        matches!(step, ChangeKind::Split(_)) && self.open_split().is_none()
+    }
+
+    /// Whether this leader holds back its writes, so that all are released and it can propose a [split](super::split).
+    pub(super) fn pauses_for_split(&self) -> bool {
+        let order = self.lifecycle.serving().and_then(|serving| serving.order);
+        order.is_some_and(|(order, _)| self.may_pause_for(order.step))
     }
 
     /// Returns false if the step has to wait for a round, or to hear from somebody.
@@ -125,6 +140,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 }
             }
             ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
+                if self.released().index < self.raft.last_index() {
+                    return false;
+                }
+                reached("split: proposed");
                 self.propose_change(GroupEntry::Split { at, starts: self.starts.clone() })
             }
             ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) => {}

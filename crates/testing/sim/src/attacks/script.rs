@@ -200,10 +200,12 @@ impl<'a> AttackScript<'a> {
 
     /// Commits a split with `holder`'s acknowledgement, and cuts all links before `holder` learns of the commit.
     pub fn split_unannounced(&mut self, leader: NodeId, holder: NodeId) -> GroupId {
-        self.cut_one_way(holder, leader);
-        self.tap(&[holder], leader);
         let at = self.world.raft_checker.groups[&SHARD].range.last / 2;
         self.world.order(SHARD, ChangeKind::Split(at));
+        // The leader needs the acknowledgements of its earlier entries before it proposes a split.
+        self.wait_for("the proposal", |script| script.has_reached("split: proposed"));
+        self.cut_one_way(holder, leader);
+        self.tap(&[holder], leader);
         self.wait(MOMENT);
         let acks = self.untap();
         self.link_only(&[]);

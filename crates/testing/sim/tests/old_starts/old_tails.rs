@@ -342,6 +342,29 @@ fn the_new_shard_of_a_split_that_was_applied_and_never_released_begins_an_era_to
     assert_eq!(era(cluster.at(leader).host.route(UPPER).unwrap().term), 1);
 }
 
+/// A replay cannot undo what lies before a split, so it must be able to keep that.
+#[test]
+fn a_split_is_proposed_only_once_every_entry_before_it_is_released() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.link_only(&[("a", "b")]);
+    cluster.with_hung_archive = vec!["a"];
+    cluster.at("a").take(Input::Write(SHARD, "apple".into()));
+    cluster.run_until("the entry", |it| it.holds("a", SHARD, "apple"));
+    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.run(0.3);
+    assert!(!cluster.is_released(SHARD, "apple"), "the script needs the entry to be held");
+    assert!(cluster.at("a").host.machine(UPPER).is_none(), "the split follows an entry that is not released");
+
+    // Writes keep coming, and must not put the split off.
+    cluster.with_hung_archive.clear();
+    for step in 0..20 {
+        cluster.at("a").take(Input::Write(SHARD, format!("fig{step}")));
+        cluster.run(0.006);
+    }
+    assert!(cluster.at("a").host.machine(UPPER).is_some(), "the split never comes");
+    cluster.assert_serves("cherry");
+}
+
 #[test]
 fn a_move_that_was_never_committed_goes_ahead() {
     let (mut cluster, disk) = cut_off_the_leader();
