@@ -20,7 +20,7 @@ and a loss was accepted again. Both payments were then accepted.
 An accepted loss begins the era after that of the highest mark. So a log whose terms skip an era shows that another history has come between. The replay then undoes all that the spool has beyond the stream.
 
 Without the marks the era is used again, and none is skipped. So the replay also looks at the watermark that an idle stream has promised, and undoes the spool if its first payment is not later than that.
-[One case is left](bug-given-up-payment-leaves-no-trace.md), in which both signs are missing.
+[One case is left](bug-given-up-payment-leaves-no-trace.md), in which both signs are missing, and the shard's route does not show the era either.
 
 ## Review
 

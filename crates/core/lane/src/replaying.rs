@@ -1,19 +1,54 @@
 //! A lane's part in replaying the archive into a shard that it leads: it hands out the reads, sends the fences, and orders the splits.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_directory::Agent;
 use tollgate_ledger::{ReplayRead, ReplayTask};
 use tollgate_multiraft::MultiRaft;
 use tollgate_multiraft::disk::{Disk, History};
-use tollgate_topology::{ChangeKind, GroupChange, GroupId, Now};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, Now, Route, era};
 use tollgate_validator::{FenceOutcome, Validator};
 
 use crate::group::GroupMachine;
 
 type Host<D> = MultiRaft<GroupMachine<D>, D>;
 
+/// A directory that has gone back in time may never record a route, since it does not know every member.
+const RECORD_ERA_WITHIN: Duration = Duration::from_secs(10);
+
+/// For each shard whose replay has waited here for the directory to record an era: the last such era, and when the wait began.
+///
+/// A replay frees the coins of the payments that it gives up. If a disk that has one of them is put back later, and the marks are
+/// lost, only the shard's route shows that this era has come between.
+#[derive(Default)]
+pub(crate) struct UnrecordedEras(BTreeMap<GroupId, (u64, Now)>);
+
+impl UnrecordedEras {
+    /// A silent directory is not waited for, so that an operator can bring a shard back without it.
+    pub fn must_wait(&mut self, now: Now, agent: &mut Agent, own: &Route) -> bool {
+        let era_of = |route: &Route| era(route.membership.made_by.term);
+        let (era, recorded) = (era_of(own), agent.view().route(own.group).map_or(0, era_of));
+        if recorded >= era || agent.is_directory_silent() {
+            return false;
+        }
+        let wait = self.0.entry(own.group).or_insert((era, now));
+        if wait.0 != era {
+            *wait = (era, now);
+        }
+        let must_wait = now < wait.1 + RECORD_ERA_WITHIN;
+        if must_wait {
+            agent.hurry();
+        }
+        must_wait
+    }
+}
+
 pub(crate) fn poll<D: Disk + History>(
     now: Now,
     host: &mut Host<D>,
     validator: &mut Validator,
+    mut must_wait: impl FnMut(&Route) -> bool,
     reads: &mut Vec<(GroupId, Now, ReplayRead)>,
 ) {
     for FenceOutcome { asker, asked, home, end } in validator.output.fences.drain(..) {
@@ -22,8 +57,13 @@ pub(crate) fn poll<D: Disk + History>(
         }
     }
     let mut splits = Vec::new();
-    for (group, machine) in host.machines_mut() {
-        let GroupMachine::Shard(shard) = machine else { continue };
+    let is_replaying =
+        |it: &GroupMachine<D>| matches!(it, GroupMachine::Shard(it) if it.state().is_replaying());
+    for group in Vec::from_iter(host.machines_mut().filter(|it| is_replaying(it.1)).map(|it| it.0)) {
+        if !host.leads(group) || host.route(group).is_some_and(|route| must_wait(&route)) {
+            continue;
+        }
+        let Some(GroupMachine::Shard(shard)) = host.machine_mut(group) else { continue };
         match shard.poll_replay(now) {
             Some(ReplayTask::Read(asked, read)) => reads.push((group, asked, read)),
             Some(ReplayTask::Split(at)) => splits.push((group, shard.state().range(), ChangeKind::Split(at))),

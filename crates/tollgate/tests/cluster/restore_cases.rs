@@ -261,11 +261,24 @@ async fn a_payment_that_its_home_has_lost_is_acked_again_only_if_its_home_accept
 
 /// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.
 async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> PaymentState {
-    status_beside_a_rival(keeps_marks, keeps_watermark, false).await
+    status_beside_a_rival(keeps_marks, keeps_watermark, SecondRestore::OfTheHome).await
 }
 
-/// A late rival is sent only once the second restore is over.
-async fn status_beside_a_rival(keeps_marks: bool, keeps_watermark: bool, is_late: bool) -> PaymentState {
+#[derive(PartialEq)]
+enum SecondRestore {
+    OfTheHome,
+    /// The same, but the rival is sent only once it is over.
+    BeforeTheRival,
+    /// The directory's node gets its newer disk back too.
+    OfBothNodes,
+}
+
+async fn status_beside_a_rival(
+    keeps_marks: bool,
+    keeps_watermark: bool,
+    second: SecondRestore,
+) -> PaymentState {
+    let is_late = second == SecondRestore::BeforeTheRival;
     let (mut cluster, [(kept, of_coin), (restored, home)]) = two_hosts().await;
     let coin = cluster.coin_on(&of_coin, &cluster.alice).await;
     cluster.wait_until_archived().await;
@@ -280,8 +293,7 @@ async fn status_beside_a_rival(keeps_marks: bool, keeps_watermark: bool, is_late
     }
     cluster.local.kill_all();
     links.iter().for_each(|link| fs::remove_file(link).unwrap());
-    let [newer, backup] = ["newer", "backup"].map(|it| cluster.local.node(restored).dir().join(it));
-    copy(&cluster.local.node(restored).data_dir(), &newer);
+    cluster.local.nodes().iter().for_each(|node| copy(&node.data_dir(), &node.dir().join("newer")));
 
     cluster.restore().await;
     if is_late {
@@ -291,6 +303,9 @@ async fn status_beside_a_rival(keeps_marks: bool, keeps_watermark: bool, is_late
     }
     let watermark = links[0].join("watermark");
     eventually("the home's idle watermark", async || watermark.exists().then_some(())).await;
+    if second == SecondRestore::OfBothNodes {
+        cluster.wait_until_archived().await;
+    }
 
     cluster.local.node_mut(restored).kill();
     if !keeps_marks {
@@ -302,9 +317,14 @@ async fn status_beside_a_rival(keeps_marks: bool, keeps_watermark: bool, is_late
         let watermark = format!("epochs/000000/streams/{}/watermark", home.group);
         cluster.in_every_store(|store| _ = fs::remove_file(store.join(&watermark)));
     }
-    fs::remove_dir_all(&backup).unwrap();
-    fs::rename(newer, backup).unwrap();
-    cluster.restore_alone(restored).await;
+    for node in cluster.local.nodes() {
+        fs::remove_dir_all(node.dir().join("backup")).unwrap();
+        fs::rename(node.dir().join("newer"), node.dir().join("backup")).unwrap();
+    }
+    match second {
+        SecondRestore::OfBothNodes => cluster.restore().await,
+        _ => cluster.restore_alone(restored).await,
+    }
     if is_late {
         audit_after_the_replay(&cluster).await;
         cluster.via(kept).submit(&rival).await.unwrap();
@@ -339,14 +359,19 @@ async fn a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_l
 async fn a_payment_that_was_given_up_does_not_come_back_although_the_archive_has_no_trace_of_the_first_restore()
  {
     let status = status_after_two_restores(false, false).await;
-    known_bug("given-up-payment-leaves-no-trace", "spent twice", || {
-        assert!(status == PaymentState::NotFound, "the coin was spent twice")
-    });
+    assert_eq!(status, PaymentState::NotFound, "the coin was spent twice");
 }
 
 #[tokio::test]
 async fn a_payment_that_was_given_up_without_a_trace_does_not_come_back_while_its_coin_is_free() {
-    let status = status_beside_a_rival(false, false, true).await;
+    let status = status_beside_a_rival(false, false, SecondRestore::BeforeTheRival).await;
+    assert_eq!(status, PaymentState::NotFound, "the coin was spent twice");
+}
+
+#[tokio::test]
+async fn a_payment_that_was_given_up_without_a_trace_does_not_come_back_although_the_directory_goes_back_too()
+{
+    let status = status_beside_a_rival(false, false, SecondRestore::OfBothNodes).await;
     known_bug("given-up-payment-leaves-no-trace", "spent twice", || {
         assert!(status == PaymentState::NotFound, "the coin was spent twice")
     });

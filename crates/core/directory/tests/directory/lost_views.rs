@@ -71,6 +71,23 @@ fn a_view_with_a_lost_move_is_replaced_once_the_loss_is_accepted() {
 }
 
 #[test]
+fn a_lost_view_counts_as_current_only_once_it_has_the_routes_of_the_restored_directory() {
+    let (mut model, holder) = lose(|_| (), true);
+    let shard = model.view().shards.routes()[0].group;
+    begin_an_era(&mut model.groups.get_mut(&shard).unwrap().route);
+    model.run(2);
+    let recorded = model.view().route(shard).unwrap().membership.version;
+    model.start(holder.0);
+    for _ in 0..200 {
+        for agent in model.agents[&holder].iter().filter(|it| it.is_view_current()) {
+            assert!(agent.view().route(shard).unwrap().membership.version >= recorded);
+        }
+        model.step();
+    }
+    assert!(model.agents[&holder].iter().all(Agent::is_view_current));
+}
+
+#[test]
 fn a_view_that_was_given_up_neither_spreads_nor_casts_doubt_whatever_its_moves_and_leaders() {
     for changes in [make_a_move, see_64_leaders] {
         let (lost, restored) = labels(changes, true);

@@ -62,9 +62,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Carries out an operator's decision to accept the loss of the marks up to `highest`. It gives up the whole of their
     /// [era](tollgate_topology::era) and of this log's, so the next leader begins a new one.
+    ///
+    /// The marks of an earlier accepted loss may be gone, while the shard's route still shows its era. That era is given up too,
+    /// so that a log which lacks it is [seen to have missed it](StateMachine::note_missed_era).
     pub fn excuse_marks(&mut self, io: &mut HostContext<D>, highest: Position) {
         self.search = Default::default();
-        let term = last_term_of_era(highest.term.max(self.raft.last_position().term));
+        let term = last_term_of_era(highest.term.max(self.raft.last_position().term).max(self.heard_term));
         self.learn_excused(io, Position { term, index: u64::MAX });
     }
 

@@ -19,7 +19,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Membership, NodeId, Now, Position};
+use tollgate_topology::{Membership, NodeId, Now, Position, era};
 
 use super::{Lifecycle, Replica};
 use crate::StateMachine;
@@ -165,6 +165,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         (self.is_stopped_by_fork, self.kin.has_only_heard, self.kin.rivals) = (false, false, Vec::new());
         if self.heard.has_removed(self.id) {
             self.heard = self.membership().cloned().unwrap_or_default();
+        }
+        // Partners that were chosen first have told it of the loss. The era that they have begun is not given up in its turn.
+        if era(self.heard_term) <= era(self.excused.term + 1) {
+            self.heard_term = 0;
         }
         self.excuse_marks(io, Position::default());
     }

@@ -5,6 +5,8 @@
 //! node's marks have been searched, and each node that holds a later replica than this one knows of has answered. The answer
 //! names the members that it knows, which ends this replica if the shard has left it.
 //!
+//! The vouch also waits for the directory's present routes. They show the era of an earlier accepted loss, even if its marks are gone.
+//!
 //! All this comes before the new era, which would outrank the shard where it has moved to. A vouch that names the shard waits
 //! for nobody. Nor does the directory, which must start without the archive. A [provisional](super::made_again) shard has its own wait.
 
@@ -42,7 +44,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return io.vouches.covers(io.now, io.disk.doubts(), self.group, true);
         }
         self.search.is_wanted = self.search.found.is_none() && !self.search.is_under_way;
-        self.search.found.is_some() && self.silent_holders().is_empty()
+        self.search.found.is_some() && self.silent_holders().is_empty() && !self.awaits_directory(io)
+    }
+
+    pub(super) fn awaits_directory(&self, io: &HostContext<D>) -> bool {
+        self.needs_search(io) && io.are_routes_stale
     }
 
     fn silent_holders(&self) -> Vec<NodeId> {

@@ -56,6 +56,8 @@ pub enum Hold {
     /// These nodes may hold the shard, which a replay has made again here, or whose loss a vouch for the whole disk would accept.
     /// There are none if the archive could not be searched.
     MayExistOn(Vec<NodeId>),
+    /// A vouch for the whole disk would accept a loss, once this node has the directory's present routes.
+    DirectoryUnheard,
 }
 
 /// What a leader knows towards releasing its entries. It ends with the term.
@@ -607,8 +609,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn hold(&self, io: &HostContext<D>) -> Option<Hold> {
         let (now, releaser) = (io.now, self.releaser()?);
         if let Some((hold, since)) = &releaser.refusal {
-            return (now >= *since + REPORT_REFUSAL_AFTER)
-                .then(|| self.may_have_moved_to().map_or_else(|| hold.clone(), Hold::MayExistOn));
+            return (now >= *since + REPORT_REFUSAL_AFTER).then(|| match self.may_have_moved_to() {
+                Some(nodes) => Hold::MayExistOn(nodes),
+                None if self.awaits_directory(io) => Hold::DirectoryUnheard,
+                None => hold.clone(),
+            });
         }
         let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
         if !releaser.awaited_holders.is_empty() {

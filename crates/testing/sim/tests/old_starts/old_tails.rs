@@ -281,6 +281,45 @@ fn a_tail_is_not_judged_until_every_store_answers() {
     assert!(lone_words(&cluster).is_empty());
 }
 
+/// A loss is accepted on older disks, and then on the newer ones, whose nodes have not heard of the first. Its marks are gone.
+#[test]
+fn a_second_accepted_loss_waits_for_the_directory_and_skips_the_era_of_its_route() {
+    let names = ["a", "b", "c"];
+    let mut cluster = Cluster::form(&names);
+    let older = names.map(|name| (name, cluster.image(name)));
+    cluster.commit(SHARD, "apple");
+    let newer = names.map(|name| (name, cluster.image(name)));
+    for (name, disk) in older {
+        cluster.start(name, disk);
+        cluster.at(name).take(Input::AcceptLoss);
+    }
+    cluster.assert_serves("berry");
+    let recorded = cluster.status("a").route.unwrap().membership;
+
+    for (name, disk) in newer {
+        lose_marks(&mut cluster, name);
+        cluster.start(name, disk);
+        cluster.at(name).host.set_routes_stale(true);
+        cluster.at(name).take(Input::AcceptLoss);
+    }
+    cluster.run(10.0);
+    assert_eq!(cluster.status("a").refusal, Some(MarkRefusal::DirectoryUnheard));
+    for name in names {
+        cluster.at(name).host.learn_membership(SHARD, &recorded);
+        cluster.at(name).host.set_routes_stale(false);
+    }
+    cluster.assert_serves("cherry");
+    assert_eq!(era(cluster.status("a").applied_term), 2, "the replay would keep what was given up");
+}
+
+#[test]
+fn a_vouch_that_names_the_shard_does_not_wait_for_the_directory() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    reboot_without_marks_and_accept_loss(&mut cluster, &["a", "b", "c"]);
+    cluster.processes.values_mut().for_each(|it| it.host.set_routes_stale(true));
+    cluster.assert_serves("cherry");
+}
+
 #[test]
 fn the_tail_of_a_replica_that_loses_the_election_is_overwritten() {
     let (mut cluster, _) = cut_off_the_leader();
@@ -322,26 +361,6 @@ fn a_split_that_was_never_committed_is_dropped() {
     assert!(cluster.leader(UPPER).is_none());
 }
 
-#[test]
-fn the_new_shard_of_a_split_that_was_applied_and_never_released_begins_an_era_too() {
-    let mut cluster = Cluster::form(&["a", "b", "c"]);
-    cluster.commit(SHARD, "apple");
-    let disk = cluster.image("b");
-    cluster.link_only(&[("a", "b")]);
-    cluster.without_archive = vec!["a"];
-    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
-    cluster.run_until("the split", |it| it.processes["a"].host.machine(UPPER).is_some());
-    cluster.link_only(&[("b", "c")]);
-    cluster.start("b", disk.clone());
-    cluster.at("b").take(Input::Vouch);
-    cluster.run(10.0);
-    cluster.commit(SHARD, "berry");
-    cluster.without_archive.clear();
-    accept_loss(&mut cluster, disk);
-    let leader = cluster.leader(UPPER).expect("the new shard has no leader");
-    assert_eq!(era(cluster.at(leader).host.route(UPPER).unwrap().term), 1);
-}
-
 /// A replay cannot undo what lies before a split, so it must be able to keep that.
 #[test]
 fn a_split_is_proposed_only_once_every_entry_before_it_is_released() {
@@ -363,6 +382,26 @@ fn a_split_is_proposed_only_once_every_entry_before_it_is_released() {
     }
     assert!(cluster.at("a").host.machine(UPPER).is_some(), "the split never comes");
     cluster.assert_serves("cherry");
+}
+
+#[test]
+fn the_new_shard_of_a_split_that_was_applied_and_never_released_begins_an_era_too() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    let disk = cluster.image("b");
+    cluster.link_only(&[("a", "b")]);
+    cluster.without_archive = vec!["a"];
+    cluster.send_order(SHARD, ChangeKind::Split(prefix('n')));
+    cluster.run_until("the split", |it| it.processes["a"].host.machine(UPPER).is_some());
+    cluster.link_only(&[("b", "c")]);
+    cluster.start("b", disk.clone());
+    cluster.at("b").take(Input::Vouch);
+    cluster.run(10.0);
+    cluster.commit(SHARD, "berry");
+    cluster.without_archive.clear();
+    accept_loss(&mut cluster, disk);
+    let leader = cluster.leader(UPPER).expect("the new shard has no leader");
+    assert_eq!(era(cluster.at(leader).host.route(UPPER).unwrap().term), 1);
 }
 
 #[test]

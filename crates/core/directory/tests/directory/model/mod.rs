@@ -245,7 +245,7 @@ impl SimulatedCluster {
         best.filter(|&(off_centre, _)| off_centre <= 0.25).map(|(_, at)| at)
     }
 
-    fn step(&mut self) {
+    pub fn step(&mut self) {
         self.now += STEP;
         let mut held: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
         let mut receiving: BTreeMap<NodeId, usize> = BTreeMap::new();
