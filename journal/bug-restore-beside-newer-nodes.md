@@ -4,8 +4,8 @@
 - **Test:** `a_shard_that_none_of_its_known_nodes_holds_raises_an_alarm` and `a_range_that_its_known_shard_has_split_off_raises_an_alarm_if_the_split_cannot_be_recorded`, in the directory's tests.
   `a_restore_that_keeps_the_nodes_of_a_source_shard_leaves_no_range_without_a_replica` is expected to fail.
 - **Cost:** None.
-- **Still open:** If nodes go back to before a split while the source shard has moved to nodes that keep their disks, a new shard that was only on the restored nodes is not made again. Its IDs get no answer, and `no_leader` is raised
-  if the directory has gone back too, in which case `status` lists only the shards that it knew then. Stop every node, set the newer ones aside, and repeat [the cold restore](../docs/deployment.md#the-cold-restore) from the same copies.
+- **Still open:** If nodes go back to before a split while the source shard has moved to nodes that keep their disks, a new shard that was only on the restored nodes is not made again. Its IDs get no answer, and `no_leader` names them.
+  If the directory has gone back too, `status` lists only the shards that it knew then. Stop every node, set the newer ones aside, and repeat [the cold restore](../docs/deployment.md#the-cold-restore) from the same copies.
 
 ## How it showed
 
@@ -23,6 +23,9 @@ or most of whose nodes were down, so that a shard which is only new would raise 
 
 The directory now raises `no_leader` for any shard that has been in its view for 8 s with no report from a leader. If none of the shard's known nodes has a replica, the alarm names the IDs that no known shard serves, and points to the runbook.
 So it does if a shard reports a narrower range in a route that the directory cannot record, because it names a node that the directory does not know.
+
+The schedule ran once with the fix, on a crowded machine, and took another course: the first shard had stayed on the restored nodes, and replayed its splits. Five shards went on serving on the newer nodes, where the restored directory could not find them,
+and `no_leader` rose for such shards 4 s after the cut had ended. That run also lost the last second's payments, which were not archived, with the known consequences of [an accepted loss](bug-partial-loss-destroys-money.md).
 
 ## What is left
 
