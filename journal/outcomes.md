@@ -5,7 +5,6 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Not reached
 
-- [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
@@ -14,7 +13,6 @@ Older bugs are in [bugs.md](bugs.md).
 ## Tried and failed
 
 - [A hung process that reaches only a new shard can still take its stand-in with it](bug-both-twins-exit-after-a-cut.md)
-- [A payment that was given up can come back if the archive has no trace of that restore](bug-given-up-payment-leaves-no-trace.md)
 - [One payment from a shard that is ahead makes its home refuse others](bug-lead-spreads.md)
 - [A clock that no other node can outvote keeps a shard from catching up](bug-one-clock-of-three.md)
 - [An election that overwrites an entry stops a shard while one store is down](bug-overwritten-with-a-store-down.md)
@@ -27,13 +25,16 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Partly fixed
 
+- [A replay stops at a split that was applied, and that the lost history never had](bug-applied-split-stops-the-replay.md)
 - [Claims outlast 10 s when a voter is down and the archive is slow](bug-claims-on-a-slow-archive.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](bug-claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](bug-claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](bug-claims-wait-for-a-snapshot.md)
+- [A payment that was given up can come back if the archive has no trace of that restore](bug-given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
+- [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](bug-restore-beside-newer-nodes.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](bug-store-lost-before-a-copy-is-believed.md)
