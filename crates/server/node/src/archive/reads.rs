@@ -20,7 +20,7 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
 
 use super::NodeArchive;
-use super::health::FailedRead;
+use super::health::{FailedRead, ReadKind};
 use crate::{node::Node, party_queues::PartyQueues};
 
 /// The longest that a read may take once it has its turn.
@@ -131,19 +131,23 @@ async fn confirmed(archive: &NodeArchive) -> &Mirrors {
 
 /// For an ID that is known to be below the horizon, so that a sealed file must cover it. `None` if the archive does not say.
 async fn look_up(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
-    let lookup = look_up_any(archive, payment).await?;
+    let lookup = look_up_as(archive, payment, ReadKind::OldId).await?;
     // A cluster that discards its payments has no sealed files, and that is no fault.
     if lookup == Lookup::Unknown && !archive.discards() {
         let why = format!("no sealed file covers {payment}");
-        archive.health.note_failed_read(FailedRead { payment, serial: None, why })
+        archive.health.note_failed_read(FailedRead { payment, kind: ReadKind::OldId, why })
     }
     Some(lookup).filter(|lookup| *lookup != Lookup::Unknown)
 }
 
 /// For an ID that may not have been sealed yet. `None` if the archive fails.
 pub(super) async fn look_up_any(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
+    look_up_as(archive, payment, ReadKind::AnyId).await
+}
+
+async fn look_up_as(archive: &NodeArchive, payment: PaymentId, kind: ReadKind) -> Option<Lookup> {
     let lookup = confirmed(archive).await.lookup(&payment).await;
-    lookup.inspect_err(|error| note_error(archive, payment, None, error)).ok()
+    lookup.inspect_err(|error| note_error(archive, payment, kind, error)).ok()
 }
 
 /// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.
@@ -153,12 +157,12 @@ pub(super) async fn fetch(
     serial: u64,
 ) -> Option<Option<Accepted>> {
     let fetched = confirmed(archive).await.fetch(&payment, serial).await;
-    fetched.inspect_err(|error| note_error(archive, payment, Some(serial), error)).ok()
+    fetched.inspect_err(|error| note_error(archive, payment, ReadKind::Payment { serial }, error)).ok()
 }
 
-fn note_error(archive: &NodeArchive, payment: PaymentId, serial: Option<u64>, error: &Error) {
+fn note_error(archive: &NodeArchive, payment: PaymentId, kind: ReadKind, error: &Error) {
     if !error.is_transient() {
-        archive.health.note_failed_read(FailedRead { payment, serial, why: error.to_string() });
+        archive.health.note_failed_read(FailedRead { payment, kind, why: error.to_string() });
     }
 }
 
@@ -166,14 +170,19 @@ fn note_error(archive: &NodeArchive, payment: PaymentId, serial: Option<u64>, er
 pub(super) async fn repeat_failed_read(node: Arc<Node>) {
     loop {
         sleep(REPEAT_FAILED_EVERY).await;
-        let Some(read) = node.archive.health.failed_read() else { continue };
-        let is_readable = match read.serial {
-            None => look_up(&node.archive, read.payment).await.is_some(),
-            Some(serial) => fetch(&node.archive, read.payment, serial).await.is_some(),
-        };
-        if is_readable {
-            node.archive.health.note_readable(&read);
-        }
+        repeat_once(&node.archive).await;
+    }
+}
+
+pub(super) async fn repeat_once(archive: &NodeArchive) {
+    let Some(read) = archive.health.failed_read() else { return };
+    let is_readable = match read.kind {
+        ReadKind::OldId => look_up(archive, read.payment).await.is_some(),
+        ReadKind::AnyId => look_up_any(archive, read.payment).await.is_some(),
+        ReadKind::Payment { serial } => fetch(archive, read.payment, serial).await.is_some(),
+    };
+    if is_readable {
+        archive.health.note_readable(&read);
     }
 }
 

@@ -70,17 +70,19 @@ fn record_of(payment: Accepted) -> PaymentRecord {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_archive::{Archive, ArchiveLimits, ArchiveManifest};
+    use std::fs;
+    use std::path::Path;
+
+    use tollgate_archive::{Archive, ArchiveLimits, ArchiveManifest, names};
     use tollgate_payment::LedgerId;
     use tollgate_topology::{IdRange, NodeId};
 
     use super::*;
     use crate::ArchiveLocation;
+    use crate::archive::reads::repeat_once;
 
-    #[tokio::test]
-    async fn a_replica_that_has_not_applied_a_payment_yet_raises_no_alarm_about_the_archive() {
-        let (folder, ledger) = (tempfile::tempdir().unwrap(), LedgerId([7; 16]));
-        let location = ArchiveLocation::Directory(folder.path().into());
+    async fn empty_archive(folder: &Path) -> Arc<NodeArchive> {
+        let (location, ledger) = (ArchiveLocation::Directory(folder.into()), LedgerId([7; 16]));
         let store = location.store().unwrap();
         Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
             .await
@@ -89,7 +91,28 @@ mod tests {
         let mirror = &archive.stores.stores()[0];
         mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
         mirror.confirm(archive.stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+        archive
+    }
 
+    #[tokio::test]
+    async fn the_alarm_for_a_payment_that_is_not_sealed_yet_ends_when_the_store_is_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = empty_archive(folder.path()).await;
+        let (manifest, aside) = (folder.path().join(names::MANIFEST), folder.path().join("aside"));
+        fs::rename(&manifest, &aside).unwrap();
+        assert!(read_from(&archive, RecordPlace::Unlisted, PaymentId([1; 32])).await.is_none());
+        repeat_once(&archive).await;
+        assert!(archive.health.failed_read().is_some());
+
+        fs::rename(&aside, &manifest).unwrap();
+        repeat_once(&archive).await;
+        assert_eq!(archive.health.failed_read().map(|read| read.why), None);
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_has_not_applied_a_payment_yet_raises_no_alarm_about_the_archive() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = empty_archive(folder.path()).await;
         assert!(read_from(&archive, RecordPlace::Unlisted, PaymentId([1; 32])).await.is_none());
         assert_eq!(archive.health.failed_read().map(|read| read.why), None);
     }
