@@ -69,6 +69,7 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [The accepted loss of whole disks revived a shard that had moved away](bug-accepted-loss-revives-a-moved-shard.md)
 - [A few tokens kept every admin out of a node](bug-admin-locked-out.md)
+- [`archive_unusable` stayed raised after the archive was back](bug-alarm-outlasts-an-unmount.md)
 - [One token filled a node's memory by announcing long messages](bug-announced-length.md)
 - [Strangers filled a small node's memory](bug-anonymous-memory.md)
 - [The archive's checks ran at the pace of its uploads, however quick or slow](bug-archive-checks-follow-uploads.md)
