@@ -35,7 +35,7 @@ f27bd9e has the same code, and passed this schedule with a median of 16 s for a 
 | `overload` | not run; b0e33be2 broke P10 and P13 | kept P13 in both runs, and P10 in one |
 
 In the second run of `overload`, one of 218,000 payments was still undecided 12.2 s after a try that was told `no_majority`, while the killed node was coming back and the core was still full. Its next two tries were told `overloaded`,
-which the schedule allows. The third was let in, waited 3.2 s beside a valid rival, and was told `input_held`. The rival had won 0.1 s later. We did not trace that wait. It looks like [a contest on slow machines](bug-rivals-on-slow-disks.md), and we changed nothing for it.
+which the schedule allows. The third was let in, waited 3.2 s beside a valid rival, and was told `input_held`. The rival had won 0.1 s later. That was [a contest on slow machines](bug-rivals-on-slow-disks.md#on-a-full-core), which lasted for only the last 3.3 s, and we changed nothing for it.
 
 ## Wrong guesses
 

@@ -8,7 +8,7 @@
 ## What was read
 
 The whole of the code that releases answers, rejoins, reads and writes marks, installs snapshots, splits, replays and undoes, and stores rows, pages and the log's last writes.
-For views, revocations, the validator and the confirming of stores, it was only the changes since eac46144. Older changes to the public API, admission, the mesh and certificates were not read.
+For views, revocations, the validator and the confirming of stores, it was only the changes since eac46144. Older changes to the public API, admission, the mesh and certificates were [read later](#the-public-api-the-mesh-and-the-clients).
 
 ## What was found
 
@@ -22,6 +22,13 @@ The step that 0667ea43 gives the simulator is stricter than the one that it repl
 
 A search, which was not kept, ran bare Raft groups through 6,000 random series of 22 faults and orders: kills, reboots, power cuts, cuts, splits, moves, handovers, long waits, outages of one or both stores, and one old disk.
 Two runs in three ended with one store still down. With the second fix above, every shard served again, no replica stopped, and none of the released entries that it had sampled was lost.
+
+## The public API, the mesh and the clients
+
+A second reader later read the changes since f27bd9e to the public API, admission, the mesh, certificates, the validator and the feed, and the code that confirms credentials.
+They also read how both SDKs submit, look up and follow the feed, but not the wallet, the Rust sweep or the bulk tools. They looked for false final answers, gaps and repeats in the feed, wrong credentials, replies from an earlier start, panics and hangs.
+
+They found one bug, in older code that the replay had made wrong: [a node remembered a spend that had been lost](bug-node-remembers-a-lost-spend.md). They wrote a test only for that, so the rest has been read and not attacked.
 
 ## Lines that were removed from fault tests
 

@@ -40,7 +40,8 @@ pub fn serve(node: &Node) {
         drop(waits);
 
         let spent = node.spent.read();
-        let mut batch: Vec<Checking> = parts.into_iter().map(|part| Checking::decode(part, &spent)).collect();
+        let mut batch: Vec<Checking> =
+            parts.into_iter().map(|part| Checking::decode(part, started, &spent)).collect();
         drop(spent);
         batch.iter_mut().for_each(|part| spare_overloaded_shards(node, started, part));
         verify(&mut verifier, &mut batch);
@@ -125,6 +126,7 @@ fn distribute(node: &Node, batch: Vec<Checking>, started: Instant) {
 impl Checking {
     fn decode(
         StreamBatch { stream, is_flood, is_sheddable, arrived, requests }: StreamBatch,
+        now: Instant,
         spent: &SpentCoins,
     ) -> Self {
         let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(requests.len()));
@@ -140,7 +142,7 @@ impl Checking {
         };
         for (tag, client_request) in requests {
             let cost = cost(&client_request);
-            match decode(client_request, spent) {
+            match decode(client_request, now, spent) {
                 Ok(client_request) => part.passed.push((tag, cost, client_request)),
                 Err(rejection) => {
                     part.refused.push((tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
@@ -186,12 +188,13 @@ impl Checking {
 
 fn decode(
     client_request: ClientRequest<Bytes>,
+    now: Instant,
     spent: &SpentCoins,
 ) -> Result<ClientRequest<SignedPayment>, Rejection> {
     Ok(match client_request {
         ClientRequest::Submit(bytes) => {
             let signed = SignedPayment::decode(bytes)?;
-            spent.screen(signed.payment())?;
+            spent.screen(now, signed.payment())?;
             ClientRequest::Submit(signed)
         }
         ClientRequest::Status(id) => ClientRequest::Status(id),

@@ -1,31 +1,37 @@
 //! A cache of contested coins that were spent recently, so that further conflicting payments are rejected
 //! before their signatures are checked.
 
+use std::time::{Duration, Instant};
+
 use hashbrown::HashMap;
 use tollgate_payment::{CoinId, Payment, PaymentId, RejectReason, Rejection};
 
 /// At least this many are remembered, and at most twice as many.
 const GENERATION: usize = 16 << 10;
+/// How long an entry counts. A coin comes back if an operator accepts the loss of its spender, and this node is not told.
+/// That takes far longer than this, and a burst of rivals renews the entry.
+const LIFE: Duration = Duration::from_secs(1);
 
-/// "Spent by this payment" never stops being true, so an entry is only ever dropped to make room.
+/// Each coin has its spender, and the time at which the entry lapses.
 #[derive(Default)]
 pub struct SpentCoins {
-    newer: HashMap<CoinId, PaymentId>,
-    older: HashMap<CoinId, PaymentId>,
+    newer: HashMap<CoinId, (PaymentId, Instant)>,
+    older: HashMap<CoinId, (PaymentId, Instant)>,
 }
 
 impl SpentCoins {
-    pub fn remember(&mut self, coin: CoinId, spender: PaymentId) {
+    pub fn remember(&mut self, heard: Instant, coin: CoinId, spender: PaymentId) {
         if self.newer.len() == GENERATION {
             self.older = std::mem::take(&mut self.newer);
         }
-        self.newer.insert(coin, spender);
+        self.newer.insert(coin, (spender, heard + LIFE));
     }
 
     /// Rejects a payment if another one is known to have spent an input.
-    pub fn screen(&self, payment: &Payment) -> Result<(), Rejection> {
+    pub fn screen(&self, now: Instant, payment: &Payment) -> Result<(), Rejection> {
         let spender = |coin| self.newer.get(&coin).or_else(|| self.older.get(&coin));
-        match payment.inputs().position(|input| spender(input.coin).is_some_and(|&id| id != payment.id())) {
+        let is_rival = |&(id, lapses): &_| id != payment.id() && now < lapses;
+        match payment.inputs().position(|input| spender(input.coin).is_some_and(is_rival)) {
             Some(input) => Err(Rejection { reason: RejectReason::SpentOrMissing, input: Some(input as u16) }),
             None => Ok(()),
         }
@@ -45,12 +51,13 @@ mod tests {
         let [winner, rival] =
             [1, 2].map(|nonce| Draft { nonce, ..Draft::transfer(vec![coin], vec![output]) }.seal().unwrap());
 
-        let mut spent = SpentCoins::default();
-        spent.remember(coin.coin, winner.id());
-        assert_eq!(spent.screen(&winner), Ok(()));
+        let (mut spent, now) = (SpentCoins::default(), Instant::now());
+        spent.remember(now, coin.coin, winner.id());
+        assert_eq!(spent.screen(now, &winner), Ok(()));
         assert_eq!(
-            spent.screen(&rival),
+            spent.screen(now, &rival),
             Err(Rejection { reason: RejectReason::SpentOrMissing, input: Some(0) })
         );
+        assert_eq!(spent.screen(now + LIFE, &rival), Ok(()));
     }
 }

@@ -259,6 +259,30 @@ async fn a_payment_that_its_home_has_lost_is_acked_again_only_if_its_home_accept
     }
 }
 
+/// A node that has stayed up has seen a rival refused, and so has heard that the lost payment spent the coin.
+#[tokio::test]
+async fn a_node_that_outlives_an_accepted_loss_does_not_reject_a_new_spend_of_the_lost_payments_coin() {
+    let (mut cluster, [(kept, _), (restored, home)]) = two_hosts().await;
+    let links = cluster.block_empty_stream(&home).await;
+    let coin = cluster.coin_on(&home, &cluster.alice).await;
+    // The mint stays in the spool, and the backup must note that it was released.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.back_up().await;
+    let [lost, rival] = [(); 2].map(|()| cluster.spend_at(&home, coin));
+    cluster.via(kept).submit(&lost).await.unwrap();
+    assert!(matches!(cluster.via(kept).submit(&rival).await, Err(Error::Rejected(_))));
+    cluster.wait_until_term_is_marked(restored, &home).await;
+
+    cluster.local.node_mut(restored).kill();
+    links.iter().for_each(|link| fs::remove_file(link).unwrap());
+    // No operator finds a backup and accepts a loss in less time than this.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.restore_alone(restored).await;
+    let signed_again = cluster.spend_at(&home, coin);
+    cluster.via(restored).submit(&signed_again).await.unwrap();
+    assert_eq!(cluster.via(kept).submit(&signed_again).await, Ok(()), "an accepted payment was rejected");
+}
+
 /// A restore gives up a payment, and a rival spends its coin. Then the home's newer disk is put back. Returns the payment's status.
 async fn status_after_two_restores(keeps_marks: bool, keeps_watermark: bool) -> PaymentState {
     status_beside_a_rival(keeps_marks, keeps_watermark, SecondRestore::OfTheHome).await
