@@ -145,6 +145,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A store that had been replaced went unread until the next regular comparison](bug-new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
+- [After an accepted loss, a node that had stayed up rejected an accepted payment](bug-node-remembers-a-lost-spend.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](bug-old-disks-in-an-outage.md)
 - [A majority on old disks spent coins twice](bug-old-majority.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](bug-old-statuses-all-late.md)
