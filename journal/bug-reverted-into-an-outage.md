@@ -1,14 +1,17 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
 - **Outcome:** Partly fixed.
-- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once` and `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`, which are expected to fail.
+- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once`, `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`
+  and `a_working_store_answers_within_half_a_second_when_all_connections_have_broken`, which are expected to fail.
   `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
   and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass. So do `machines_that_show_a_sign_of_their_revert_to_a_hung_archive_release_no_rival_and_no_stale_read`,
   `requests_that_hang_beside_working_stores_do_not_make_an_exchange_late` and `a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exchange_late`.
 - **Cost:** In an outage whose exchanges fail quickly, each answer waits for one or two of them, and a busy lane tries the archive as often as it does when the archive works.
-  In any outage, a lane's answers wait for up to half a second again after it has stood still for a second, its wall clock has been stepped, or a peer has connected anew. A small request to an object store is repeated every 200 ms while it has no answer.
+  In any outage, a lane's answers wait for up to half a second again after it has stood still for a second, its wall clock has been stepped, or a peer has connected anew.
+  So beside a hung archive, a lane that never runs for half a second between such pauses answers nothing. A small request to an object store is repeated every 200 ms while it has no answer.
 - **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, and the leader sees no sign of that, it answers without the archive until its next exchange has ended, or for 300 ms if it begins none.
   A sign is a jump of a second in one of its clocks, or a new connection to a peer, unless another came in the 3 s before the snapshot. A coin that was spent after the snapshot can be spent again in that time.
+  That can also happen despite a sign, if three or more of the leader's connections to an object store have broken silently and no other store answers.
 
 ## The cause
 
@@ -70,10 +73,16 @@ Nor does a directory, where it would wait for the same mount.
 Take a snapshot in an outage whose exchanges hang, and two histories that go on from it. In one the outage lasts. In the other the machines have been reverted, with their clocks and their connections to each other, and the archive works.
 Until a request to the archive has been answered, every node has the same inputs in both. So a lane that answers sooner than that in the first history also answers in the second, and may release a rival.
 
-The two tests that are expected to fail show no sign, and are that second history. Only a wait for every answer of such an outage closes it, which is the failed attempt above. It gives up the promises that only the first answers of an outage wait, and that a contest has a winner within 10 s.
-With second requests, the time at risk beside an object store is about 200 ms and two exchanges, where it was up to 10 s.
+The first two tests that are expected to fail show no sign, and are that second history. Only a wait for every answer of such an outage closes it, which is the failed attempt above. It gives up the promises that only the first answers of an outage wait, and that a contest has a winner within 10 s.
+With second requests, the time at risk beside an object store is about two exchanges and 200 ms for each broken connection, where it was up to 10 s.
+
+The HTTP client keeps idle connections, and each second request takes the next of those. So if three or more have broken without a reset, the exchange is late and the archive counts as out, even after a sign. The third test shows that with eight.
+Second requests on new connections would not be enough, since each of an exchange's three requests would still lose 200 ms on an old one. Dropping all connections whenever a request is late would do, but would add handshakes
+to every request to a store that is merely slow, and so put it out sooner. Neither was built.
 
 ## Review
 
 The rule for quick failures is an independent reviewer's. Its first test was expected to fail until then, and is otherwise unchanged. The test of reads was not run without the rule.
 With the rule, the independent checker's elections in an outage kept every promise. Its flickering archive gave no wrong answer, and a claim of 13.7 s after a zone's power cut in the outage, against 13.5 s before marks came first.
+
+Another reviewer read the signs and the second requests, and found the case of several broken connections. Second requests could also [use up a node's threads](bug-silent-name-server.md), which is fixed.

@@ -13,6 +13,7 @@ use object_store::{
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::host_names::{BoundedResolver, Resolve, ask_the_system};
 use crate::{Error, Result, archive::compute, cache::Cache};
 
 /// The largest upload then gets through a link of 20 kB/s.
@@ -68,6 +69,14 @@ impl Store {
     /// `s3://bucket/prefix`, configured by the usual `AWS_*` variables and then by `options`, whose keys are
     /// `object_store`'s: `endpoint`, `region`, `access_key_id`, `secret_access_key`, `allow_http`...
     pub fn s3<'a>(url: &str, options: impl IntoIterator<Item = (&'a str, &'a str)>) -> Result<Self> {
+        Self::s3_with_resolver(url, options, ask_the_system)
+    }
+
+    fn s3_with_resolver<'a>(
+        url: &str,
+        options: impl IntoIterator<Item = (&'a str, &'a str)>,
+        resolve: Resolve,
+    ) -> Result<Self> {
         let unsuitable = |error: object_store::Error| Error::Unsuitable(error.to_string());
         let place =
             url.strip_prefix("s3://").ok_or(Error::Unsuitable(format!("{url} is not an s3:// URL")))?;
@@ -78,6 +87,7 @@ impl Store {
         // Callers retry and raise alarms, so they should hear of an outage soon.
         let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
         let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
+        builder = builder.with_http_connector(BoundedResolver::new(resolve));
         // Our own time limits apply instead.
         for (key, value) in [("timeout", "1h")].into_iter().chain(options) {
             builder = builder.with_config(key.parse().map_err(unsuitable)?, value);
@@ -353,7 +363,14 @@ fn found<T>(result: object_store::Result<T>) -> Result<Option<T>> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use futures::future::join_all;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::{TcpListener, TcpStream};
+    use tokio::time::timeout;
+    use tollgate_known_bug::known_bug;
 
     use super::*;
 
@@ -425,5 +442,72 @@ mod tests {
             stored += u32::from(store.timed_transfer("segment.parquet", upload).await.is_ok());
         }
         assert!(stored >= 8, "{stored} of 20 attempts succeeded");
+    }
+
+    fn s3_at(port: u16, resolve: Resolve) -> Store {
+        let endpoint = format!("http://localhost:{port}");
+        let options = [("endpoint", &*endpoint), ("allow_http", "true"), ("skip_signature", "true")];
+        Store::s3_with_resolver("s3://bucket/ledger", options, resolve).unwrap()
+    }
+
+    /// The runtime has an eighth of a node's threads, so that the requests need not hang for long.
+    #[test]
+    fn requests_that_wait_for_a_silent_name_server_leave_threads_for_a_directory() {
+        static IS_SILENT: AtomicBool = AtomicBool::new(true);
+        let resolve: Resolve = |host| {
+            while IS_SILENT.load(Relaxed) {
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            ask_the_system(host)
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let (store, directory) = (s3_at(1, resolve), Store::directory(folder.path()).unwrap());
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().max_blocking_threads(64).build().unwrap();
+        let read = runtime.block_on(async {
+            let reads = join_all((0..16).map(|_| store.with_second_request(|| store.get("file"))));
+            _ = timeout(Duration::from_secs(2), reads).await;
+            directory.get("file").await
+        });
+        IS_SILENT.store(false, Relaxed);
+        assert!(matches!(read, Ok(None)), "{read:?}");
+    }
+
+    /// Takes a connection and its first request.
+    async fn accept_request(listener: &TcpListener) -> TcpStream {
+        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+        while lines.next_line().await.ok().flatten().is_some_and(|line| !line.is_empty()) {}
+        lines.into_inner().into_inner()
+    }
+
+    /// A revert breaks the client's idle connections too, and each second request takes the next of those.
+    #[tokio::test]
+    async fn a_working_store_answers_within_half_a_second_when_all_connections_have_broken() {
+        const CONNECTIONS: usize = 8;
+        const NOT_FOUND: &[u8] = b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n";
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = s3_at(listener.local_addr().unwrap().port(), ask_the_system);
+        // It answers only the first request of each connection, and keeps them all open.
+        tokio::spawn(async move {
+            let mut open = Vec::new();
+            while open.len() < CONNECTIONS {
+                open.push(accept_request(&listener).await);
+            }
+            for answered in 0.. {
+                _ = open[answered].write_all(NOT_FOUND).await;
+                if answered + 1 == open.len() {
+                    open.push(accept_request(&listener).await);
+                }
+            }
+        });
+        for read in join_all((0..CONNECTIONS).map(|_| store.get("file"))).await {
+            assert_eq!(read.unwrap(), None);
+        }
+        let began = Instant::now();
+        assert_eq!(store.with_second_request(|| store.get("file")).await.unwrap(), None);
+        let took = began.elapsed();
+        known_bug("reverted-into-an-outage", "would count as out", || {
+            assert!(took < Duration::from_millis(500), "the store would count as out: a read took {took:?}")
+        });
     }
 }
