@@ -52,6 +52,18 @@ impl TestCluster {
         self.accept_loss(&self.local.node(number).endpoint()).await;
     }
 
+    /// A leader notes what it has released in the next entry that moves the ledger time.
+    async fn wait_until_releases_are_logged(&self, node: usize, shard: &ShardStatus) {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+        let gauge = format!("tollgate_ledger_time_seconds{{shard=\"{}\"}} ", shard.group);
+        let has_moved_on = async || {
+            let metrics = self.admin(node).metrics().await.ok()?;
+            let time: u64 = metrics.lines().find_map(|line| line.strip_prefix(&gauge))?.parse().unwrap();
+            (time > now).then_some(())
+        };
+        eventually("the ledger time to move on", has_moved_on).await;
+    }
+
     pub fn spend_at(&self, home: &ShardStatus, coin: Input) -> SignedPayment {
         self.sign(&with_home(home, self.draft(&[coin])))
     }
@@ -229,7 +241,7 @@ async fn a_payment_that_its_home_has_lost_with_its_parent_destroys_no_money() {
     let links = cluster.block_empty_stream(&home).await;
     let near = cluster.coin_on(&home, &cluster.alice).await;
     // The mint stays in the spool, and the backup must note that it was released.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.wait_until_releases_are_logged(restored, &home).await;
     cluster.back_up().await;
     let parent = cluster.spend_at(&home, near);
     let child = cluster.sign(&with_home(&home, cluster.draft(&[parent.payment().spend(0), far])));
