@@ -198,6 +198,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Damage to the structure of the log cost a node all its replicas](bug-shared-files-cost-every-replica.md)
 - [A shop's feed was complete, and lacked the payments of its orders](bug-shop-feed.md)
 - [Two voters that forgot an answer which every voter had could spend a coin twice](bug-shortcut-forgotten.md)
+- [Requests to an object store could use up a node's threads while no name server answered](bug-silent-name-server.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](bug-slow-clock-after-outage.md)
 - [One silent node and one slow clock stopped ledger time](bug-slow-clock-stops-time.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](bug-slow-replay.md)
