@@ -9,10 +9,18 @@ use tollgate_topology::ChangeKind;
 use crate::cluster::*;
 use crate::forked_rows::truncate_the_log;
 
+const LONG_PAUSE: Duration = Duration::from_secs(60);
+/// Too short for a sign of the revert, which would close the shortcut for a while.
+const SHORT_PAUSE: Duration = Duration::from_millis(900);
+
 /// Followers drop the messages of a leader whose clock has gone back. That must not be what protects them.
 fn resume(cluster: &mut Cluster, name: Name, memory: Snapshot) {
+    resume_after(cluster, name, memory, LONG_PAUSE);
+}
+
+fn resume_after(cluster: &mut Cluster, name: Name, memory: Snapshot, pause: Duration) {
     let mut process = Process::resume(memory);
-    process.take(Input::Wake(Duration::from_secs(60)));
+    process.take(Input::Wake(pause));
     cluster.processes.insert(name, process);
 }
 
@@ -316,7 +324,7 @@ fn a_leader_that_crashes_does_not_disown_what_it_has_released() {
 
 /// Every voter has `apple`, and `a` goes back to just before or after it proposed that. In an outage, `apple` and the read take
 /// the shortcut.
-fn read_after_a_revert(is_proposed: bool, is_archive_down: bool) -> u32 {
+fn read_after_a_revert(is_proposed: bool, is_archive_down: bool, pause: Duration) -> u32 {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     if is_archive_down {
         cluster.is_archive_down = true;
@@ -328,7 +336,7 @@ fn read_after_a_revert(is_proposed: bool, is_archive_down: bool) -> u32 {
     let after = cluster.at("a").past.clone();
     release_apple(&mut cluster);
     cluster.in_flight.clear();
-    resume(&mut cluster, "a", if is_proposed { after } else { before });
+    resume_after(&mut cluster, "a", if is_proposed { after } else { before }, pause);
     cluster.at("a").take(Input::Read(SHARD));
     let answered = |cluster: &Cluster| cluster.processes["a"].host.machine(SHARD).unwrap().answered_reads;
     for _ in 0..400 {
@@ -343,12 +351,16 @@ fn read_after_a_revert(is_proposed: bool, is_archive_down: bool) -> u32 {
 
 #[test]
 fn a_reverted_leader_answers_no_read_without_an_entry_that_it_has_forgotten() {
-    assert_eq!([false, true].map(|is_archive_down| read_after_a_revert(false, is_archive_down)), [0, 0]);
+    for pause in [LONG_PAUSE, SHORT_PAUSE] {
+        assert_eq!([false, true].map(|is_down| read_after_a_revert(false, is_down, pause)), [0, 0]);
+    }
 }
 
 #[test]
 fn a_reverted_leader_answers_no_read_without_a_commit_that_it_has_forgotten() {
-    assert_eq!([false, true].map(|is_archive_down| read_after_a_revert(true, is_archive_down)), [1, 1]);
+    for pause in [LONG_PAUSE, SHORT_PAUSE] {
+        assert_eq!([false, true].map(|is_down| read_after_a_revert(true, is_down, pause)), [1, 1]);
+    }
 }
 
 #[test]
