@@ -17,3 +17,11 @@ The node repeats a failed read to learn when the fault is over. It repeated this
 ## The fix
 
 A failed read now records its kind, and is repeated as that kind.
+
+## Review
+
+An independent reviewer read the change and its test, and ran nothing. It alters no answer: each caller gets what it got before, and only the record of a failure differs.
+A status query below the horizon is still repeated strictly, so a sealed file that is missing keeps the alarm raised. The test shows both that the alarm stays while the store is away and that it ends afterwards.
+
+A node keeps only its last failed read. So if a read-back fails during an unmount, it displaces an earlier complaint that no sealed file covers some ID, and the alarm then ends with the unmount although that file is still missing.
+The next query about such an ID raises it again, and the walk through the sealed files raises `archive_damaged`. A failed fetch of a payment has always displaced it in the same way, so we left that.
