@@ -1,6 +1,6 @@
 # Fault scenarios failed when several clusters shared one disk
 
-- **Outcome:** Fixed, in that the failures are explained and the scenarios pass as they were written. The nodes still miss the limit on claims when their disks are slow enough, which is open in [two](bug-claims-on-a-slow-archive.md) [entries](bug-rivals-on-slow-disks.md).
+- **Outcome:** Fixed, in that the scenarios pass as they were written when they have the machine to themselves. Slow syncs give the same symptoms as the failed runs, but we cannot show that they were the cause. The nodes still miss the limit on claims when their disks are slow enough, which is open in [two](bug-claims-on-a-slow-archive.md) [entries](bug-rivals-on-slow-disks.md).
 - **Test:** the scenarios of `crates/testing/chaos/tests/faults.rs`, and the three tests of `Case::SharedDisk` in the simulator, two of which are expected to fail.
 - **Cost:** None.
 
@@ -20,7 +20,7 @@ In the first of those runs, eight cluster tests also gave up waiting for a horiz
 
 For a time we ran at most two clusters at once. An independent reviewer found that this eased the test and mended nothing, and that no run had shown the old number to fail with the machine to itself.
 
-So we restored it. On a quiet machine, all 27 scenarios of e0184e40 passed in one run with six clusters at once, in 396 s. The disk then did 40,000 to 65,000 writes a second, and some task waited for it about 80% of the time.
+So we restored it. With nothing else on the machine, all 27 scenarios of e0184e40 passed in one run with that limit lifted and six clusters at once, in 396 s. The disk then did 40,000 to 65,000 writes a second, and some task waited for it about 80% of the time.
 One cluster at 500 payments a second makes 5,000 to 10,000 of those. So the margin is small, and nothing else should use the disk while the scenarios run.
 
 ## Why moves crawled
@@ -36,7 +36,7 @@ In the failed run, nodes installed 6, 12 and 8 snapshots in three successive min
 
 The time goes into the thread that writes a node's files. The scenarios ask for a checkpoint after 64 KiB of log, where the default is 32 MiB. Each checkpoint takes at least eight syncs in a row, for the history, its manifest and the checkpoint itself,
 so on a slow disk that thread is never idle. Every piece of a snapshot waits behind such a checkpoint at both ends. A move thus lasts over a hundred syncs, and the failed run's rate would fit syncs of about 200 ms.
-Nothing promises how quickly a move ends, and we left that alone. But the trace did lead to [a defect](bug-snapshot-restarts-on-a-slow-disk.md), which is fixed: a snapshot began again for ever if one such wait passed 5 s.
+Nothing promises how quickly a move ends while disks are slow, so we left that alone, and the README lists it under [where it is slow](../README.md#where-it-is-slow). But the trace did lead to [a defect](bug-snapshot-restarts-on-a-slow-disk.md), which is fixed: a snapshot began again for ever if one such wait passed 5 s.
 
 **We had suspected the rounds,** since a change of voters may begin only within 120 ms of one. That was wrong. In the simulator, with quick logs, a drain of 15 replicas took 8 s with rounds of 10 ms, 11 s with 300 ms, 15 s with 250 to 750 ms,
 and 22 s with 0.5 to 1.5 s. With syncs of 100 ms it took 26 s beside quick rounds, and 28 s beside rounds of 400 ms. Syncs that varied between 50 and 150 ms made that 55 and 77 s, with 31 and 49 handovers between nodes that were equally slow on the whole. Each figure is of one seed.
@@ -66,3 +66,8 @@ Since [marks come first](bug-shortcut-forgotten.md), a busy node creates a file 
 - **A pause after each slow round** would spare the disk, but lengthen every step of a payment just when claims are nearest to their limit. It would do so beside an object store too, where it gains nothing. We did not try it.
 
 Fewer writes need another format for marks. Operators should keep the archive's stores off the disks of the logs.
+
+## Review
+
+An independent reviewer found the number of clusters at once to be as it was at f27bd9e, with no limit or workload in `faults.rs` changed. They ran the table of claims and contests again, and got the same figures.
+"Over 30 s" there means that the run ended with no winner. They did not repeat the figures for moves, or those from real nodes.

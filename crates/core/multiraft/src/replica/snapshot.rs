@@ -25,7 +25,7 @@ use crate::timeouts::{ALIVE_FOR, ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIME
 /// More would hold up the heartbeats that share a slow link with them.
 const URGENT_WINDOW: usize = 4;
 /// The `context` of an urgent offer.
-pub(super) const URGENT: &[u8] = b"!";
+pub(crate) const URGENT: &[u8] = b"!";
 
 pub(crate) struct Fetch<M> {
     sender: ReplicaId,
@@ -245,6 +245,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.job.fetch().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
             self.abandon_fetch(io);
         }
+    }
+
+    /// Gives up a stalled fetch for another group's urgent offer from `sender`, and says whether it did. Urgent snapshots
+    /// of one sender wait for the same disk, and would only displace each other for ever.
+    pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId) -> bool {
+        let must_yield = self.job.fetch().is_some_and(|it| {
+            it.is_stalled(io.now, FETCH_TIMEOUT) && !(it.is_urgent && it.sender.node == sender)
+        });
+        if must_yield {
+            self.abandon_fetch(io);
+        }
+        must_yield
     }
 
     /// Keeps the checkpoint in place while another replica reads it. One that is being written would replace it, and
