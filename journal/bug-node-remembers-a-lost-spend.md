@@ -20,3 +20,8 @@ An entry counts for one second, which is enough for a burst of rivals. It is dat
 
 This is a lease, and no proof. A reply is usually milliseconds old, and at most as old as its attempt, which ends within 6 s. The fix relies on it taking longer than that and a second to lose a shard's disks, start others, accept the loss and replay the archive.
 No test pauses a node in that moment.
+
+## Review
+
+An independent reviewer read the fix, and found no fault. A reply that is on its way through an accepted loss has the same window with no cache at all, and the cache adds a second to it.
+The test now waits until the log has noted the mint's release, where it slept for a second.

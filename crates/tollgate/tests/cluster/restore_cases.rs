@@ -278,7 +278,7 @@ async fn a_node_that_outlives_an_accepted_loss_does_not_reject_a_new_spend_of_th
     let links = cluster.block_empty_stream(&home).await;
     let coin = cluster.coin_on(&home, &cluster.alice).await;
     // The mint stays in the spool, and the backup must note that it was released.
-    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.wait_until_releases_are_logged(restored, &home).await;
     cluster.back_up().await;
     let [lost, rival] = [(); 2].map(|()| cluster.spend_at(&home, coin));
     cluster.via(kept).submit(&lost).await.unwrap();
