@@ -32,5 +32,5 @@ The first round after the outage needs no such record, since it marks the paymen
 An independent reviewer agrees with the three cases, and added the test beside a slow archive. There every round passes, after 700 ms, and the rival is released before the first has ended.
 
 A lane could also take the archive to be out [while a store worked](bug-start-counts-as-an-outage.md), which is fixed. So is a request that hangs on a broken connection to an object store,
-which now gets [a second one beside it](bug-reverted-into-an-outage.md#a-second-request-beside-a-hung-one). Its 200 ms count towards the half second, so [several broken connections](bug-reverted-into-an-outage.md#what-remains) still put the archive out.
+which now gets [a second one beside it](bug-reverted-into-an-outage.md#a-second-request-beside-a-hung-one). Its 200 ms count towards the half second, as do the handshakes when [all connections have broken](bug-reverted-into-an-outage.md#when-all-connections-have-broken).
 So do the 350 ms after which an exchange turns to a store that was late a moment ago, if the other store hangs.

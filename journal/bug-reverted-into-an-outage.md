@@ -1,17 +1,18 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
 - **Outcome:** Partly fixed.
-- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once`, `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`
-  and `a_working_store_answers_within_half_a_second_when_all_connections_have_broken`, which are expected to fail.
+- **Test:** `machines_that_are_reverted_to_a_hung_archive_release_no_rival_at_once` and `machines_that_are_reverted_to_a_hung_exchange_release_no_rival`, which are expected to fail.
   `machines_that_are_reverted_to_an_outage_release_no_rival_at_once`, `machines_that_are_reverted_to_an_outage_answer_no_stale_read_at_once`
   and `machines_that_are_reverted_to_an_outage_try_the_archive_afresh` pass. So do `machines_that_show_a_sign_of_their_revert_to_a_hung_archive_release_no_rival_and_no_stale_read`,
-  `requests_that_hang_beside_working_stores_do_not_make_an_exchange_late` and `a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exchange_late`.
+  `requests_that_hang_beside_working_stores_do_not_make_an_exchange_late`, `a_regular_write_that_hangs_beside_a_working_store_does_not_make_an_exchange_late`,
+  `a_working_store_answers_within_half_a_second_when_all_connections_have_broken` and `a_store_with_slow_handshakes_keeps_its_connections_when_one_has_broken`.
 - **Cost:** In an outage whose exchanges fail quickly, each answer waits for one or two of them, and a busy lane tries the archive as often as it does when the archive works.
   In any outage, a lane's answers wait for up to half a second again after it has stood still for a second, its wall clock has been stepped, or a peer has connected anew.
-  So beside a hung archive, a lane that never runs for half a second between such pauses answers nothing. A small request to an object store is repeated every 200 ms while it has no answer.
+  So beside a hung archive, a lane that never runs for half a second between such pauses answers nothing. A small request to an object store is repeated twice every 200 ms while it has no answer,
+  once on a new connection. If that one is answered first, which can also happen by chance, the node drops its idle connections to the store, and the next requests need handshakes.
 - **Still open:** If all machines of a shard are reverted with their memory to a moment at which the archive hung, was slow, or took over 300 ms to fail, and the leader sees no sign of that, it answers without the archive until its next exchange has ended, or for 300 ms if it begins none.
   A sign is a jump of a second in one of its clocks, or a new connection to a peer, unless another came in the 3 s before the snapshot. A coin that was spent after the snapshot can be spent again in that time.
-  That can also happen despite a sign, if three or more of the leader's connections to an object store have broken silently and no other store answers.
+  That can also happen despite a sign, if the leader's connections to an object store have broken silently, a request on a new connection takes over 100 ms, and no other store answers.
 
 ## The cause
 
@@ -63,22 +64,33 @@ The tests give these signs to bare Raft groups, and `a_message_shows_that_its_li
 ## A second request beside a hung one
 
 The half second only helps if the lane reaches the archive in it, and its one exchange may hang for 10 s on a connection that the revert has broken. A second exchange would wait for the same lock on the node's files, which the regular write can hold too.
-So [each request](../crates/server/archive/src/store.rs) of either gets a second one after 200 ms, which is replaced every 200 ms until one of the two is answered. At most two are under way. Without it, the tests' exchanges took as long as the hung request.
+So [each request](../crates/server/archive/src/store.rs) of either gets a second one after 200 ms, which is replaced every 200 ms until one of the two is answered. Without it, the tests' exchanges took as long as the hung request.
 
 A first request that arrives late does no harm, which `a_write_that_arrives_late_lowers_no_mark` shows. A file of marks is only ever created, under a name that fixes its contents, and a reader takes all that it finds. It is deleted only once another covers it. The floor is replaced, and so gets no second request.
 Nor does a directory, where it would wait for the same mount.
+
+## When all connections have broken
+
+The HTTP client keeps idle connections, and each second request takes the next of those. So if three or more had broken without a reset, the exchange was late and the archive counted as out, even after a sign.
+Second requests on new connections would not be enough, since each of an exchange's three requests would still lose 200 ms on an old one. Dropping all connections whenever a request is late would add handshakes
+to every request to a store that is merely slow, and so put it out sooner.
+
+So a third request is made beside the second, through [a client that keeps no connections](../crates/server/archive/src/connections.rs) and thus has no stale ones. Only if it is answered before the other two is the pool dropped.
+That client then takes all requests until a blocking thread has built a new one, with the same credentials provider and resolver. At most three requests are under way.
+The second request still uses the pool, so a store whose handshake takes 200 ms gets past one broken connection as before, and never loses its pool.
+
+Both tests make three requests in a row through the real HTTP client, on a clock that moves only when a request hangs. No cluster was run beside broken connections.
+The first replaces a test of the same name that was expected to fail, which made one request and measured real time. It keeps the eight connections and the limit of half a second.
 
 ## What remains
 
 Take a snapshot in an outage whose exchanges hang, and two histories that go on from it. In one the outage lasts. In the other the machines have been reverted, with their clocks and their connections to each other, and the archive works.
 Until a request to the archive has been answered, every node has the same inputs in both. So a lane that answers sooner than that in the first history also answers in the second, and may release a rival.
 
-The first two tests that are expected to fail show no sign, and are that second history. Only a wait for every answer of such an outage closes it, which is the failed attempt above. It gives up the promises that only the first answers of an outage wait, and that a contest has a winner within 10 s.
-With second requests, the time at risk beside an object store is about two exchanges and 200 ms for each broken connection, where it was up to 10 s.
+The two tests that are expected to fail show no sign, and are that second history. Only a wait for every answer of such an outage closes it, which is the failed attempt above. It gives up the promises that only the first answers of an outage wait, and that a contest has a winner within 10 s.
+With second requests, the time at risk beside an object store is about 200 ms and two exchanges, where it was up to 10 s.
 
-The HTTP client keeps idle connections, and each second request takes the next of those. So if three or more have broken without a reset, the exchange is late and the archive counts as out, even after a sign. The third test shows that with eight.
-Second requests on new connections would not be enough, since each of an exchange's three requests would still lose 200 ms on an old one. Dropping all connections whenever a request is late would do, but would add handshakes
-to every request to a store that is merely slow, and so put it out sooner. Neither was built.
+After all connections have broken, an exchange takes 200 ms and three requests, each of which may need a handshake. If those take over 100 ms each, the store is too slow for the half second.
 
 ## Review
 

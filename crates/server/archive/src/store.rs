@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use object_store::{
     ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
-    memory::InMemory, path::Path, prefix::PrefixStore,
+    memory::InMemory, path::Path,
 };
 
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::connections::{Connections, on_new_connections};
 use crate::host_names::{BoundedResolver, Resolve, ask_the_system};
 use crate::{Error, Result, archive::compute, cache::Cache};
 
@@ -28,12 +29,27 @@ const DIRECTORY_CALLS_AT_ONCE: usize = 48;
 const LISTING_PAGE: usize = 1000;
 /// An exchange of marks takes three requests in a row, and counts as an outage after half a second. So this leaves time for a
 /// second request, and a store that always needs this long is too slow anyway.
-const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
+pub(crate) const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Clone)]
+enum Objects {
+    Fixed(Arc<dyn ObjectStore>),
+    Remote(Arc<Connections>),
+}
+
+impl Objects {
+    fn client(&self) -> Arc<dyn ObjectStore> {
+        match self {
+            Self::Fixed(objects) => objects.clone(),
+            Self::Remote(connections) => connections.client(),
+        }
+    }
+}
 
 /// Where an archive lives. Cloning it is cheap.
 #[derive(Debug, Clone)]
 pub struct Store {
-    objects: Arc<dyn ObjectStore>,
+    objects: Objects,
     limit: Duration,
     directory: Option<PathBuf>,
     /// Set for a directory, each of whose calls takes a blocking thread.
@@ -46,6 +62,10 @@ pub struct Store {
 impl Store {
     /// Any store that honours create-only puts, and whose listings show every finished put.
     pub fn new(objects: Arc<dyn ObjectStore>) -> Self {
+        Self::of(Objects::Fixed(objects))
+    }
+
+    fn of(objects: Objects) -> Self {
         let (limit, doublings) = (Duration::from_secs(30), Arc::new(Cache::new(DOUBLINGS_BYTES)));
         Self { objects, limit, directory: None, threads: None, discards_tables: false, doublings }
     }
@@ -92,7 +112,7 @@ impl Store {
         for (key, value) in [("timeout", "1h")].into_iter().chain(options) {
             builder = builder.with_config(key.parse().map_err(unsuitable)?, value);
         }
-        Ok(Self::new(Arc::new(PrefixStore::new(builder.build().map_err(unsuitable)?, prefix))))
+        Ok(Self::of(Objects::Remote(Arc::new(Connections::new(builder, prefix).map_err(unsuitable)?))))
     }
 
     /// How long one request may take before it fails as [`Error::Slow`]. The default is 30 s.
@@ -125,7 +145,8 @@ impl Store {
     }
 
     /// A request can hang on a connection that has broken silently, while the store works. So a second one is made beside a late
-    /// one, and is replaced whenever it is late itself. The first is kept, since the store may just be slow.
+    /// one, and is replaced whenever it is late itself. The first is kept, since the store may just be slow. Over HTTP, a third
+    /// is made like the second but on a [new connection](crate::connections), since all idle ones may have broken.
     ///
     /// The request must be harmless if it is repeated, or takes effect late. A directory gets no second one, which would wait for
     /// the same mount and keep another thread.
@@ -136,20 +157,18 @@ impl Store {
         if self.is_directory() {
             return request().await;
         }
-        let second = async {
-            let mut due = Instant::now() + SECOND_REQUEST_AFTER;
-            loop {
-                sleep_until(due).await;
-                due = Instant::now() + SECOND_REQUEST_AFTER;
-                if let Ok(Ok(answer)) = timeout_at(due, request()).await {
-                    return answer;
-                }
-            }
+        let third = async {
+            let Objects::Remote(connections) = &self.objects else { return std::future::pending().await };
+            let client = connections.client();
+            let answer = on_new_connections(repeat_while_late(&request)).await;
+            connections.replace(client);
+            answer
         };
         tokio::select! {
             biased;
             outcome = request() => outcome,
-            answer = second => Ok(answer),
+            answer = repeat_while_late(&request) => Ok(answer),
+            answer = third => Ok(answer),
         }
     }
 
@@ -252,7 +271,7 @@ impl Store {
 
     /// Gives the name and size of each object below `folder`, in no order.
     pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
-        let mut unread = Some(self.objects.list(Some(&Path::from(folder))));
+        let mut unread = Some(self.objects.client().list(Some(&Path::from(folder))));
         while let Some(mut listing) = unread.take() {
             let next_page = |_| async move {
                 let page: Vec<_> = listing.by_ref().take(LISTING_PAGE).try_collect().await?;
@@ -296,7 +315,7 @@ impl Store {
     where
         F: Future<Output: Send> + Send + 'static,
     {
-        let call = call(self.objects.clone());
+        let call = call(self.objects.client());
         let Some(threads) = self.threads.clone() else { return call.await };
         let thread = threads.acquire_owned().await.expect("it is never closed");
         RunsToItsEnd(Some(Box::pin(async move { (call.await, thread).0 }))).await
@@ -349,6 +368,19 @@ impl<T: Send> Drop for RunsToItsEnd<T> {
     }
 }
 
+/// Makes a request once the first is late, and replaces it until one succeeds.
+async fn repeat_while_late<T, F: Future<Output = Result<T>>>(request: &impl Fn() -> F) -> T {
+    let mut due = Instant::now() + SECOND_REQUEST_AFTER;
+    loop {
+        sleep_until(due).await;
+        due = Instant::now() + SECOND_REQUEST_AFTER;
+        // Most requests are never repeated, so their callers' futures need no room for this.
+        if let Ok(Ok(answer)) = timeout_at(due, Box::pin(request())).await {
+            return answer;
+        }
+    }
+}
+
 async fn within<T>(limit: Duration, name: &str, call: impl Future<Output = T>) -> Result<T> {
     tokio::time::timeout(limit, call).await.map_err(|_| Error::Slow { name: name.into(), limit })
 }
@@ -367,10 +399,7 @@ mod tests {
 
     use futures::future::join_all;
     use object_store::throttle::{ThrottleConfig, ThrottledStore};
-    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-    use tokio::net::{TcpListener, TcpStream};
     use tokio::time::timeout;
-    use tollgate_known_bug::known_bug;
 
     use super::*;
 
@@ -471,43 +500,5 @@ mod tests {
         });
         IS_SILENT.store(false, Relaxed);
         assert!(matches!(read, Ok(None)), "{read:?}");
-    }
-
-    /// Takes a connection and its first request.
-    async fn accept_request(listener: &TcpListener) -> TcpStream {
-        let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
-        while lines.next_line().await.ok().flatten().is_some_and(|line| !line.is_empty()) {}
-        lines.into_inner().into_inner()
-    }
-
-    /// A revert breaks the client's idle connections too, and each second request takes the next of those.
-    #[tokio::test]
-    async fn a_working_store_answers_within_half_a_second_when_all_connections_have_broken() {
-        const CONNECTIONS: usize = 8;
-        const NOT_FOUND: &[u8] = b"HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n";
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let store = s3_at(listener.local_addr().unwrap().port(), ask_the_system);
-        // It answers only the first request of each connection, and keeps them all open.
-        tokio::spawn(async move {
-            let mut open = Vec::new();
-            while open.len() < CONNECTIONS {
-                open.push(accept_request(&listener).await);
-            }
-            for answered in 0.. {
-                _ = open[answered].write_all(NOT_FOUND).await;
-                if answered + 1 == open.len() {
-                    open.push(accept_request(&listener).await);
-                }
-            }
-        });
-        for read in join_all((0..CONNECTIONS).map(|_| store.get("file"))).await {
-            assert_eq!(read.unwrap(), None);
-        }
-        let began = Instant::now();
-        assert_eq!(store.with_second_request(|| store.get("file")).await.unwrap(), None);
-        let took = began.elapsed();
-        known_bug("reverted-into-an-outage", "would count as out", || {
-            assert!(took < Duration::from_millis(500), "the store would count as out: a read took {took:?}")
-        });
     }
 }
