@@ -80,7 +80,7 @@ That client then takes all requests until a blocking thread has built a new one,
 The second request still uses the pool, so a store whose handshake takes 200 ms gets past one broken connection as before, and never loses its pool.
 
 Both tests make three requests in a row through the real HTTP client, on a clock that moves only when a request hangs. No cluster was run beside broken connections.
-The first replaces a test of the same name that was expected to fail, which made one request and measured real time. It keeps the eight connections and the limit of half a second.
+The first replaces a test of the same name that was expected to fail, which made one request and measured real time. It keeps the eight connections and the limit of half a second. It fails without the third request.
 
 ## What remains
 

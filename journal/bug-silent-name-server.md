@@ -17,3 +17,9 @@ A directory that served as the other store needs those threads too. It would the
 ## The fix
 
 Each object store has [a resolver](../crates/server/archive/src/host_names.rs) that keeps at most 48 threads, as a directory does. A resolution counts until it has really ended.
+
+## Review
+
+A second reviewer read the resolver and found no defect. A thread's permit is held until the resolution has ended, and a request that is given up while it waits for one takes no thread.
+The bound is per opened store, and a node opens a store anew for each attempt until one succeeds. Those attempts make no second requests, so they keep only a few threads.
+The clients that [replace broken connections](bug-reverted-into-an-outage.md#when-all-connections-have-broken) share their store's bound, and their third requests reach it twice as soon.
