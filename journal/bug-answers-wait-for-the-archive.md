@@ -29,6 +29,6 @@ Each of the ten now runs all of its usual eight seeds. After a listed complaint 
 | --- | --- | --- |
 | `crowded-crash`, `crowded-step-down`, `crowded-split` | about 1 in 5 | The payments are not in place after 150 ms, or a rival has to ask again. Or a link of a chain overtakes its parent, for which a validator waits only 100 ms. The shard then parks it. |
 | `slow-log` | 19 of 300 | The payment is not at its step in time. |
-| `twin-as-new-member` | 14 of 400 | The script's payment times out. The reviewer did not check that the planner is the cause. |
+| `twin-as-new-member` | 14 of 400 | The script's payment times out. Seeds 45 and 426 do so with quick rounds too. In both, the planner has undone the second move by then, so the script's one link is no majority. |
 
 In 300 or more seeds of each of the ten, no check of safety failed. The reviewer saw no way to make the old forms pass, since their seeds draw rounds that are longer than the time which the scripts allow.

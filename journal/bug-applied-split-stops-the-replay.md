@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `a_split_is_proposed_only_once_every_entry_before_it_is_released` and `a_replay_ends_although_the_log_does_not_note_the_release_of_a_payment_before_an_unarchived_split`.
   `a_replay_ends_although_the_archive_contradicts_a_split_that_was_applied` is expected to fail.
-- **Cost:** A shard takes no writes from the order to split until its earlier ones are released, which is about as long as one payment takes, and at most 5 s. A shard that can release nothing does not split.
+- **Cost:** A shard takes no writes from the order to split until its earlier ones are released, which is about as long as one write takes. Simulated, that is 20 ms on quick disks and up to 0.9 s when syncs take 500 ms, where the longest claim rose from 6.0 s to 7.0 s. A shard that can release nothing does not split.
 - **Still open:** If a replica has applied a split that its group went on without, and leads after `vouch --accept-loss`, the replay stops with `archive_mismatch`. That takes an earlier false vouch or accepted loss, or a restart between two elections after this one. Both halves then answer nothing, and other shards' replays wait for them.
 
 ## How it showed
@@ -34,3 +34,10 @@ An independent reviewer read the test of the second case while it was expected t
 It now also requires that the payments before the split stay, and that one after it is undone.
 
 The simulator's step `split_unannounced` held back a follower's acknowledgements before it ordered the split, so with an entry in flight the split now never came. It holds them back from the proposal on, and ends in the same state.
+
+A second independent reviewer judged both changes. The ledger's test fails without the fix, with "the replay has stopped", and asks for more than it did.
+`split_unannounced` is as strict, and now asserts that the split is not applied before the links are cut. `a_leader_whose_disk_hangs_during_a_split_gives_way` could have lost its split unnoticed. It had not, and now asserts so.
+
+That reviewer found no fault in the pause, except that this entry promised at most 5 s. Each repeated order begins that time again, so the pause lasts until the earlier writes are released or the leader's answers stall.
+`a_busy_shard_splits_at_the_first_order_and_its_claims_end` now covers slow disks, a slow archive and outages, and `a_leader_whose_disk_hangs_in_the_pause_before_a_split_gives_way` covers a disk that hangs.
+The scenarios `scale-out` and `reshard-faults` ran once each, with no violation.

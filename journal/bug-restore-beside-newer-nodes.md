@@ -32,3 +32,12 @@ and `no_leader` rose for such shards 4 s after the cut had ended. That run also 
 The lost shard's first state was the upper part of the source at the split, which no disk has any more. It could be rebuilt only by replaying the source's stream from an older copy, in a replica that must never answer for the source's own range,
 or from the archive's beginning. The restored directory would also have to take in nodes whose IDs it may give out again. Each is a new way for one range to have two shards, and so for a coin to be spent twice. We did not build either,
 since the shards refuse safely and the documented restore replays every split.
+
+## Review
+
+An independent reviewer read the new alarms, and found no way for an ordinary split, restart or election of the directory to raise one while the shard has a leader that reports.
+
+The reviewer ran `replayed-split` again at 59d961ce. The first shard stayed on the restored nodes this time, so it replayed, and the checker reported P1, P2, P4a and P6 as broken. The schedule lets its clients pay again 1.5 s before the disks go back,
+and its accepted loss explains all that the record shows. The 935 payments that were acked and later not found were all acked in the last 1.2 s, and none had been archived. The one coin that was spent twice was first spent by one of them.
+No coin had two spenders among the payments that were archived, or acked before or after those seconds. Two known bugs showed too: 24 payments [were kept without a parent](bug-restore-creates-money.md),
+and 748 coins [stayed spent by a lost payment](bug-partial-loss-destroys-money.md). Another 201 were spent by payments of those seconds whose fate no answer told.

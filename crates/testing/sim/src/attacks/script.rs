@@ -209,6 +209,7 @@ impl<'a> AttackScript<'a> {
         self.wait(MOMENT);
         let acks = self.untap();
         self.link_only(&[]);
+        assert!(!self.has_reached("split: applied"), "the split must wait for the acknowledgements");
         self.deliver(acks);
         self.wait_for("the split", |script| script.has_reached("split: applied"));
         SHARD.new_shard_at(at)

@@ -52,7 +52,23 @@ fn a_leader_whose_disk_hangs_gives_way_to_slow_followers() {
 fn a_leader_whose_disk_hangs_during_a_split_gives_way() {
     claim_on_a_hung_leader(Duration::ZERO, |script| {
         let last = script.world.raft_checker.groups[&SHARD].range.last;
-        hang_the_leader(script, Some(ChangeKind::Split(last)))
+        let leader = hang_the_leader(script, Some(ChangeKind::Split(last)));
+        script.expect_within(TURN, "the proposal", |script| script.has_reached("split: proposed"));
+        leader
+    });
+}
+
+/// The leader holds back the claim, since the entry before it is not released.
+#[test]
+fn a_leader_whose_disk_hangs_in_the_pause_before_a_split_gives_way() {
+    claim_on_a_hung_leader(Duration::ZERO, |script| {
+        let (leader, mint) = (hang_the_leader(script, None), script.new_mint());
+        script.ask(leader, ClientRequest::Submit(mint));
+        script.wait(5 * TURN);
+        script.world.order(SHARD, ChangeKind::Split(script.world.raft_checker.groups[&SHARD].range.last));
+        script.wait(TURN);
+        assert!(!script.has_reached("split: proposed"), "the script needs the pause");
+        leader
     });
 }
 

@@ -8,6 +8,7 @@ mod narrow_links;
 mod sick_minority;
 mod slow_machines;
 mod snapshots;
+mod splits;
 mod statuses;
 
 use std::collections::BTreeMap;
