@@ -33,7 +33,7 @@ They found one bug, in older code that the replay had made wrong: [a node rememb
 ## Lines that were removed from fault tests
 
 Two independent reviewers read what 25 fault tests and checkers have lost since f27bd9e. Most are as strict or stricter. They listed the exceptions, and a third reviewer compared each with f27bd9e.
-None of the stricter tests found a fault in the system. Nobody else has read the third reviewer's changes.
+None of the stricter tests found a fault in the system. A fourth reviewer has [checked the third one's changes](#the-check-of-those-changes).
 
 ### Made strict again
 
@@ -44,7 +44,7 @@ None of the stricter tests found a fault in the system. Nobody else has read the
 | `dead-validator` | With ordinary rounds, it stopped at its first late answer and made no closing checks. Three more attacks ran with quick rounds alone: `forgotten-swap`, `twin-vouched-across-split` and `revival-in-the-dark`. | All four also run their eight seeds beside any archive, through to the closing checks. Each may make only one listed complaint. In 250 seeds of each, nothing else failed. |
 | The sweep of damage in storage | It asked whether other replicas are spared only for history and checkpoints, and passed if the whole directory was shut. | Damage to any one file must leave the directory open, and drop only replicas that need that file. The fuzz target asks the same when it edits one file, and passed 1,500 random inputs of that kind. |
 | The size of history | It left the manifest out, and allowed 800 bytes for the rest. | The manifest's two blocks and 300 bytes, of which 252 are used. |
-| The cluster's test of a full disk | It retried any refusal and any lost connection, after the restart that it had gained. | One look-up waits out the restart. Each payment before the disk has room again is sent once, and must get `accepted` or `ledger_full` as the disk allows. |
+| The cluster's test of a full disk | It retried any refusal and any lost connection, after the restart that it had gained. | Two look-ups wait out the restart. Each payment before the disk has room again is sent once, and must get `accepted` or `ledger_full` as the disk allows. |
 | The model of flow | Its flood's backlog of 100,000 could be [delayed refusals](bug-stale-copies-pile-up.md), where it had to be unread requests. | The fix moves the backlog there on purpose. It must now be 800,000, and the flood may get 20 refusals for each payment served. It gets 16, and 60 without the pace, which fails. |
 
 ### Left as they are
@@ -55,3 +55,14 @@ None of the stricter tests found a fault in the system. Nobody else has read the
 - **A row of history takes [48 bytes](bug-rows-of-a-lost-history.md) and not 40.** The test still demands the exact total, so it still shows that no row is written twice.
 - **Two cluster tests [sign an expired mint again](bug-flaky-tests.md).** They test horizons, and need mints that live for 3 s or 5 s. Nothing promises an answer so soon, so a true `expired` is a right answer.
   An early `expired` or any other error still fails them, and their limits on horizons and spools are the same.
+
+### The check of those changes
+
+Each is at least as strict as what it replaced. The fourth reviewer made two more changes, which only add steps, and which nobody else has read.
+
+- **The test of a full disk could have failed by chance.** Its look-up was meant to wait for a leader, but any replica may say that a payment is accepted. It now also looks up a coin, which needs the leader,
+  and has the second client connect again before its single request. It then passed 12 runs of 12 on an overloaded machine. Each single request has 4 s, as at f27bd9e.
+- **The fuzz target draws nothing at random in CI,** which runs only its fixed seeds. It also passed 4,949 random inputs of one to four edits to one file.
+- **The simulator's checks, the sweep of damage and the model of flow** have fixed seeds or none. The four attacks keep their old bounds on rounds in their usual runs. The size of history has no timing in it.
+- **`plant-bugs.sh` failed at 6363370b,** since `read-behind-follower` was no longer caught. Its test moves the reverted leader's clock on by 60 s, which had become a sign of the revert and closed the shortcut, so the read came too late to be wrong.
+  The test now also runs with 0.9 s. It passes, and fails with the planted bug.
