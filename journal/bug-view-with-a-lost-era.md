@@ -2,9 +2,10 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `a_view_with_an_era_that_was_lost_unnoticed_does_not_spread`, in the directory's tests. On real nodes, `a_token_that_was_lost_with_an_era_of_the_directory_is_refused` and
-  `a_node_takes_no_token_from_a_peer_whose_era_the_directory_has_lost`. `a_node_with_a_lost_era_doubts_its_tokens_though_its_peers_are_unconfirmed` is expected to fail.
+  `a_node_takes_no_token_from_a_peer_whose_era_the_directory_has_lost`. `a_node_with_a_lost_era_doubts_its_tokens_though_its_peers_are_unconfirmed` and
+  `a_view_with_a_lost_era_does_not_spread_to_a_node_whose_view_is_from_before_the_backup` are expected to fail.
 - **Cost:** A node that its own voters do not confirm answers 503 to a token that a confirmed peer of another history lacks, even if that history has been given up.
-  After an accepted loss, a node with a given-up view takes no peer's view until the directory has met that history, so until then it answers 503 to newer tokens.
+  After an accepted loss, a node with a given-up view takes a peer's only while the directory serves that peer, or if the directory has recorded the author of its own. Until then it answers 503 to newer tokens.
 - **Still open:** If the directory and the archive both go back to before a `vouch --accept-loss` at the directory, it serves no node that remembers that loss. While the directory is down, such a node takes the lost tokens,
   a peer whose view is from before the backup may take its view, and other peers answer 503 to newer tokens. Revocations still hold. Start those nodes empty, and never restore the archive together with the disks.
 
@@ -19,7 +20,7 @@ An independent reviewer accepted a loss, issued a token, and put the directory's
 ## The fix
 
 1. A peer that the directory's voters confirm now disputes the tokens of any other history, whatever its era. The validator answers 503 to the lost token.
-2. A node takes a peer's view only if that contains its own, or if the directory has passed its own. A later era used to be enough. So no node that has heard of a change by the restored directory takes the lost view,
+2. A node takes a peer's view only if that contains its own, or if the directory has passed its own. A later era used to be enough, and now counts only at a peer that the directory serves. So no node that has heard of a change by the restored directory takes the lost view,
    and its voters stay able to dispute it. Such a node answers 503 to newer tokens while the voters do not confirm it and the holder disputes them.
 3. The alarm `node_down` called the holder silent, and advised starting it. It now says that the node is running and that its reports are ignored, provided that they reach the leader.
    That only helps an operator to find the node. Its test is `the_alarm_for_a_node_with_a_lost_era_says_that_its_reports_are_ignored`.
@@ -41,3 +42,15 @@ By reading, a node that joined in the given-up history is never passed, so it wo
 ## Changed tests
 
 `a_view_with_an_era_that_was_lost_unnoticed_does_not_spread` has only lost its marker.
+
+## Review
+
+An independent reviewer found that the second part had cut a node off for good after an ordinary accepted loss. Every disk of the directory had been replaced, and the operator went back to the first ones.
+A validator that had kept its view took their IDs for retired, so it ignored a peer's addresses for them and never reported. The directory therefore never passed its view, and it never took a peer's.
+
+A peer now also sends a view with a later era and a higher version if the directory answers its reports and the voters confirm it. A directory that has lost an era ignores the reports that have it, and voters that have heard of its changes do not confirm it.
+So a lost era spreads that way only once the voters' own views are that view, or from before the backup.
+`a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired` fails without that on real nodes, and passes with it. Nobody else has read this change.
+
+By reading, such a node still waits until the directory's version has passed its own, as it did before the second part. [The cold restore](../docs/deployment.md#the-cold-restore) avoids that, since it puts back every node's disk.
+No revocation is missed, since a peer that withholds its view sends its revoked hashes. The test that lost its marker is as strict as before.

@@ -5,7 +5,7 @@
 //! and where the directory has moved. Whoever compares two views can then tell a delay from a fork, and these rules decide:
 //!
 //! 1. A later [era](tollgate_topology::era()) prevails, as it does between replicas, since an operator has given the other history up.
-//!    But an era can be lost together with the archive, so a node takes its view from a peer only as rule 3 allows.
+//!    But an era can be lost together with the archive, so a node takes its view only from a peer that a directory serves, or as rule 3 allows.
 //! 2. Within an era, a view is never replaced by one from a history that lacks one of its moves. That is what former members have
 //!    forgotten. The exception is a history that began an era of that number later, by the version of the directory's membership.
 //! 3. A directory that meets a view of any other history first *passes* it, by giving all its facts higher versions.
@@ -190,6 +190,11 @@ impl ViewLabel {
     /// can choose, and it does so by passing the one that it has lost. A later era is not enough, since that may be lost too.
     pub fn supersedes(&self, other: &Self) -> bool {
         self.version > other.version && self.succeeds(other)
+    }
+
+    /// Whether this view replaces that one, provided that its era has not been lost.
+    pub fn is_ahead_by_an_era(&self, other: &Self) -> bool {
+        self.version > other.version && self.provenance.era.number > other.provenance.era.number
     }
 
     /// Whether a node that has that view cannot take this one, and cannot dismiss it either.

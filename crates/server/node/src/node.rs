@@ -1,7 +1,8 @@
 //! The state that a node's threads share, and the node's implementations of the API's and the mesh's traits.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock, atomic::Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -49,6 +50,8 @@ pub struct Node {
     pub confirmation: Confirmation,
     /// Set once another node has answered the search for the directory.
     pub has_compared_views: OnceLock<()>,
+    /// Whether the directory was answering every lane when the search for it last looked.
+    pub hears_directory: AtomicBool,
     /// Addresses from peers whose views this node cannot take. They count for nodes that its own lacks, until the directory answers.
     pub hinted_addresses: RwLock<BTreeMap<NodeId, String>>,
     pub admission: Admission,

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -103,7 +104,9 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         Wanted::IfAccessHasChanged => has_access_changed,
         Wanted::IfNewer => true,
     };
-    let sends_view = is_wanted && label.supersedes(&query.label);
+    // The asker's view may have retired the directory's members, or have other nodes under their IDs. No directions help then.
+    let has_given_it_up = || label.is_ahead_by_an_era(&query.label) && is_served(node);
+    let sends_view = is_wanted && (label.supersedes(&query.label) || has_given_it_up());
     let revoked = if sends_view || digest(&view.revoked) == query.revoked_digest {
         BTreeSet::new()
     } else if is_wanted {
@@ -134,6 +137,12 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
             .then(|| view.credentials.iter().map(token_prefix).collect()),
         directions: sends_directions.then(|| Directions::of(&view)),
     })
+}
+
+/// Whether a running directory serves this node, which none does if it has lost the node's era. Unlike the lanes' count of
+/// unanswered reports, the voters' confirmation also runs out during a pause.
+fn is_served(node: &Node) -> bool {
+    node.hears_directory.load(Ordering::Relaxed) && confirmation::is_confirmed_by_voters(node)
 }
 
 /// A token's credential never changes.
@@ -201,7 +210,9 @@ pub async fn ask(
 pub async fn search_for_directory(node: Arc<Node>) {
     for turn in node.id.0 as usize.. {
         sleep(SEARCH_EVERY).await;
-        if !node.lanes.stats().await.is_directory_silent {
+        let is_silent = node.lanes.stats().await.is_directory_silent;
+        node.hears_directory.store(!is_silent, Ordering::Relaxed);
+        if !is_silent {
             let hints = std::mem::take(&mut *node.hinted_addresses.write());
             node.view.send_if_modified(|_| !hints.is_empty());
             continue;

@@ -534,20 +534,23 @@ async fn a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost() {
     assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Ok);
 }
 
+async fn replace_disk(cluster: &mut TestCluster, number: usize) {
+    let node = cluster.local.node_mut(number);
+    node.kill();
+    fs::remove_dir_all(node.data_dir()).unwrap();
+    node.start().unwrap();
+    node.wait_until_ready().await.unwrap();
+    let is_settled = async || cluster.admin(number).status().await.ok().filter(|status| status.settled);
+    eventually("the new disk to be filled", is_settled).await;
+}
+
 async fn return_after_every_disk_is_replaced(change: impl FnOnce(&mut View)) {
     let mut cluster = TestCluster::start_as(Spec { validators: 1, ..Spec::new(3) }).await;
     let (away, away_id) = (3, NodeId(4));
     cluster.local.node_mut(away).kill();
-    let is_settled = async |admin: &Admin| admin.status().await.ok().filter(|status| status.settled);
     // It is a matter of chance who leads, so every disk is replaced.
     for number in 0..3 {
-        let node = cluster.local.node_mut(number);
-        node.kill();
-        fs::remove_dir_all(node.data_dir()).unwrap();
-        node.start().unwrap();
-        node.wait_until_ready().await.unwrap();
-        let admin = cluster.admin(number);
-        eventually("the new disk to be filled", async || is_settled(&admin).await).await;
+        replace_disk(&mut cluster, number).await;
     }
 
     change_view(&mut cluster, away, change).await;
@@ -569,6 +572,51 @@ async fn a_node_finds_a_directory_whose_leader_joined_while_it_was_down() {
 #[tokio::test]
 async fn a_node_with_a_view_of_another_history_finds_a_directory_whose_members_it_does_not_know() {
     return_after_every_disk_is_replaced(|view| add_leaders(view, 1)).await;
+}
+
+/// Every disk is replaced, and the operator then goes back to the first ones. To the validator, which is down meanwhile, the
+/// directory's members are retired nodes, so their addresses alone do not help it.
+#[tokio::test]
+async fn a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(3) }).await;
+    let disks = [0, 1, 2, 3].map(|node| cluster.local.node(node).data_dir());
+    let saved_view = |node: usize| tollgate_node::DataDir(disks[node].clone()).load().unwrap().unwrap().view;
+    issue_admin(&cluster, "kept", Some(3)).await;
+    cluster.local.kill_all();
+    disks[..3].iter().for_each(|disk| copy(disk, &disk.with_extension("backup")));
+    cluster.local.start().await.unwrap();
+    for number in 0..3 {
+        replace_disk(&mut cluster, number).await;
+    }
+    let lost = issue_admin(&cluster, "lost", Some(3)).await;
+    cluster.local.kill_all();
+    let given_up = saved_view(3);
+
+    for (node, disk) in disks[..3].iter().enumerate() {
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(disk.with_extension("backup"), disk).unwrap();
+        cluster.local.node_mut(node).start().unwrap();
+    }
+    let vouch = VouchHere { seconds: 300, accept_loss: true, ..Default::default() };
+    eventually("the directory", async || {
+        for node in 0..3 {
+            cluster.admin(node).vouch_here(&vouch).await.ok()?;
+        }
+        cluster.admin(0).status().await.ok()
+    })
+    .await;
+    for number in saved_view(0).version..=given_up.version {
+        issue_admin(&cluster, &format!("shop-{number}"), None).await;
+    }
+    let heir = issue_admin(&cluster, "heir", Some(0)).await;
+
+    cluster.local.node_mut(3).start().unwrap();
+    wait_for_answer(&cluster, 3, &heir, "ok").await;
+    assert_ne!(ask_for_metrics(&cluster, 3, &lost).await, "ok");
+    let has_reported = async || {
+        cluster.admin(0).status().await.ok()?.nodes.iter().find(|it| it.id == NodeId(4) && it.up).map(drop)
+    };
+    eventually("the node to report", has_reported).await;
 }
 
 #[tokio::test]

@@ -148,6 +148,24 @@ fn a_node_with_a_lost_era_doubts_its_tokens_though_its_peers_are_unconfirmed() {
     });
 }
 
+/// That node has been down since before the backup, and starts while the directory is silent.
+#[test]
+fn a_view_with_a_lost_era_does_not_spread_to_a_node_whose_view_is_from_before_the_backup() {
+    let mut model = SimulatedCluster::new(9);
+    let (backup, old) = (model.copy_directory(), model.view().label());
+    let route = model.groups[&GroupId::DIRECTORY].route.clone();
+    accept_a_loss(&mut model);
+    issue(&mut model, "lost");
+    let lost = model.view().label();
+    model.restore_directory(backup);
+    model.groups.get_mut(&GroupId::DIRECTORY).unwrap().route = route;
+    let restored = model.view().label();
+    assert!(restored.contains(&old) && !restored.provenance.may_replace(&lost.provenance));
+    known_bug("view-with-a-lost-era", "takes the lost view", || {
+        assert!(!lost.supersedes(&old), "the node takes the lost view, and the directory then ignores it");
+    });
+}
+
 #[test]
 fn the_alarm_for_a_node_with_a_lost_era_says_that_its_reports_are_ignored() {
     let (mut model, holder) = lose(accept_a_loss, false);
