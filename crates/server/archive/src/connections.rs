@@ -75,6 +75,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::future::join_all;
+    use object_store::memory::InMemory;
     use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::{TcpListener, TcpStream};
     use tokio::time::Instant;
@@ -192,5 +193,28 @@ mod tests {
         let server = Arc::new(Server { broken: 1, has_endless_handshakes: true, ..Server::default() });
         exchange_in_time(&server).await;
         assert_eq!(server.requests_on_old_connections.load(Relaxed), 4);
+    }
+
+    #[tokio::test]
+    async fn requests_go_on_while_a_new_client_is_built_and_a_build_that_fails_is_tried_again() {
+        let [old, unpooled, new] = [(); 3].map(|()| Arc::new(InMemory::new()) as Client);
+        let (ends_a_build, outcomes) = std::sync::mpsc::channel();
+        let outcomes = Mutex::new(outcomes);
+        let build = Box::new(move || outcomes.lock().recv().unwrap());
+        let connections =
+            Arc::new(Connections { pooled: Mutex::new(old.clone()), unpooled: unpooled.clone(), build });
+        let failure = object_store::Error::Generic { store: "S3", source: "no root certificates".into() };
+        for (outcome, next) in [(Err(failure), &old), (Ok(new.clone()), &new)] {
+            connections.replace(old.clone());
+            assert!(Arc::ptr_eq(&connections.client(), &unpooled));
+            ends_a_build.send(outcome).unwrap();
+            let began = Instant::now();
+            while !Arc::ptr_eq(&connections.client(), next) {
+                assert!(began.elapsed() < PATIENCE, "the build has not ended");
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+        connections.replace(old);
+        assert!(Arc::ptr_eq(&connections.client(), &new), "a request on the old pool dropped the new one");
     }
 }
