@@ -98,3 +98,10 @@ The rule for quick failures is an independent reviewer's. Its first test was exp
 With the rule, the independent checker's elections in an outage kept every promise. Its flickering archive gave no wrong answer, and a claim of 13.7 s after a zone's power cut in the outage, against 13.5 s before marks came first.
 
 Another reviewer read the signs and the second requests, and found the case of several broken connections. Second requests could also [use up a node's threads](bug-silent-name-server.md), which is fixed.
+
+An independent reviewer checked the third request, and found the test that was replaced to be stricter than before. The former test passes with the fix, in 204 ms of real time. Without the third request both fail, and if the pool is never dropped only the new one does.
+If the pool is dropped whenever a request is late, the test of slow handshakes fails. Both passed 300 runs of 300 on an overloaded machine. They now also check that every client uses the store's prefix.
+
+That reviewer also noted three limits, from reading alone. A hung request costs up to ten connections a second, where it cost five. With S3 Express each client fetches its own session token, which adds up to two requests to the exchange that drops the pool.
+If the new client cannot be built, as when no root certificate can be read, the old pool comes back, and each request may lose 200 ms on it until a build succeeds or its broken connections are used up.
+`requests_go_on_while_a_new_client_is_built_and_a_build_that_fails_is_tried_again` covers such a build.

@@ -101,6 +101,7 @@ mod tests {
     async fn has_request(connection: &mut BufReader<TcpStream>) -> bool {
         let mut lines = connection.lines();
         while let Ok(Some(line)) = lines.next_line().await {
+            assert!(!line.starts_with("GET") || line.contains(" /bucket/ledger/file "), "{line}");
             if line.is_empty() {
                 return true;
             }
