@@ -37,7 +37,8 @@ impl UnrecordedEras {
             *wait = (era, now);
         }
         let must_wait = now < wait.1 + RECORD_ERA_WITHIN;
-        if must_wait {
+        // A few unanswered reports make the directory count as silent, so hurrying them would end the wait at its first delay.
+        if must_wait && !agent.is_report_unanswered() {
             agent.hurry();
         }
         must_wait
@@ -82,4 +83,77 @@ pub(crate) fn poll<D: Disk + History>(
 pub(crate) fn forbids<D: Disk + History>(host: &Host<D>, order: &GroupChange) -> bool {
     matches!(order.step, ChangeKind::Split(_))
         && matches!(host.machine(order.group), Some(GroupMachine::Shard(it)) if it.state().is_replaying())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use tollgate_directory::*;
+    use tollgate_multiraft::StateMachine;
+    use tollgate_payment::{Ledger, LedgerId, PublicKey};
+    use tollgate_topology::{Incarnation, Position, Scope, last_term_of_era};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(10);
+
+    /// How long a replay waits beside a directory that records nothing, and meanwhile answers after this `delay`, or never.
+    fn wait(begins_era: bool, delay: Option<Duration>) -> Duration {
+        let profile = NodeProfile {
+            name: "node".into(),
+            zone: "zone".into(),
+            peer_address: "node:7000".into(),
+            api_address: "node:8000".into(),
+            role: NodeRole::Both,
+        };
+        let ledger = Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) };
+        let admin = Credential::new("admin", [Scope::Admin], "secret");
+        let genesis =
+            Genesis::lay_out(ledger, TagKey([7; 16]), vec![profile], 1, vec![admin], Settings::default())
+                .unwrap();
+        let view = genesis.view();
+        let (node, mut own) = (view.nodes[0].id, view.shards.routes()[0].clone());
+        if begins_era {
+            own.membership.follow_era(0, Position { term: last_term_of_era(0) + 1, index: 1 });
+        }
+        let mut directory = Directory::new(&genesis, Incarnation(1));
+        directory.lead(Now::ZERO, true);
+        let mut agent =
+            Agent::new(Origin { node, incarnation: Incarnation(1), lane: 0, lanes: 1 }, view, Now::ZERO);
+
+        let (began, mut eras, mut updates) =
+            (Duration::from_secs(2), UnrecordedEras::default(), VecDeque::new());
+        let mut now = Now::ZERO;
+        while now < began || eras.must_wait(now, &mut agent, &own) {
+            agent.tick(now, LaneReport::default);
+            for event in agent.take_events() {
+                if let AgentEvent::Send((_, _, report)) = event {
+                    directory.receive(now, node, report);
+                }
+            }
+            if let Some(delay) = if now < began { Some(Duration::ZERO) } else { delay } {
+                updates.extend(directory.take_messages().into_iter().map(|(_, _, it)| (now + delay, it)));
+            }
+            while updates.front().is_some_and(|(at, _)| *at <= now) {
+                agent.receive(now, node, updates.pop_front().unwrap().1);
+            }
+            now += STEP;
+            assert!(now < Duration::from_secs(60), "the replay waits for good");
+        }
+        now - began
+    }
+
+    #[test]
+    fn a_replay_waits_for_its_era_to_be_recorded_while_the_directory_answers_however_slowly() {
+        for delay in [0, 300, 1_000].map(Duration::from_millis) {
+            assert_eq!(wait(true, Some(delay)), RECORD_ERA_WITHIN, "with answers after {delay:?}");
+        }
+    }
+
+    #[test]
+    fn a_replay_waits_neither_for_an_era_that_is_recorded_nor_for_a_silent_directory() {
+        assert_eq!(wait(false, Some(Duration::ZERO)), Duration::ZERO);
+        assert!(wait(true, None) < Duration::from_secs(3));
+    }
 }
