@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `a_payment_that_was_given_up_does_not_come_back_although_the_archive_has_no_trace_of_the_first_restore` and
   `a_payment_that_was_given_up_without_a_trace_does_not_come_back_while_its_coin_is_free`, on real nodes. `a_second_accepted_loss_waits_for_the_directory_and_skips_the_era_of_its_route` and
-  `a_lost_view_counts_as_current_only_once_it_has_the_routes_of_the_restored_directory` cover the wait.
+  `a_lost_view_counts_as_current_only_once_it_has_the_routes_of_the_restored_directory` cover the wait of the vouch, and `a_replay_waits_for_its_era_to_be_recorded_while_the_directory_answers_however_slowly` that of the replay.
   `a_payment_that_was_given_up_without_a_trace_does_not_come_back_although_the_directory_goes_back_too` is expected to fail.
 - **Cost:** A vouch for the whole disk accepts no loss in a shard while its node does not hear the directory. A replay begins only once a directory that answers has recorded its era, or after 10 s.
   [The cost of a missed era](bug-given-up-payment-returns.md) is now paid without marks too: a loss that is accepted on disks which never saw an earlier one loses every payment that is only on those disks.
@@ -55,3 +55,13 @@ An independent reviewer read the test of the late rival. The three older tests t
 So a fix that keeps the first payment and rejects the rival also turns it red, and would have to change that check.
 
 With the fix, the two tests that were expected to fail assert the same without their markers. Their script has gained a branch for the directory's disk, and takes the same steps for them.
+
+A second reviewer confirmed that, by reading. Neither depends on a race that is likely to be lost: the directory's node stays up, and the home's is killed only after a replay that has waited for its route to be recorded.
+The two tests of the vouch's wait fail if the route's era, the wait, the agent's check or the directory's request for another report is taken out, each by itself.
+
+- **The replay's wait had no test, and ended at the directory's first delay of 200 ms.** It sent a report every 50 ms, and four that are unanswered make the directory count as silent. It now hurries a report only once the last is answered. The new test failed before.
+- The wait of the vouch made it likelier that [one vouch begins two eras](bug-replay-undoes-acked-payments.md#review).
+- A replica that is chosen after its partners does not give up their new era. That had no test, and `a_true_replica_that_is_chosen_after_its_partners_begins_no_second_era` fails without it.
+
+By reading, no era is skipped falsely on the newest disks. A membership is heard of only once its entry is committed, so the next leader's log has that era. A new shard's membership is no later than its split, and a route that is a guess names no term.
+No restore waits for good, since the directory waits for no shard, and a vouch that names the shard does not wait.

@@ -2,10 +2,10 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost`, `a_tail_is_not_judged_until_every_store_answers`, `what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost`,
-  `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
-  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
+  `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
+  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
 - **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. A vouch that reaches one voter after its partners have gone on can accept the loss again, so vouch for all in one command. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -66,3 +66,11 @@ The condition was wider than its comment: during a move it exempted the only vot
 It was wrong for the new voter. The old one sends an entry before it has synced it, so it can lose that entry, rejoin by a vouch as the sole voter, and write another in its place. Now only the old voter is exempt.
 Nobody is elected without it until its removal is committed, and a leader proposes nothing after the removal until then, so no entry that it has stored as a member can have been replaced.
 `the_successor_of_a_sole_voter_gives_up_what_only_it_has_stored` failed before. `the_newest_disks_keep_their_acked_entries_at_every_step_of_a_sole_voters_move` reboots both nodes without marks at each step of such a move, and finds no acked entry lone.
+
+A fourth reviewer found no fault in that, by reading. The test of each step would have passed without a leader, so it now also requires one that holds every acked entry.
+
+That reviewer found that **one vouch could begin two eras.** Once two voters have accepted the loss of the marks, the third rejoins without using its vouch. If it is elected, it still needs the missing marks, which a node replaces only when all its shards are back.
+After 2 s it uses the vouch, and the second era's replay undoes the tail. [The wait for the directory](bug-given-up-payment-leaves-no-trace.md) made that likelier, since each lane hears it at another moment.
+Such a voter now does without the same marks as its partners, if it has a vouch when it rejoins, and no log that it knows of has an entry of the new era. The test of that failed before. It counts the eras, and runs no ledger.
+
+If its vouch comes only after it has rejoined, the second era still begins, and a test that is expected to fail shows that. We did not try to mend it. A leader would have to tell marks that were lost before its era from those that were lost since.

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_topology::NodeId;
+use tollgate_topology::{NodeId, Position};
 
 use super::Replica;
 use crate::StateMachine;
@@ -25,6 +25,21 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_missing =
             |&node: &NodeId| io.marks.read_since(node, since).is_some_and(|it| it.missing.contains(&node));
         nodes.into_iter().filter(is_missing).collect()
+    }
+
+    /// For a round that ends. Its partners may have accepted the loss first, so that this replica has not needed its own vouch.
+    /// As their leader it would then use that vouch to begin a second era, whose replay undoes the last acked payments.
+    ///
+    /// So it does without the same marks as they do, provided that the new era is still to begin.
+    pub(super) fn share_accepted_loss(&mut self, io: &HostContext<D>) {
+        let (round, members) = (self.recovery.round().expect("it is in a round"), self.newest_membership());
+        let ends = members.voters().filter_map(|id| round.answer(id)).map(|it| it.last);
+        let last = ends.fold(self.raft.last_position(), Position::max);
+        let is_between_eras = self.excused != Position::default() && last <= self.excused;
+        if is_between_eras && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
+            let missing = self.members_without_marks(io);
+            self.excused_nodes.extend(missing);
+        }
     }
 
     /// Those of the `missing` without whose marks a round does not pass.

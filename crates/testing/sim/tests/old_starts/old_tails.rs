@@ -88,6 +88,41 @@ fn the_newest_disks_keep_their_tail_if_only_the_marks_are_lost() {
     assert!(lone_words(&cluster).is_empty());
 }
 
+/// `c` rejoins with no need of its vouch. The marks stay missing, as they do until every other shard of these nodes is back too.
+fn lead_after_the_partners_have_accepted_the_loss(is_vouched_in_time: bool) -> u64 {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    for name in ["a", "b", "c"] {
+        lose_marks(&mut cluster, name);
+        cluster.restart(name);
+    }
+    cluster.run(3.0);
+    cluster.at("c").host.set_routes_stale(true);
+    let vouched = if is_vouched_in_time { &["a", "b", "c"][..] } else { &["a", "b"] };
+    vouched.iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.run_until("the era", |it| era(it.status("a").applied_term) == 1);
+    let leader = cluster.status("a").route.unwrap().leader;
+    assert_eq!(leader, Some(node("c")), "the script needs the last to rejoin to win");
+    cluster.at("c").host.set_routes_stale(false);
+    cluster.at("c").take(Input::AcceptLoss);
+    cluster.assert_serves("cherry");
+    era(cluster.status("c").applied_term)
+}
+
+/// A second era, before the replay of the first has judged the tail, undoes the last acked payments.
+#[test]
+fn one_vouch_begins_one_era_although_a_voter_hears_the_directory_late() {
+    assert_eq!(lead_after_the_partners_have_accepted_the_loss(true), 1, "the loss is accepted twice");
+}
+
+#[test]
+fn one_vouch_begins_one_era_although_it_reaches_a_voter_late() {
+    let era = lead_after_the_partners_have_accepted_the_loss(false);
+    known_bug("replay-undoes-acked-payments", "the loss is accepted twice", || {
+        assert!(era == 1, "the loss is accepted twice")
+    });
+}
+
 /// `b` and `c` go on without `a`, and all that is left of that is `b`'s earlier disk.
 fn go_on_and_lose_it_with_the_marks(cluster: &mut Cluster, disk: DiskImage) {
     cluster.run(5.0);
@@ -205,6 +240,11 @@ fn the_newest_disks_keep_their_acked_entries_at_every_step_of_a_sole_voters_move
         was_joint |= members.is_joint();
         reboot_without_marks_and_accept_loss(&mut cluster, &["a", "b"]);
         cluster.run(6.0);
+        let leader = cluster.leader(SHARD).expect("the script needs a leader");
+        assert!(
+            acked.iter().all(|it| cluster.holds(leader, SHARD, it)),
+            "an acked entry is lost at step {steps}"
+        );
         for machine in cluster.processes.values().filter_map(|it| it.host.machine(SHARD)) {
             assert!(
                 machine.lone.iter().all(|it| !acked.contains(it)),

@@ -1,6 +1,6 @@
 //! The directory and the nodes' views have taken a revived shard's membership, since its version is the higher one.
 
-use tollgate_topology::{ChangeKind, Membership};
+use tollgate_topology::{ChangeKind, Membership, era};
 
 use crate::cluster::*;
 use crate::old_disks::{meet_after_moves, restart_true_replicas, revive};
@@ -35,6 +35,21 @@ fn true_replicas_serve_again_though_their_views_have_the_revived_members() {
     let mut cluster = meet_after_moves(4);
     let revived = restart_under_the_revived_route(&mut cluster);
     choose(&mut cluster, &TRUE_NODES);
+    assert_serves_for_good(cluster, &revived);
+}
+
+#[test]
+fn a_true_replica_that_is_chosen_after_its_partners_begins_no_second_era() {
+    let mut cluster = meet_after_moves(4);
+    let revived = restart_under_the_revived_route(&mut cluster);
+    let [first, second, last] = TRUE_NODES;
+    choose(&mut cluster, &[first, second]);
+    cluster.assert_serves("avocado");
+    let route = cluster.status(first).route.unwrap();
+    cluster.at(last).host.learn_membership(SHARD, &route.membership);
+    choose(&mut cluster, &[last]);
+    cluster.assert_serves("almond");
+    assert_eq!(era(cluster.status(last).applied_term), era(route.term), "the loss is accepted twice");
     assert_serves_for_good(cluster, &revived);
 }
 
