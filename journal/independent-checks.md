@@ -222,10 +222,10 @@ The new judgement has one blind spot. `old_claims` omits a claim while its live 
 ## The check against the list of promises
 
 Somebody who wrote none of the code listed [the promises](../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 50
-in the first two passes, and 25 in the third. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
+in the first two passes, 25 in the third, and 11 since. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
 every request and answer, ends with an audit of payments, coins, the feed and the archive, and judges the record against P1 to P15. **It does not check P16 to P21.**
 
-**At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in three passes since, and **[the third](#the-third-pass) has the current verdicts.** After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
+**At f27bd9e, 26 of the 56 schedules that ran broke a promise.** The check has been repeated in four passes since, and **[the third](#the-third-pass) and [the fourth](#the-fourth-pass) have the current verdicts.** After the first, 9 of 65 did, and two of those still spent coins twice: `old-in-outage` did so 14,814 times,
 and `vouched-twin` 93 times before its audit was cut short.
 
 **The second pass ran 55 of the 88 schedules, and did not run 33.** In their latest runs, 41 kept every promise, 10 broke at least one, and 4 have no verdict. None of those latest runs gave a wrong answer,
@@ -578,3 +578,124 @@ Each ran once, on three cores of its own. **37 kept every promise, in some cases
 | `starved` | P13: 3,304 of the closing audit's requests were not decided in time, with six nodes on one core | [starved-public-port](bug-starved-public-port.md), which has since been fixed. f27bd9e and 79912c2 passed it. |
 
 These kept every promise: `all-hung-rivals`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `crashes`, `damage-running`, `empty-disk`, `false-vouch`, `five`, `hung-leader`, `last-write-all`, `leader-cut`, `moves`, `old-after-move`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-stores-swap`, `partitions`, `power`, `reshard-voter-down`, `restore-no-marks`, `restore-twice`, `routine`, `slow-250`, `slow-survivor`, `snapshot`, `splits`, `stalled-disk`, `stand-in`, `store-copy`, `store-lost`, `twins`, `unmounted-two`, `vouched-twin`, `vouched-twin-splits-b`.
+
+## The fourth pass
+
+The independent checker, who wrote none of the fixes, ran first the schedules that had not run on 62cd11d9, and ten new ones. There were 90 runs of 78 of the 124 schedules, with 78 million requests and 5.5 million accepted payments:
+63 on e0184e40, and 27 on 59d961ce, which has the later changes to replays, splits and requests to the archive. Nothing after 59d961ce was checked in this pass.
+
+**In their latest runs, 58 schedules kept every promise (11 of them by refusing) and 20 broke at least one.** Each of those matches an open bug by its fault and symptoms, and we found no new wrong answer.
+Answers were wrong, and acked payments lost, only in `all-in-outage`, which spent 5,241 coins twice, and in the seven schedules in which an operator accepts a loss under load.
+
+These 10 ran neither in this pass nor on 62cd11d9, so the checker's last verdicts on them are those of the third pass: `big-snapshot`, `empty-and-restart`, `old-all`, `old-majority`, `old-two`, `old-with-store`, `overload`, `overload-links`, `remove-in-repair`, `vouched-twin-stores`.
+
+### What the fourth pass found
+
+- **[A replay made no progress while one call in 100 to the stores failed](bug-replay-on-a-flaky-store.md),** in `restore-flaky`. The checker excuses refusals while the archive fails, so the verdict does not show it.
+  After the fix, 6 of 13 shards ended their replay while the calls still failed, where none had before. In that run one claim lasted 17 s, until [its shard had read its own stream](bug-replay-outlasts-the-limits.md).
+- **[`archive_unusable` stayed raised after the archive was back](bug-alarm-outlasts-an-unmount.md),** for a payment that was too new to be sealed. Three runs showed it, among them `old-only-store`. No schedule ran with the fix in this pass.
+- **`loss-of-some-shards` shows [partial-loss-destroys-money](bug-partial-loss-destroys-money.md) on real processes.** 295 coins were spent by no accepted payment, and the ledger held 0.3% less than was minted.
+- **The first run of `disk-full` failed through a fault of the checker.** On a full disk the log's library panicked in a purge. The node caught that, said that the disk was full and exited, as P19 asks.
+  The checker counted the panic against P13 and did not restart the node, so a later restart of a partner [stalled 12 shards](bug-restart-stall.md). It now restarts such a node, as the service file does, and excuses that one panic. The schedule then ran again. Nobody else has reviewed that change.
+
+### The schedules of the fourth pass
+
+| schedule | fault |
+| --- | --- |
+| `disk-full` | Writes to one zone's disks fail for lack of space as shards split, and later those of another zone during moves. |
+| `flaky-crashes` | One call in 100 to either store fails, some after taking effect, and a few stall. Shards split, a zone is dead, and machines lose power. |
+| `flaky-routine` | One call in 200 fails, during splits, a rolling restart, growing and shrinking. |
+| `loss-of-some-shards` | Three of six nodes go back together under load, and their loss is accepted. Shards then split. |
+| `loss-then-splits` | A cold restore under load. Shards then split, a zone is killed, and all nodes lose power. |
+| `restore-flaky` | A cold restore across a split, once all is archived, while one call in 100 fails. |
+| `restore-then-reshard` | A cold restore once all is archived. Shards then split and move, a zone is killed, and all nodes lose power. |
+| `stalling-routine` | As `flaky-routine`, but one call in 2,000 stalls for 3 s and then takes effect. |
+| `store-full` | One store is full while shards split. Then both are, while a zone restarts and nodes join. |
+| `store-replaced-kills` | While the nodes fill a replaced store, zones are killed and lose power. Later the other store is replaced too. |
+
+### The verdicts of the fourth pass
+
+Every run is listed. Only `empty-disk`, on purpose, and `disk-full` ran more than once on one build. The nodes' data and the stores were in memory, as the checker's syncs never reach a disk anyway. The stores are directories, so nothing here tests an object store.
+The long schedules in which shards refuse ran as a fourth cluster on the cores of the other three, so other programs took up to about a quarter of a run's cores, and more in the runs marked †. None of those broke a promise about time
+but `lost-side-feed`, which broke the same ones in the third pass.
+
+| schedule | on e0184e40 | on 59d961ce |
+| --- | --- | --- |
+| `alarm-dead-ids` | kept | |
+| `alarm-dead-ids-long` | | kept |
+| `all-after-outage` | kept by refusing † | |
+| `all-hung-rivals` | | kept |
+| `all-in-outage` | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](bug-outage-forgotten.md)) | |
+| `all-last-second` | kept by refusing † | |
+| `all-stores-swap` | kept by refusing † | |
+| `archive-copy-one` | kept | |
+| `archive-copy-staggered` | kept | |
+| `archive-copy-two` | | kept |
+| `archive-outage` | broke P3b ([one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md)) | |
+| `clock-one` | kept | |
+| `clock-skew` | kept | |
+| `clock-two-ahead` | kept | |
+| `cold-restore-faults` | kept | kept |
+| `crashes` | | kept |
+| `damage-log` | kept | |
+| `damage-spool` | kept | |
+| `damage-stopped` | kept | |
+| `damage-two-logs` | kept | |
+| `disk-full` | broke P7, P8, P12, P13 (see above); kept | |
+| `elections-in-outage` | kept | |
+| `empty-disk` | kept; kept; kept | |
+| `expiry` | kept | |
+| `flaky-crashes` | kept | kept |
+| `flaky-routine` | kept | |
+| `garbled-log-ends` | kept | |
+| `garbled-two-logs` | kept | |
+| `hung-follower` | | kept |
+| `last-write-two` | kept | |
+| `leader-without-archive` | kept | |
+| `loss-of-some-shards` | broke P1, P2, P3a, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md), [partial-loss-destroys-money](bug-partial-loss-destroys-money.md)) | |
+| `loss-then-splits` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) |
+| `lost-side-feed` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) † | |
+| `lost-side-returns` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `lost-tail-splits` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) |
+| `machine-id` | kept | |
+| `namesakes` | kept | |
+| `old-across-splits` | kept by refusing † | kept by refusing † |
+| `old-in-outage` | | kept |
+| `old-last-second` | kept by refusing † | |
+| `old-marks-lost-in-one` | kept by refusing † | |
+| `old-no-marks` | kept by refusing † | |
+| `old-only-store` | kept † | |
+| `old-statuses` | | kept |
+| `old-store-replaced` | kept by refusing † | |
+| `old-vouch-in-outage` | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `old-window` | | kept by refusing |
+| `partner-down` | kept | |
+| `quiet` | | kept |
+| `reboot-in-outage` | | broke P13 ([reboot-in-an-outage](bug-reboot-in-an-outage.md)) |
+| `reboot-store-lost` | | broke P13 ([reboot-with-a-store-down](bug-reboot-with-a-store-down.md)) |
+| `remove-needed` | kept | |
+| `replayed-split` | | kept by refusing † |
+| `restart-in-outage` | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md), [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md)) | |
+| `restore-flaky` | kept | broke P3b ([replay-outlasts-the-limits](bug-replay-outlasts-the-limits.md)) |
+| `restore-no-marks` | | kept |
+| `restore-orphans` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `restore-then-reshard` | kept | kept |
+| `revocation-dies` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md)) | |
+| `routine-in-outage` | kept | |
+| `slow-store` | | broke P3b, P10 ([claims-on-a-slow-archive](bug-claims-on-a-slow-archive.md)) |
+| `small-files-lost` | kept | |
+| `splits` | | kept |
+| `stalling-routine` | kept | kept |
+| `store-full` | kept | |
+| `store-hung` | kept | |
+| `store-replaced-kills` | kept | kept |
+| `store-rot` | kept | |
+| `voter-and-archive` | | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) |
+| `voter-and-hung-store` | | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) |
+| `voter-and-store` | broke P3b ([voter-and-store-down](bug-voter-and-store-down.md)) | |
+| `vouch-last-second` | kept by refusing † | |
+| `vouched-twin-moves` | kept | |
+| `vouched-twin-power` | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-snapshots` | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-splits` | kept | |
+| `vouched-twin-splits-b` | | kept |
