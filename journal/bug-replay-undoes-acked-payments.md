@@ -3,9 +3,9 @@
 - **Outcome:** Partly fixed.
 - **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost`, `a_tail_is_not_judged_until_every_store_answers`, `what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost`,
   `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
-  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
+  `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
 - **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. A vouch that reaches one voter after its partners have gone on can accept the loss again, so vouch for all in one command. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -73,4 +73,5 @@ That reviewer found that **one vouch could begin two eras.** Once two voters hav
 After 2 s it uses the vouch, and the second era's replay undoes the tail. [The wait for the directory](bug-given-up-payment-leaves-no-trace.md) made that likelier, since each lane hears it at another moment.
 Such a voter now does without the same marks as its partners, if it has a vouch when it rejoins, and no log that it knows of has an entry of the new era. The test of that failed before. It counts the eras, and runs no ledger.
 
-If its vouch comes only after it has rejoined, the second era still begins, and a test that is expected to fail shows that. We did not try to mend it. A leader would have to tell marks that were lost before its era from those that were lost since.
+Its vouch may come only after it has rejoined. So it remembers which marks were missing before the era, and a later vouch excuses those without another era. It forgets a node once that has restarted or has marks again.
+`one_vouch_begins_one_era_although_it_reaches_a_voter_late` was expected to fail until then, and asserts the same.

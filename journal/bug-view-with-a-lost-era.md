@@ -54,3 +54,5 @@ So a lost era spreads that way only once the voters' own views are that view, or
 
 By reading, such a node still waits until the directory's version has passed its own, as it did before the second part. [The cold restore](../docs/deployment.md#the-cold-restore) avoids that, since it puts back every node's disk.
 No revocation is missed, since a peer that withholds its view sends its revoked hashes. The test that lost its marker is as strict as before.
+
+Another reader read `is_served`, and ran nothing. It lets a peer send a view in fewer cases than before the fix, so it spreads nothing that did not spread then.

@@ -36,9 +36,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let ends = members.voters().filter_map(|id| round.answer(id)).map(|it| it.last);
         let last = ends.fold(self.raft.last_position(), Position::max);
         let is_between_eras = self.excused != Position::default() && last <= self.excused;
-        if is_between_eras && io.vouches.covers(io.now, io.disk.doubts(), self.group, true) {
-            let missing = self.members_without_marks(io);
-            self.excused_nodes.extend(missing);
+        if is_between_eras {
+            self.missing_before_era = self.members_without_marks(io).into_iter().collect();
+            self.excuse_shared_loss(io);
+        }
+    }
+
+    /// Its own vouch may come only after it has rejoined.
+    pub(super) fn excuse_shared_loss(&mut self, io: &HostContext<D>) {
+        if !self.missing_before_era.is_empty()
+            && io.vouches.covers(io.now, io.disk.doubts(), self.group, true)
+        {
+            self.excused_nodes.append(&mut self.missing_before_era);
         }
     }
 

@@ -441,6 +441,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 round.holders = holders.get(&self.group).map(|it| it.iter().map(|id| id.node).collect());
                 round.missing = marks.missing.clone();
                 self.excused_nodes.retain(|node| marks.missing.contains(node));
+                self.missing_before_era.retain(|node| marks.missing.contains(node));
                 let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
                 round.read = Some((marks.collect(), *is_from_every_store || planted(Bug::RoundInOneStore)));
             }
@@ -477,6 +478,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn judge_round(&mut self, io: &mut HostContext<D>) {
+        self.excuse_shared_loss(io);
         let round = self.releaser.as_ref().and_then(|it| it.round.as_ref());
         let Some(&Round {
             token,

@@ -117,10 +117,7 @@ fn one_vouch_begins_one_era_although_a_voter_hears_the_directory_late() {
 
 #[test]
 fn one_vouch_begins_one_era_although_it_reaches_a_voter_late() {
-    let era = lead_after_the_partners_have_accepted_the_loss(false);
-    known_bug("replay-undoes-acked-payments", "the loss is accepted twice", || {
-        assert!(era == 1, "the loss is accepted twice")
-    });
+    assert_eq!(lead_after_the_partners_have_accepted_the_loss(false), 1, "the loss is accepted twice");
 }
 
 /// `b` and `c` go on without `a`, and all that is left of that is `b`'s earlier disk.
