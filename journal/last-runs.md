@@ -37,6 +37,21 @@ Thirteen of the 70 had to be adapted.
 
 The case of the hung mount passed, but its log showed [a delay of the feed](bug-feed-waits-for-a-hung-archive.md).
 
+### Again at 42b7d98d
+
+All 76 ran once more, with the same adaptations, at a load of about 90 to 190. **71 passed, and the five above showed their bugs again.** With syncs of 800 ms, claims were still open when the script stopped watching, after 40 s.
+
+The reviewers' three random scripts then ran for 100 s a seed. Every run in this table was clean.
+
+| script | seeds | what it did |
+| --- | --- | --- |
+| Power cuts at chosen calls and during recovery, under load | 3 | 244 cuts, on three or four nodes |
+| Calls to the disk that fail, under load | 3 | 128 errors, on three nodes |
+| Random steps of the runbook, each with a second fault | 4 | Three to six nodes, with three or five replicas |
+
+The first two scripts had to give their load `--worthless-ledger`. Before that, one run of each failed because the load refused to start, and one more of each was stopped.
+All these runs kept their data in memory, so they did not test a real disk.
+
 ## The scenarios
 
 All 38 ran once at 9f590ff3, for their usual time, with `--seed 9100 --rate 2000 --coins 200000`. The hot ones had `--capacity 4000 --hot-rate 5000`, and `thousand` had 60 nodes.
