@@ -1,9 +1,9 @@
 # Claims outlast 10 s when a node dies among slow disks or very starved nodes
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, all expected to fail.
-- **Cost:** [That of the partial fix](bug-one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s.
-- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node rarely give just over 10 s. No answer is wrong.
+- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, all expected to fail. `claims_end_among_starved_nodes_with_a_sound_archive` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
+- **Cost:** [That of the partial fix](bug-one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
+- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 130, where rival payments are resent again and again. No answer is wrong.
 
 ## How it showed
 
@@ -26,7 +26,27 @@ disk each may first wait for the sync that is under way. So from about 1 s a syn
 [Elections now allow for starved nodes.](bug-one-very-slow-follower.md) That does nothing for slow disks.
 
 A validator also forgot a Claim that it had given up 2.3 s after sending it. On starved nodes a grant can come later than that, and the claim then waited for the resolver's 3 s. It now remembers the Claim for 6 s.
-With stalls of 0.8 s, that was the cause in the one seed of 160 that passed 10 s. But of 304 seeds with the change, two others still did, with 10.1 and 10.4 s. We have not traced those. The median is 7.2 s either way.
+With stalls of 0.8 s, that was the cause in the one seed of 160 that passed 10 s. But of 304 seeds with the change, two others still did, with 10.1 and 10.4 s. The median is 7.2 s either way.
+
+### The tail with stalls of 0.8 s
+
+Later, seed 14 of `claims_end_among_starved_nodes_with_a_sound_archive` gave 10.4 s. Its first election took 4.2 s. Then the leader of the payment's home stood still for 0.8 s and was deposed,
+the vote was split, and the resolver had to wait for that second election. We traced other slow seeds too, and changed three things.
+
+- The winner of a tie between pre-candidates still granted the loser's pre-vote if their logs were equal, so both stood and split the vote. It now leaves that request unanswered, if the two are a majority.
+  Without that condition, five voters that were only partly connected elected nobody, as the attack `two-twins-vote` showed.
+- After a failed election, candidates and followers with no leader counted their timeouts in turns, which took 5 to 6 s. They now make up missed ticks, as a follower with a leader does.
+- Each ticket that joined a claim on a slow log gave it 3 s more, without end. One that joins after the first 3 s now gives it none.
+
+These are the longest claims over 400 seeds, with a sound archive.
+
+| | median | 90th percentile | 99th percentile | most | over 9 s | over 10 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 7.6 s | 8.9 s | 11.3 s | 14.1 s | 33 | 10 |
+| after | 7.5 s | 8.7 s | 9.9 s | 13.8 s | 22 | 3 |
+
+The three that are left (120, 207 and 234 at the time) have no second election. In the two that we traced, a contested payment is resent many times and its tickets overlap on one coin.
+It seems to take the coin again as soon as it is released, which the test counts as one claim, but we have not confirmed that. A leader that stands still for over 0.7 s can also still be deposed.
 
 ## Attempts that failed
 
@@ -34,6 +54,9 @@ Each was tried in the simulator with syncs of 700 ms, where 18 seeds of 24 passe
 
 - Starting a voter's election timer only when its vote is synced left 16.
 - Spreading a slow log's uncommitted entries over the time of a commit left 12, and 11 with the first. It made the longest claim at 400 ms worse, 9.6 s against 8.8 s.
+
+With stalls of 0.8 s and 150 seeds, making up ticks without the rule for ties was worse than neither: 13 seeds passed 10 s, against 4. More patience with a silent leader, a longer
+deadline for the resolver, and resolving at once under a new leader made no clear difference.
 
 An independent reviewer also tried overlapping the two syncs of an election, and resolving a claim as soon as its attempt ends. The first changes Raft's rules, and the second made three scenarios fail.
 Combined with other changes on real processes they gave 15 s, which was worse than without them. The overlap is the most promising step that is left, and needs a reviewer of its own.

@@ -33,3 +33,6 @@ and a snapshot that another shard's majority needed could not begin. Now an urge
 So three urgent snapshots in one lane, from different nodes that each take over 5 s for a piece, can still displace each other.
 
 A lost piece or request does not wait for either limit, since the receiver asks again within 2.5 s. A sender that has replaced its checkpoint says so in its next reply, which ends the fetch.
+
+A second reviewer read `make_room_for_fetch` and `yield_stalled_fetch`, ran nothing, and found them sound. At most one fetch yields to an offer, and never one that is being installed or that waits only for its own disk.
+Room is made before the offer is checked, so an urgent offer that is then refused can end a stalled fetch for nothing. That fetch has had no piece for 5 s, and so would have ended before this fix too.

@@ -664,13 +664,17 @@ impl Proposer {
 
     /// Whether the coin's claim is to be resolved at this `age`. A holder that has met a slow log is not hurried while its
     /// validator lives, or every holder in turn would be aborted before it could commit. Its time runs from when it
-    /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it.
+    /// joined the claim, which first attempts may have begun. Only a ticket that is at least as senior may join after it,
+    /// and one that joins a claim which is already overdue gets no time, or a series of them could keep the claim for ever.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
         let is_due =
             age >= resolve_after || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)));
-        let has_time =
-            |it: &SlowedTicket| age < it.joined + resolve_after && age < it.renewed + resolve_awaited_after;
+        let has_time = |it: &SlowedTicket| {
+            it.joined < resolve_after
+                && age < it.joined + resolve_after
+                && age < it.renewed + resolve_awaited_after
+        };
         is_due && !self.contests.slowed(&coin).iter().any(has_time)
     }
 

@@ -380,3 +380,24 @@ fn a_dry_run_reports_a_slow_log_and_fails_on_a_hung_one() {
     leader.wait(5000);
     assert_eq!(leader.call(dry_run(&payment, 12)), Some(ShardReply::Granted));
 }
+
+#[test]
+fn a_ticket_that_joins_an_overdue_claim_gets_no_more_time() {
+    let mut leader = TestLeader::new();
+    let coin = leader.mint(0);
+    let holder = pay(coin, 1);
+    let join = |leader: &mut TestLeader, time_us| {
+        let call =
+            leader.send_with(claim(&holder, time_us), Waiting { is_slowed: true, ..after_dry_run(10) });
+        leader.round();
+        assert!(is_claimed(leader.reply(call)));
+        leader.wait(0);
+    };
+    join(&mut leader, 10);
+    assert_eq!(wait_and_renew(&mut leader, 2000, coin, 10), []);
+    join(&mut leader, 11);
+    assert_eq!(wait_and_renew(&mut leader, 2000, coin, 11), []);
+    join(&mut leader, 12);
+    leader.call(release(coin, 11));
+    assert_ne!(wait_and_renew(&mut leader, 200, coin, 12), []);
+}
