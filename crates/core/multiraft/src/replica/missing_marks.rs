@@ -6,7 +6,7 @@
 //! - The node writes new marks. If it has restarted since the loss, it does so only once each of its replicas has made up for
 //!   whatever its disk may have forgotten.
 //! - An operator accepts the loss. The group then begins a new era, and the replica that took the vouch does without that node's
-//!   marks until either of the two restarts.
+//!   marks until it sees that they are back, or either of the two restarts.
 
 use std::collections::BTreeSet;
 
@@ -37,7 +37,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let last = ends.fold(self.raft.last_position(), Position::max);
         let is_between_eras = self.excused != Position::default() && last <= self.excused;
         if is_between_eras {
+            let since = round.marks_since;
             self.missing_before_era = self.members_without_marks(io).into_iter().collect();
+            self.missing_since = self.missing_since.max(since);
             self.excuse_shared_loss(io);
         }
     }
@@ -48,6 +50,28 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && io.vouches.covers(io.now, io.disk.doubts(), self.group, true)
         {
             self.excused_nodes.append(&mut self.missing_before_era);
+        }
+    }
+
+    pub(super) fn excuse_nodes(&mut self, io: &mut HostContext<D>, missing: Vec<NodeId>) {
+        if !missing.is_empty() {
+            self.missing_since = io.token();
+            self.excused_nodes.extend(missing);
+        }
+    }
+
+    /// A vouch is for one loss. A follower makes no rounds, so it must read the marks to see that they are back. Otherwise it
+    /// would pass over their next loss as a leader, with no new era and no replay.
+    pub(super) fn watch_missing_marks(&mut self, io: &mut HostContext<D>) {
+        let left = self.state().and_then(|state| state.last_removed);
+        let is_needed = |&node: &NodeId| self.newest_membership().on(node).is_some() || left == Some(node);
+        let watched = self.excused_nodes.union(&self.missing_before_era).copied().filter(is_needed);
+        for node in Vec::from_iter(watched) {
+            io.want_marks(node, self.missing_since);
+            if io.marks.read_since(node, self.missing_since).is_some_and(|it| !it.missing.contains(&node)) {
+                self.excused_nodes.remove(&node);
+                self.missing_before_era.remove(&node);
+            }
         }
     }
 

@@ -550,7 +550,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         if self.may_override_marks(io) && is_lasting {
             tracing::warn!(group = %self.group, ?hold, "overriding the marks on the operator's word");
-            self.excused_nodes.extend(missing);
+            self.excuse_nodes(io, missing);
             self.excuse_marks(io, lacked.map(|it| it.position).unwrap_or_default());
         }
     }

@@ -18,7 +18,7 @@ use crate::paying::PayingWords;
 pub const SHARD: GroupId = GroupId::shard(0, 0);
 /// The new shard of a split at `n`.
 pub const UPPER: GroupId = GroupId::shard((b'n' as u32) << 24, 0);
-const VOUCH: Vouch = Vouch { group: None, duration: Duration::from_secs(300), accepts_loss: false };
+pub const VOUCH: Vouch = Vouch { group: None, duration: Duration::from_secs(300), accepts_loss: false };
 const STEP: Duration = Duration::from_millis(5);
 
 /// A process, named by the first letter of its name: `b` and `b2` both run as node 2.

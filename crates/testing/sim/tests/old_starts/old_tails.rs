@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tollgate_known_bug::known_bug;
-use tollgate_multiraft::MarkRefusal;
+use tollgate_multiraft::{Hold, MarkRefusal};
 use tollgate_sim::DiskImage;
 use tollgate_topology::{ChangeKind, Marks, era};
 
@@ -118,6 +118,125 @@ fn one_vouch_begins_one_era_although_a_voter_hears_the_directory_late() {
 #[test]
 fn one_vouch_begins_one_era_although_it_reaches_a_voter_late() {
     assert_eq!(lead_after_the_partners_have_accepted_the_loss(false), 1, "the loss is accepted twice");
+}
+
+/// `a` has not rebooted, so it rejoins without the marks, and before anybody has accepted their loss. Its log is the longest.
+#[test]
+fn one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    cluster.link_only(&[]);
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(0.1);
+    ["a", "b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    cluster.restart_process("a");
+    ["b", "c"].into_iter().for_each(|name| cluster.restart(name));
+    cluster.links = None;
+    cluster.run(5.0);
+    ["a", "b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+    let era = era(cluster.status("a").applied_term);
+    known_bug("replay-undoes-acked-payments", "the loss is accepted twice", || {
+        assert!(era == 1, "the loss is accepted twice")
+    });
+}
+
+/// `c` rejoins last, has no vouch, and ends as a follower. The others' vouches have run out, and the marks are still missing.
+fn accept_a_first_loss() -> Cluster {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    for name in ["a", "b", "c"] {
+        lose_marks(&mut cluster, name);
+        cluster.restart(name);
+    }
+    cluster.run(3.0);
+    ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.run_until("the era", |it| era(it.status("a").applied_term) == 1);
+    cluster.at("c").is_paused = true;
+    cluster.run(10.0);
+    cluster.at("c").is_paused = false;
+    cluster.run(VOUCH.duration.as_secs_f32());
+    cluster.assert_serves("avocado");
+    cluster
+}
+
+fn replace_marks(cluster: &mut Cluster) {
+    cluster.archive.values_mut().for_each(|marks| marks.missing.clear());
+}
+
+fn recover_from_an_accepted_loss() -> Cluster {
+    let mut cluster = accept_a_first_loss();
+    replace_marks(&mut cluster);
+    cluster.run(5.0);
+    cluster
+}
+
+/// The leader is lost with its marks, and the only other holder of `berry` is reverted with its memory. Returns whether the
+/// shard then releases a rival in the same era, and so without a replay. If `c` is to lead, it has the longer log and a vouch.
+fn skips_the_replay_of_a_second_loss(mut cluster: Cluster, is_c_to_lead: bool) -> bool {
+    let leader = cluster.leader(SHARD).unwrap();
+    assert_ne!(leader, "c", "the script needs c to follow");
+    let (partner, before) = (if leader == "a" { "b" } else { "a" }, era(cluster.status("c").applied_term));
+    let earlier = cluster.at(partner).past.clone();
+    cluster.link_only(&[(leader, if is_c_to_lead { "c" } else { partner })]);
+    cluster.at(leader).take(Input::Write(SHARD, "almond".into()));
+    cluster.run(0.3);
+    let memory = if is_c_to_lead { earlier } else { cluster.at(partner).past.clone() };
+    cluster.link_only(&[(leader, partner)]);
+    replace_marks(&mut cluster);
+    cluster.commit(SHARD, "berry");
+    assert!(cluster.is_released(SHARD, "berry"), "the script needs an ack");
+    cluster.processes.remove(leader);
+    cluster.processes.insert(partner, Process::resume(memory));
+    [leader, partner].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    cluster.in_flight.clear();
+    cluster.links = None;
+    if is_c_to_lead {
+        cluster.at("c").take(Input::AcceptLoss);
+    }
+    cluster.run(30.0);
+    let Some(leader) = cluster.leader(SHARD) else {
+        let is_held = |name| matches!(cluster.status(name).hold, Some(Hold::MarksMissing(_)));
+        assert!(is_held(partner) && !is_c_to_lead, "the shard waits for something other than a vouch");
+        return false;
+    };
+    cluster.at(leader).take(Input::Write(SHARD, "cherry".into()));
+    cluster.run(3.0);
+    assert!(!cluster.holds(leader, SHARD, "berry"), "the script needs a loss");
+    cluster.is_released(SHARD, "cherry") && era(cluster.status(leader).applied_term) == before
+}
+
+#[test]
+fn a_first_loss_beside_a_reverted_machine_is_not_passed_over() {
+    for is_c_to_lead in [false, true] {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        assert!(!skips_the_replay_of_a_second_loss(cluster, is_c_to_lead));
+    }
+}
+
+#[test]
+fn a_follower_does_not_excuse_a_second_loss_by_the_vouch_for_the_first() {
+    assert!(
+        !skips_the_replay_of_a_second_loss(recover_from_an_accepted_loss(), false),
+        "the replay is skipped"
+    );
+}
+
+#[test]
+fn a_vouch_for_a_second_loss_begins_an_era_on_a_voter_that_missed_the_first() {
+    assert!(
+        !skips_the_replay_of_a_second_loss(recover_from_an_accepted_loss(), true),
+        "the replay is skipped"
+    );
+}
+
+#[test]
+fn a_machine_that_is_reverted_to_the_time_of_a_first_loss_does_not_excuse_a_second() {
+    let is_skipped = skips_the_replay_of_a_second_loss(accept_a_first_loss(), false);
+    known_bug("vouch-outlives-its-loss", "the replay is skipped", || {
+        assert!(!is_skipped, "the replay is skipped")
+    });
 }
 
 /// `b` and `c` go on without `a`, and all that is left of that is `b`'s earlier disk.
