@@ -40,6 +40,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A copy is not read if the other store is lost before the two have been compared](bug-store-lost-before-a-copy-is-believed.md)
 - [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
 - [A view of an era that the directory has lost unnoticed can spread](bug-view-with-a-lost-era.md)
+- [A vouch for one loss of marks excused the next](bug-vouch-outlives-its-loss.md)
 
 ## Shown impossible
 
