@@ -50,7 +50,7 @@ A validator that had kept its view took their IDs for retired, so it ignored a p
 
 A peer now also sends a view with a later era and a higher version if the directory answers its reports and the voters confirm it. A directory that has lost an era ignores the reports that have it, and voters that have heard of its changes do not confirm it.
 So a lost era spreads that way only once the voters' own views are that view, or from before the backup.
-`a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired` fails without that on real nodes, and passes with it. Nobody else has read this change.
+`a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired` fails without that on real nodes, and passes with it.
 
 By reading, such a node still waits until the directory's version has passed its own, as it did before the second part. [The cold restore](../docs/deployment.md#the-cold-restore) avoids that, since it puts back every node's disk.
 No revocation is missed, since a peer that withholds its view sends its revoked hashes. The test that lost its marker is as strict as before.

@@ -30,4 +30,4 @@ A replica that excuses a member's marks, or would do so on a vouch, reads them r
 Marks are either missing or not, so two losses look like one to a replica that has seen nothing in between. Telling them apart needs the archive to number each loss, which changes its format and was not tried.
 A time limit on the excuse would stop a shard again while a node stays down, and does not help a machine whose clock is reverted too.
 
-The fix was written by the reviewer who found the bug.
+The fix was written by the reviewer who found the bug. A second reader, who ran nothing, found it sound: a reading counts the marks as back by the same rule as a round does.
