@@ -38,7 +38,8 @@ the vote was split, and the resolver had to wait for that second election. We tr
 - After a failed election, candidates and followers with no leader counted their timeouts in turns, which took 5 to 6 s. They now make up missed ticks, as a follower with a leader does.
 - Each ticket that joined a claim on a slow log gave it 3 s more, without end. One that joins after the first 3 s now gives it none.
 
-These are the longest claims over 400 seeds, with a sound archive.
+These are the longest claims over 400 seeds, with a sound archive. The second row was measured before the first rule had its condition of a majority.
+Seed 14 passes partly because its course has changed. With 3 bad seeds in 400, a change that gives the test's 24 seeds other courses has about one chance in six of failing it.
 
 | | median | 90th percentile | 99th percentile | most | over 9 s | over 10 s |
 | --- | --- | --- | --- | --- | --- | --- |

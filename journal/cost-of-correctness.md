@@ -1,8 +1,8 @@
 # What the fixes since f27bd9e cost
 
 - **Decision:** We keep every fix, whatever it costs in speed, and record the cost here and in [each bug's entry](outcomes.md).
-- **Status:** Measured at 2639f35, with held answers at 47d97ed4, and [with marks first](#with-marks-first) at 72a76822. Only small fixes have followed that.
-- **Key figure:** At 50,000 a second on one machine, p99 has risen from 34 to 201 ms, and a payment takes 64% more CPU. That machine no longer keeps up with 200,000 a second.
+- **Status:** Measured at 2639f35, with held answers at 47d97ed4, [with marks first](#with-marks-first) at 72a76822, and [before the release](#before-the-release) at e45748fe.
+- **Key figure:** At 50,000 a second on one machine, p99 has risen from 30 to 168 ms, and a payment takes 68% more CPU. That machine barely keeps up with 200,000 a second, and p99 there has risen from 74 to 684 ms.
 - **What lost:** Speed, to [a second copy of each write](bug-unseen-end-of-log.md), [keyed checksums](bug-poisoned-torn-write.md), [a second store](bug-one-store.md), [marks](bug-old-majority.md), [held answers](held-answers.md#the-price) and [marks first](bug-shortcut-forgotten.md). The last three also cost availability. We did not measure them apart.
 
 Six nodes and the load shared one 32-core EPYC that ran nothing else. These are three alternating runs of
@@ -62,6 +62,24 @@ At 200,000 a second the cluster is now overloaded, so those latencies measure a 
 
 The last two rows use 3 million coins, and one of the six nodes gets `SIGKILL` about 8 s after the load begins. The slowest payment is our measure of the time to recover. Both versions kept their rate.
 With a node missing, the benchmark of either version ends with an error and no passed audit, so those runs check only the answers.
+
+## Before the release
+
+These are three more alternating runs with every node up. No run had a wrong answer or left a payment unanswered. We did not measure the time to recover again.
+
+| | f27bd9e | e45748fe |
+| --- | --- | --- |
+| 50,000 a second: p50 in ms | 19, 18, 18 | 54, 59, 53 |
+| p99 in ms | 36, 30, 30 | 168, 207, 143 |
+| CPU a payment in µs | 151, 142, 143 | 240, 246, 239 |
+| bytes of disk a payment | 2,475, 2,584, 2,512 | 4,298, 4,447, 4,327 |
+| 200,000 a second: accepted a second | 199,999, 199,943, 199,942 | 190,331, 202,567, 200,216 |
+| p50 in ms | 37, 35, 36 | 305, 167, 148 |
+| p99 in ms | 93, 68, 74 | 4,456, 684, 631 |
+| CPU a payment in µs | 94, 90, 91 | 112, 105, 105 |
+| bytes of disk a payment | 2,146, 2,134, 2,124 | 3,228, 3,368, 3,359 |
+
+f27bd9e was quicker in these runs too, so they do not show that anything has become faster since 72a76822.
 
 ## Under overload
 
