@@ -1,9 +1,9 @@
 # Claims outlast 10 s when a node dies among slow disks or very starved nodes
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, all expected to fail. `claims_end_among_starved_nodes_with_a_sound_archive` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
+- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms` on a bare group, all expected to fail. `claims_end_among_starved_nodes_with_a_sound_archive` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
 - **Cost:** [That of the partial fix](bug-one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
-- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 130, where rival payments are resent again and again. No answer is wrong.
+- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 130, where rival payments are resent again and again. If a voter that the majority needs runs only for an instant every 1.8 s or more, its shard may have no leader for as long as that lasts. No answer is wrong.
 
 ## How it showed
 
@@ -35,10 +35,10 @@ the vote was split, and the resolver had to wait for that second election. We tr
 
 - The winner of a tie between pre-candidates still granted the loser's pre-vote if their logs were equal, so both stood and split the vote. It now leaves that request unanswered, if the two are a majority.
   Without that condition, five voters that were only partly connected elected nobody, as the attack `two-twins-vote` showed.
-- After a failed election, candidates and followers with no leader counted their timeouts in turns, which took 5 to 6 s. They now make up missed ticks, as a follower with a leader does.
+- After a failed election, candidates and followers with no leader counted their timeouts in turns, which took 5 to 6 s. The followers now make up missed ticks, as one with a leader does. Candidates did too, until the [review](#review).
 - Each ticket that joined a claim on a slow log gave it 3 s more, without end. One that joins after the first 3 s now gives it none.
 
-These are the longest claims over 400 seeds, with a sound archive. The second row was measured before the first rule had its condition of a majority.
+These are the longest claims over 400 seeds, with a sound archive. The second row was measured before the first rule had its condition of a majority, and while candidates still made up their ticks.
 Seed 14 passes partly because its course has changed. With 3 bad seeds in 400, a change that gives the test's 24 seeds other courses has about one chance in six of failing it.
 
 | | median | 90th percentile | 99th percentile | most | over 9 s | over 10 s |
@@ -71,3 +71,15 @@ Combined with other changes on real processes they gave 15 s, which was worse th
 An independent reviewer ran the three tests, and each fails because a claim outlasts 10 s. With every node standing still for up to 1.5 s, one claim lasted 23.8 s, which is more than the table's most.
 
 Another reviewer judged the changed test of abandoned Claims to be as strict, since it still checks both sides of the limit. Remembering a Claim for longer changes only whether its late grant is heard.
+
+A third reviewer attacked the changes to elections on bare groups of three, in `old_starts/elections.rs`, with every choice of one-way links and with starved nodes, slow disks and a hung disk.
+
+- **Making up a candidate's ticks was a regression, and is undone.** Beside a voter that takes one turn every 2.5 s, a candidate with a turn every 100 to 200 ms gave up before each vote arrived. In nine such cases of twelve nobody
+  was elected in five minutes, where it had taken at most 55 s. It now takes at most 40 s. `a_starved_candidate_waits_for_a_voter_that_is_slower_still` guards that.
+  Making up ticks only until the first or second timeout left some of those stalls.
+- **An older stall is still open.** A candidate that is not starved gives up in the same way, with or without these changes. A vote takes the voter two turns, and the longest timeout is 2.8 to 4.2 s.
+  A voter says that its vote will follow only at its next tick. Saying so at once might help, and has not been tried.
+- The rule for ties caused no stall. It matters only if messages are reordered or lost, since the winner's request is sent before its grant. `the_winner_of_a_tie_does_not_help_its_rival_to_split_the_vote` and
+  `starved_followers_without_a_leader_make_up_their_ticks` each fail without their rule.
+- The rest was only read. A replica that has not rejoined ignores both requests and grants, a fenced one does not campaign, and a winner with a hung disk becomes a candidate, which answers pre-votes again.
+  A ticket that begins a claim joins it at age zero, so an attempt that was aborted for joining late has its full time on a new claim.

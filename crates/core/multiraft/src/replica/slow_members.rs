@@ -2,8 +2,8 @@
 //!
 //! Such a member takes a turn only now and then, and each turn is one tick of its timers. Three rules allow for that.
 //!
-//! 1. A follower or a candidate makes up a few of the ticks that it has missed, or it would need many seconds to miss a
-//!    dead leader, or to try again after an election that has failed.
+//! 1. A follower makes up a few of the ticks that it has missed, or it would need many seconds to miss a dead leader, or
+//!    to try again after an election that has failed. A candidate does not, since a voter may be slower still.
 //! 2. When another voter has missed the leader too, a follower goes by the clock, and no longer ignores candidates.
 //! 3. A candidate or a leader waits longer for answers, if a member has lately been silent for a while and then spoken
 //!    again. Giving up would not help, since the next election needs that same member.
@@ -63,10 +63,10 @@ impl Silences {
 }
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Applies rule 1 to a follower or a candidate, and rule 3 to a leader. Call it before each tick of Raft.
+    /// Applies rule 1 to a follower, and rule 3 to a leader. Call it before each tick of Raft.
     pub(super) fn adjust_election_timer(&mut self, io: &HostContext<D>) {
         match self.raft.role() {
-            StateRole::Follower | StateRole::Candidate => (0..io.missed_ticks.min(MOST_TICKS_MADE_UP))
+            StateRole::Follower => (0..io.missed_ticks.min(MOST_TICKS_MADE_UP))
                 .for_each(|_| self.raft.tick_without_campaigning()),
             // The same timer ends a handover, during which the shard pauses.
             StateRole::Leader

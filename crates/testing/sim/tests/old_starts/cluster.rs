@@ -34,6 +34,8 @@ pub enum Input {
     Turn,
     /// From now on its disk finishes nothing.
     HangDisk,
+    /// Its hung disk finishes the writes to the log that wait.
+    SyncLog,
     /// From now on its files thread is busy with other groups, and gets round to these only so often.
     ServeFilesEvery(Duration),
     /// Its clock has run on while it was paused.
@@ -136,6 +138,12 @@ impl Process {
             Input::WallClock(time) => self.host.set_wall_clock(time),
             Input::Link(peer, link) => self.host.note_link(peer, link),
             Input::HangDisk => self.is_disk_hung = true,
+            Input::SyncLog => {
+                let mut drive = self.disk.drive.borrow_mut();
+                let done = Vec::from_iter(std::iter::from_fn(|| drive.work(0, DiskQueue::Log)));
+                drop(drive);
+                done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
+            }
             Input::ServeFilesEvery(wait) => self.busy_files = Some((wait, self.now + wait)),
             Input::Wake(after) => self.now += after,
             Input::RoundOver(outcome) => {

@@ -3,6 +3,7 @@
 //! A control leaves out the decisive step of the test before it.
 
 mod cluster;
+mod elections;
 mod far_behind;
 mod fences;
 mod forked_rows;
