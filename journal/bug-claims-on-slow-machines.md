@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms` on a bare group, all expected to fail. `claims_end_among_starved_nodes_with_a_sound_archive` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
 - **Cost:** [That of the partial fix](bug-one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
-- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 130, where rival payments are resent again and again. If a voter that the majority needs runs only for an instant every 1.8 s or more, its shard may have no leader for as long as that lasts. No answer is wrong.
+- **Still open:** After a node dies, claims can last 11 to 24 s if every disk takes about 700 ms to sync, if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 100, where rival payments are resent again and again. If a voter that the majority needs runs only for an instant every 1.8 s or more, its shard may have no leader for as long as that lasts. No answer is wrong.
 
 ## How it showed
 
@@ -38,15 +38,16 @@ the vote was split, and the resolver had to wait for that second election. We tr
 - After a failed election, candidates and followers with no leader counted their timeouts in turns, which took 5 to 6 s. The followers now make up missed ticks, as one with a leader does. Candidates did too, until the [review](#review).
 - Each ticket that joined a claim on a slow log gave it 3 s more, without end. One that joins after the first 3 s now gives it none.
 
-These are the longest claims over 400 seeds, with a sound archive. The second row was measured before the first rule had its condition of a majority, and while candidates still made up their ticks.
-Seed 14 passes partly because its course has changed. With 3 bad seeds in 400, a change that gives the test's 24 seeds other courses has about one chance in six of failing it.
+These are the longest claims over 400 seeds, with a sound archive. The second row is the first version of these rules, and the third is what remains after the review.
+Seed 14 passes partly because its course has changed. With 4 bad seeds in 400, a change that gives the test's 24 seeds other courses has about one chance in five of failing it.
 
 | | median | 90th percentile | 99th percentile | most | over 9 s | over 10 s |
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 7.6 s | 8.9 s | 11.3 s | 14.1 s | 33 | 10 |
-| after | 7.5 s | 8.7 s | 9.9 s | 13.8 s | 22 | 3 |
+| first version | 7.5 s | 8.7 s | 9.9 s | 13.8 s | 22 | 3 |
+| cbb6d20e | 7.5 s | 8.7 s | 10.0 s | 13.8 s | 22 | 4 |
 
-The three that are left (120, 207 and 234 at the time) have no second election. In the two that we traced, a contested payment is resent many times and its tickets overlap on one coin.
+The three of the first version (120, 207 and 234) have no second election. In the two that we traced, a contested payment is resent many times and its tickets overlap on one coin.
 It seems to take the coin again as soon as it is released, which the test counts as one claim, but we have not confirmed that. A leader that stands still for over 0.7 s can also still be deposed.
 
 ## Attempts that failed
@@ -75,7 +76,7 @@ Another reviewer judged the changed test of abandoned Claims to be as strict, si
 A third reviewer attacked the changes to elections on bare groups of three, in `old_starts/elections.rs`, with every choice of one-way links and with starved nodes, slow disks and a hung disk.
 
 - **Making up a candidate's ticks was a regression, and is undone.** Beside a voter that takes one turn every 2.5 s, a candidate with a turn every 100 to 200 ms gave up before each vote arrived. In nine such cases of twelve nobody
-  was elected in five minutes, where it had taken at most 55 s. It now takes at most 40 s. `a_starved_candidate_waits_for_a_voter_that_is_slower_still` guards that.
+  was elected in five minutes, where it had taken at most 55 s. It now takes at most 40 s. `a_starved_candidate_waits_for_a_voter_that_is_slower_still` fails if they do so again.
   Making up ticks only until the first or second timeout left some of those stalls.
 - **An older stall is still open.** A candidate that is not starved gives up in the same way, with or without these changes. A vote takes the voter two turns, and the longest timeout is 2.8 to 4.2 s.
   A voter says that its vote will follow only at its next tick. Saying so at once might help, and has not been tried.

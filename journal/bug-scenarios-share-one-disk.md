@@ -20,7 +20,7 @@ In the first of those runs, eight cluster tests also gave up waiting for a horiz
 
 For a time we ran at most two clusters at once. An independent reviewer found that this eased the test and mended nothing, and that no run had shown the old number to fail with the machine to itself.
 
-So we restored it. With nothing else on the machine, all 27 scenarios of e0184e40 passed in one run with that limit lifted and six clusters at once, in 396 s. The disk then did 40,000 to 65,000 writes a second, and some task waited for it about 80% of the time.
+So we restored it. With nothing else on the machine, all 27 scenarios of e0184e40 passed in one run with that limit lifted and six clusters at once, in 396 s. The disk then did 40,000 to 65,000 writes a second, and some task waited for it about 80% of the time. They passed again in a whole run of CI on e45748fe.
 One cluster at 500 payments a second makes 5,000 to 10,000 of those. So the margin is small, and nothing else should use the disk while the scenarios run.
 
 ## Why moves crawled

@@ -699,3 +699,24 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `vouched-twin-snapshots` | broke P13 ([unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md)) | |
 | `vouched-twin-splits` | kept | |
 | `vouched-twin-splits-b` | | kept |
+
+### On the last code
+
+We then ran 65 schedules once each, which the checker had chosen or had not repeated. Ten ran on 6c6dca8a, and the rest on cbb6d20e, which differs from it in one rule for starved candidates and is the last change to the code.
+The simulator ran beside them at the lowest priority, and builds during the first five minutes, so 39 runs are marked as short of processor time.
+
+**55 kept every promise, some by refusing, and 10 broke one.** Each of those had broken the same promises before, except that `vouched-twin-stores` broke fewer.
+
+| schedule | broke | open bug, by its symptoms |
+| --- | --- | --- |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | An operator accepts a loss under load: [all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md) |
+| `loss-of-some-shards` | the same, P3a and P9 | those two, and [partial-loss-destroys-money](bug-partial-loss-destroys-money.md) |
+| `empty-and-restart` | P7, P8, P12, P13 | [empty-disk-and-restart](bug-empty-disk-and-restart.md) |
+| `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](bug-restart-stall.md) |
+| `big-snapshot` | P3b, P10 | [claims-wait-for-a-snapshot](bug-claims-wait-for-a-snapshot.md) |
+| `overload-links` | P10 | [claims-queue-on-narrow-links](bug-claims-queue-on-narrow-links.md) |
+| `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on: [twins-with-a-store-each](bug-twins-with-a-store-each.md) or [unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md). We did not trace it. |
+
+These kept every promise: `all-after-outage`, `all-hung-rivals`, `all-last-second`, `all-stores-swap`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `cold-restore-faults`, `crashes`, `damage-running`, `disk-full`, `elections-in-outage`, `empty-disk`, `expiry`, `false-vouch`, `five`, `flaky-crashes`, `flaky-routine`, `leader-without-archive`, `moves`, `old-after-move`, `old-all`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-majority`, `old-only-store`, `old-two`, `old-with-store`, `overload`, `partitions`, `power`, `reshard-voter-down`, `restore-flaky`, `restore-no-marks`, `restore-then-reshard`, `restore-twice`, `routine`, `routine-in-outage`, `slow-250`, `snapshot`, `splits`, `stalling-routine`, `starved`, `store-copy`, `store-full`, `store-hung`, `store-lost`, `store-replaced-kills`, `twins`, `vouched-twin`, `vouched-twin-splits`, `vouched-twin-splits-b`.
+
+`all-in-outage`, which is known to spend coins twice, was not among the 65. `old-only-store` ended without the alarm that had [outlasted an unmount](bug-alarm-outlasts-an-unmount.md).

@@ -1,13 +1,13 @@
 # The last runs of the simulator, the reproductions and the scenarios
 
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
-- **Status:** Done in part. Only 14,000 of the 100,000 seeds were run, and most runs are from before the last fixes.
+- **Status:** Done in part. Only 55,000 of the 100,000 seeds were run, 16,000 of them on the last code. Most other runs are from before the last fixes.
 - **Key figure:** No run gave a wrong answer. They found one delay of the feed and two false alarms of the simulator, which are all fixed.
 - **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
 
 ## The simulator
 
-A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9115000 on has been run.
+A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. From 9115000 on, a fifth of the seeds had `--twins` and a fifth `--hostile`. Start at 9200000 for seeds that have not been used.
 
 | seeds | commit | violations |
 | --- | --- | --- |
@@ -16,6 +16,11 @@ A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. No seed from 9115
 | 9112000..9113000 | 33d41e11, with the new check | 0 |
 | 9113000..9114000 | 127ca913 | 0 |
 | about 700 from 9114000 | 127ca913 | 1: seed 9114727, [a second false alarm](bug-twin-check-of-five.md#a-second-false-alarm), since fixed |
+| 9115000..9125000 | e0184e40 | 0 |
+| 9125000..9132000 | 42b7d98d | 0 |
+| 9132000..9139000 | 0e6565e9 | 0 |
+| 9139000..9140000 | 6c6dca8a | 0 |
+| 9140000..9156000 | cbb6d20e | 0 |
 
 ## The reproductions
 
@@ -69,4 +74,4 @@ All 38 ran once at 9f590ff3, for their usual time, with `--seed 9100 --rate 2000
 | `sweep-fan-in` | 127ca913 | 140 to 490 | **Failed** again with payments undecided after 60 s, and was stopped. |
 
 The runs at 127ca913 shared seven cores with several builds. On the code of 62cd11d9, `sweep-fan-in` and `feed` then ran side by side on an otherwise idle machine, with the same options, and both passed.
-`thousand` has not passed with 60 nodes, and did not run again.
+On cbb6d20e, `thousand` then passed with 60 nodes and the same options, in its one run on a quiet machine. Its longest claim was 3.2 s.
