@@ -4,6 +4,8 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -34,10 +36,12 @@ fn fails(dir: &Path, args: &str, complaint: &str) {
     assert!(!output.status.success() && said.contains(complaint), "{args}: {said}");
 }
 
-/// Below the ports that the system hands out by itself, and with room for `up`'s offsets.
+/// Below the ports that the system hands out by itself, and with room for `up`'s offsets. No two calls get the same
+/// ports, since those of another test may look free while its nodes are not running.
 fn some_port() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
     let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut ports = std::iter::repeat_with(|| rand::random_range(10_000..30_000));
+    let mut ports = std::iter::repeat_with(|| NEXT.fetch_add(4, Ordering::Relaxed));
     ports.find(|&port| (port..port + 4).all(|port| is_free(port) && is_free(port + 1000))).unwrap()
 }
 
@@ -105,6 +109,15 @@ fn a_bad_setting_is_named() {
     drop(taken);
     fs::remove_dir_all(node.data_dir()).unwrap();
     fails(node.dir(), "node", "no `seeds` to join through");
+}
+
+#[tokio::test]
+async fn two_temporary_clusters_run_at_once_although_they_have_drawn_the_same_addresses() {
+    let spec = Spec { binary: BINARY.into(), cores_per_node: Some(1), ..Spec::new(1) };
+    let mut clusters = [spec.clone(), spec].map(|spec| LocalCluster::temporary(spec).unwrap());
+    for cluster in &mut clusters {
+        cluster.start().await.unwrap();
+    }
 }
 
 #[tokio::test]

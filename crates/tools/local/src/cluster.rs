@@ -1,6 +1,7 @@
 //! The cluster's folder and its nodes.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub struct LocalCluster {
     spec: Spec,
     dir: PathBuf,
     temporary: Option<TempDir>,
+    /// It comes after the nodes, so that they are gone before another cluster can take their addresses.
+    reservation: Option<TcpListener>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,11 +59,14 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    /// Like [`LocalCluster::create`], in a folder under `TMPDIR` that is deleted with the cluster.
-    pub fn temporary(spec: Spec) -> Result<Self> {
+    /// Like [`LocalCluster::create`], in a folder under `TMPDIR` that is deleted with the cluster. If another
+    /// temporary cluster has the addresses in `spec`, it gets others.
+    pub fn temporary(mut spec: Spec) -> Result<Self> {
+        let reservation = spec.addresses.reserve().context("cannot reserve addresses for the nodes")?;
         let dir = tempfile::Builder::new().prefix("tollgate-").tempdir()?;
         let mut cluster = Self::create(dir.path(), spec)?;
         cluster.temporary = Some(dir);
+        cluster.reservation = Some(reservation);
         Ok(cluster)
     }
 
@@ -217,7 +223,7 @@ impl LocalCluster {
     fn describe(dir: &Path, SavedCluster { spec, nodes }: SavedCluster) -> Result<Self> {
         let dir = dir.canonicalize()?;
         let nodes = (0..nodes).map(|number| LocalNode::new(&dir, &spec, number)).collect();
-        Ok(Self { nodes, spec, dir, temporary: None })
+        Ok(Self { nodes, spec, dir, temporary: None, reservation: None })
     }
 
     fn save(&self) -> Result<()> {

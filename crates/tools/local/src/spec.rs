@@ -1,6 +1,7 @@
 //! What kind of local cluster to make.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -76,6 +77,8 @@ pub(crate) enum PortKind {
     Api = 0,
     Peer = 1,
     Proxy = 2,
+    /// No node uses it. See [`Addresses::reserve`].
+    Reservation = 3,
 }
 
 impl Addresses {
@@ -86,6 +89,18 @@ impl Addresses {
         } else {
             Self::OwnPorts { first: rand::random_range(100..290) * 100 }
         }
+    }
+
+    /// Keeps other clusters away for as long as the socket is open, and draws again if one has reserved these addresses.
+    /// The nodes' own sockets would not do, since they are closed while the nodes are down.
+    pub(crate) fn reserve(&mut self) -> io::Result<TcpListener> {
+        for _ in 0..100 {
+            match TcpListener::bind(self.of(0, PortKind::Reservation)) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => *self = Self::private(),
+                outcome => return outcome,
+            }
+        }
+        Err(io::ErrorKind::AddrInUse.into())
     }
 
     pub(crate) fn of(self, node: usize, door: PortKind) -> SocketAddr {
