@@ -80,6 +80,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [The scenarios' checker passed five broken histories](bug-checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](bug-checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](bug-claims-beside-copied-stores.md)
+- [Two temporary clusters could get the same addresses](bug-clusters-share-addresses.md)
 - [The comparison of the stores made a node's marks seem lost](bug-comparison-loses-empty-marks.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](bug-copied-store-stops-every-node.md)
 - [A node gave up data that its partners still needed](bug-copy-discarded-too-soon.md)
