@@ -2,7 +2,8 @@
 
 - **Outcome:** Fixed.
 - **Test:** In `tollgate-storage`, `no_entry_can_be_made_so_that_a_torn_write_of_it_passes_for_whole`, `no_checkpoint_can_be_made_so_that_a_block_of_zeros_in_it_goes_unnoticed`,
-  `an_entry_that_has_changed_in_any_way_is_refused` and `a_directory_of_the_previous_format_is_refused_and_left_unchanged`. In `tollgate-ledger`, `an_entry_that_is_cut_short_is_stopped`.
+  `an_entry_that_has_changed_in_any_way_is_refused` and `a_directory_of_the_previous_format_is_refused_and_left_unchanged`. In `tollgate-ledger`, `an_entry_that_is_cut_short_is_stopped`
+  and `a_leader_proposes_no_entry_that_its_followers_could_not_decode`.
 - **Cost:** Storage format 13. Each entry is eight bytes longer, and is hashed and masked once on its way to the disk and once on its way back. Other files use SipHash in place of CRC-32.
   A leader decodes each of its entries once, as its followers do. The effect on throughput was not measured.
 
@@ -24,6 +25,4 @@ now have checksums with a random key for each file. Last, a shard's leader decod
 ## Review
 
 An independent reviewer read the code. The log's secret and the files' keys are random, and no reply or message carries them. Each is under a checksum itself, so damage to one is reported. They found no bytes of a client's that are left under a plain CRC.
-`an_entry_that_is_cut_short_is_stopped` tests the check alone: no test fails if the leader stops calling it.
-
-A second reviewer left that test as it is. The leader is the check's only caller, and its module is private, so CI's lint for dead code refuses the removal of the call.
+`an_entry_that_is_cut_short_is_stopped` tests the check alone, so no test failed if the leader stopped calling it. `a_leader_proposes_no_entry_that_its_followers_could_not_decode` now does.

@@ -25,7 +25,7 @@ use std::time::Duration;
 use support::{TAG_KEY, TestLeader, abort, claim, commit, is_claimed, mint, pay, release, ticket};
 use tollgate_ledger::{LedgerTuning, Obstacle, Op, Read, Shard, ShardReply, StaleTicket, Write};
 use tollgate_multiraft::StateMachine;
-use tollgate_payment::{Amount, Input, PublicKey, RejectReason, RetryReason};
+use tollgate_payment::{Amount, Input, Payment, PublicKey, RejectReason, RetryReason};
 use tollgate_topology::{ClientId, IdRange};
 
 fn refused(obstacle: Obstacle) -> Option<ShardReply> {
@@ -230,4 +230,15 @@ fn an_entry_holds_no_more_memory_than_its_length() {
     assert_eq!(leader.call(commit(&mint, 1)), Some(ShardReply::Accepted));
     let entry = leader.log.last().unwrap();
     assert_eq!(entry.capacity(), entry.len());
+}
+
+/// The stray bytes stand for a fault in the encoder. Five are read back as the rest of the Commit, and the last as another write.
+#[test]
+#[should_panic(expected = "an entry holds a write of unknown kind 99")]
+fn a_leader_proposes_no_entry_that_its_followers_could_not_decode() {
+    let misshapen = Payment::of_valid_bytes([mint(1).submission(), &[0, 0, 0, 0, 0, 99][..]].concat().into());
+    let mut leader = TestLeader::new();
+    leader.send(commit(&misshapen, 1), true);
+    leader.shard.begin_turn();
+    leader.shard.take_proposal();
 }
