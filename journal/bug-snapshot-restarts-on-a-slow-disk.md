@@ -1,7 +1,7 @@
 # A snapshot began again and again if a disk took over 5 s for one piece
 
 - **Outcome:** Fixed.
-- **Test:** the three tests of `old_starts/slow_files.rs`, on bare Raft groups. The first two fail without the fix, and the third without the change that the review made.
+- **Test:** the first three tests of `old_starts/slow_files.rs`, on bare Raft groups. The first two fail without the fix, and the third without the change that the review made.
 - **Cost:** A receiver that gets offers but no piece gives up after 30 s, and not after 5 s. A leader whose receiver answers heartbeats but has stopped asking puts off its next checkpoint for as long.
   A receiver that takes 5 to 30 s for every piece now puts it off for the whole copy, as a quicker one always did, and the leader's log grows meanwhile.
 
@@ -30,7 +30,7 @@ Only timeouts have changed, and nothing about what is installed.
 
 An independent reviewer found that the longer wait could stall a third shard. A lane fetches two snapshots at a time. If both came from a node that went on offering them but read no piece, they kept their places for 30 s,
 and a snapshot that another shard's majority needed could not begin. Now an urgent offer takes the place of a fetch that has had no piece for 5 s. The exception is an urgent fetch from the same node, since the two wait for the same disk.
-So three urgent snapshots in one lane, from different nodes that each take over 5 s for a piece, can still displace each other.
+Three urgent snapshots from different nodes could still [displace each other](bug-urgent-snapshots-displace-each-other.md), which has since been fixed too.
 
 A lost piece or request does not wait for either limit, since the receiver asks again within 2.5 s. A sender that has replaced its checkpoint says so in its next reply, which ends the fetch.
 

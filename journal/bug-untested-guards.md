@@ -1,6 +1,6 @@
 # Thirteen guards could be deleted without failing a test
 
-- **Outcome:** Partly fixed.
+- **Outcome:** Fixed.
 - **Test:** see the table.
 - **Cost:** None.
 
@@ -14,6 +14,7 @@ are all that prevents a repeated mint or a false `expired`. None of them was wro
 | guard | what fails without it |
 | --- | --- |
 | `host/history.rs`: `replayed`, `overlapping`, and `pending_destroys` twice | The simulated disk, which refuses to free rows that a checkpoint on it needs. |
+| `host/history.rs`: `.chain(incoming)` in `forget_expired` | `a_new_shard_frees_no_rows_that_a_snapshot_of_its_source_is_bringing` |
 | `sealer.rs`: nothing is sealed beyond the leader's time | `nothing_is_sealed_beyond_the_leaders_own_time` |
 | `sealer.rs`: two checks that a seal leaves no gap | `a_seal_that_leaves_a_gap_raises_no_horizon` |
 | `snapshot.rs`: a piece's sender, and its index | `a_fetch_takes_only_the_pieces_that_it_asked_of_one_checkpoint` |
@@ -24,10 +25,11 @@ are all that prevents a repeated mint or a false `expired`. None of them was wro
 `tollgate-sim --hostile` adds wide payments, lies about pending parents, children of losers and payments below the horizon, amid many moves
 and splits. CI runs 60 of its seeds.
 
-## Attempts that failed
+## The last guard
 
 The thirteenth is `.chain(incoming)` in `forget_expired`, which keeps the rows of a snapshot that is being fetched. The simulated disk's check covers
-it, but no seed reaches it. It matters only if a fetched checkpoint overlaps a replica with a higher horizon, and we found no way to bring that about.
+it, but no seed reaches it. It matters only if a fetched checkpoint overlaps a replica with a higher horizon. A script on bare Raft groups now brings that about.
+A node that has lost its replica fetches a checkpoint from before a split, and installs the new shard's later snapshot first. Without the guard, the simulated disk stops the test with "the checkpoint of 00000000 needs freed rows".
 
 ## Review
 

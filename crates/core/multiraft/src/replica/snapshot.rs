@@ -43,6 +43,8 @@ pub(crate) struct Fetch<M> {
     is_out_of_room: bool,
     /// True if the last offer said that the group cannot commit until a snapshot is installed.
     pub is_urgent: bool,
+    /// The fetch before this one was urgent, and had to give way to another group's.
+    follows_displaced: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
     next: Option<Cursor>,
     asked: Vec<AskedPiece>,
@@ -89,6 +91,7 @@ impl<M> Fetch<M> {
             last_offer: now,
             is_out_of_room: false,
             is_urgent: false,
+            follows_displaced: false,
             next: Some(Cursor::State(0)),
             asked: Vec::new(),
             patience: ASK_AGAIN_AFTER,
@@ -187,7 +190,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
-        let fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
+        let mut fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
+        fetch.follows_displaced = std::mem::take(&mut self.was_displaced);
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
         self.job.begin(CheckpointJob::Fetching(fetch));
     }
@@ -248,12 +252,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     /// Gives up a stalled fetch for another group's urgent offer from `sender`, and says whether it did. Urgent snapshots
-    /// of one sender wait for the same disk, and would only displace each other for ever.
+    /// of one sender wait for the same disk, and would only displace each other for ever. So would those of three slow
+    /// senders, and an urgent fetch therefore does not give way twice in a row.
     pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId) -> bool {
-        let must_yield = self.job.fetch().is_some_and(|it| {
-            it.is_stalled(io.now, FETCH_TIMEOUT) && !(it.is_urgent && it.sender.node == sender)
-        });
+        let Some(fetch) = self.job.fetch() else { return false };
+        let keeps_place = fetch.is_urgent && (fetch.sender.node == sender || fetch.follows_displaced);
+        let must_yield = fetch.is_stalled(io.now, FETCH_TIMEOUT) && !keeps_place;
         if must_yield {
+            self.was_displaced = fetch.is_urgent;
             self.abandon_fetch(io);
         }
         must_yield

@@ -5,15 +5,17 @@ use std::ops::{Deref, DerefMut};
 use tollgate_ledger::{ShardState, TagKey, Ticket, Write};
 use tollgate_multiraft::disk::{Author, Authors};
 use tollgate_multiraft::{Release, StateMachine};
-use tollgate_payment::{Amount, Draft, Output, Payment, PublicKey};
+use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PublicKey};
 use tollgate_sim::SimDisk;
-use tollgate_topology::{IdRange, Now};
+use tollgate_topology::{IdRange, Now, Timestamp};
 
 use crate::words::Words;
 
 pub const PAYING_WORDS: [&str; 3] = ["melon", "olive", "peach"];
 /// A new shard that begins with this word has been made by a replay of the archive.
 pub const REPLAYED: &str = "replayed";
+/// This word raises the horizon.
+pub const EXPIRING: &str = "expiring";
 /// More than fit in one piece of a snapshot.
 const MINTS: u64 = 40;
 
@@ -75,6 +77,10 @@ impl StateMachine for PayingWords {
         if std::mem::take(&mut self.is_next_lone) {
             self.lone.push(str::from_utf8(entry).unwrap().into());
         }
+        if entry == EXPIRING.as_bytes() {
+            self.ledger.apply(&Write::AdvanceTime(Timestamp(1_000_000)));
+            self.ledger.apply(&Write::RaiseHorizon(Expiry(1)));
+        }
         let payments = payments_of(str::from_utf8(entry).unwrap());
         for payment in (!payments.is_empty()).then(funding).into_iter().chain(payments) {
             let ticket = Ticket { time_us: 1, validator: 1 };
@@ -98,6 +104,10 @@ impl StateMachine for PayingWords {
 
     fn is_made_again(&self) -> bool {
         self.words.words.contains(REPLAYED)
+    }
+
+    fn horizon(&self) -> Expiry {
+        self.ledger.horizon()
     }
 
     fn authors(&self) -> Authors {
