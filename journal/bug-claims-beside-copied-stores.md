@@ -46,4 +46,4 @@ Time alone now ends the wait only if a check makes no progress for 10 s, as when
 The unit tests were rewritten for that rule. One had demanded that a second probe does not lengthen the wait, which was the limit for copies before there were objections.
 
 An independent reviewer compared the rewritten tests with the old ones. They still bound the wait at 3 s for an objection that lasts, and at 10 s for a check that hangs, and the test of copied stores on real nodes is unchanged.
-They no longer bound it if nodes only object in turn, each for under 3 s. A shard then waits and gives no wrong answer, as it does beside a silent panel.
+They no longer bound it if nodes only object in turn, each for under 3 s. That is [an open bug](bug-objections-in-turn.md).

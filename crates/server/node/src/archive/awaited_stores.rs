@@ -95,6 +95,9 @@ impl AwaitedStores {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_known_bug::known_bug;
+    use tollgate_topology::timeouts::CLAIM_LIMIT;
+
     use super::*;
 
     const PEER: NodeId = NodeId(2);
@@ -141,5 +144,26 @@ mod tests {
             stores.note_answer(0, node, true, now);
             assert!(stores.is_awaited(0, now + Duration::from_secs(6)));
         }
+    }
+
+    /// In each check one of two peers objects, and the other is silent for 5 s. So no check can confirm the store.
+    #[test]
+    fn peers_that_object_in_turn_do_not_prolong_the_wait_beyond_the_limit_on_claims() {
+        let (stores, start) = (AwaitedStores::new(1), Instant::now());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let turns = [(PEER, NodeId(3)), (NodeId(3), PEER)].into_iter().cycle();
+        let mut waited = Duration::ZERO;
+        for (second, (objecting, silent)) in (0..60).step_by(5).zip(turns) {
+            stores.note_probe(0, true, at(second));
+            stores.note_answer(0, objecting, true, at(second));
+            if !stores.is_awaited(0, at(second)) {
+                break;
+            }
+            stores.note_answer(0, silent, false, at(second + 5));
+            waited = at(second + 5) - start;
+        }
+        known_bug("objections-in-turn", "is still awaited", || {
+            assert!(waited < CLAIM_LIMIT, "the store is still awaited after {waited:?}")
+        });
     }
 }
