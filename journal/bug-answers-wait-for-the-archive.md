@@ -1,7 +1,7 @@
-# Every answer waits for the archive, and ten attacks miss their limits beside a slow one
+# Every answer waits for the archive, and nine attacks miss their limits beside a slow one
 
 - **Outcome:** Shown impossible.
-- **Test:** `answers_keep_their_limits_beside_any_archive`, which is expected to fail. It runs the attacks `slow-leader`, `lost-offers`, `rings`, `rivals` and `rivals-amid-handovers` as they were, and the five that the review names.
+- **Test:** `answers_keep_their_limits_beside_any_archive`, which is expected to fail. It runs the attacks `slow-leader`, `lost-offers`, `rings`, `rivals` and `rivals-amid-handovers` as they were, and four of the five that the review names.
   `claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up` passes.
 - **Cost:** This is the cost of [marks first](bug-shortcut-forgotten.md).
 - **Still open:** Each step of a payment, and each read, waits for one or two rounds in the archive. So beside an archive whose rounds take some hundred milliseconds, a payment can take a second and a contested one several. No answer is wrong.
@@ -32,3 +32,11 @@ Each of the ten now runs all of its usual eight seeds. After a listed complaint 
 | `twin-as-new-member` | 14 of 400 | The script's payment times out. Seeds 45 and 426 do so with quick rounds too. In both, the planner has undone the second move by then, so the script's one link is no majority. |
 
 In 300 or more seeds of each of the ten, no check of safety failed. The reviewer saw no way to make the old forms pass, since their seeds draw rounds that are longer than the time which the scripts allow.
+
+## `twin-as-new-member` raced the planner
+
+That attack's timeouts were a fault of its script, and not of slow rounds. The script moves a replica away and back with orders of its own, which on real nodes only the planner gives. The planner sets its goals every 2 s, from where
+the replicas then are. If it did so while the replica was away, it undid the move back. The script then cut every link but one to a node that was no longer a voter, and the shard rightly accepted nothing.
+
+The script now repeats the move back until the replica has stayed for 2 s. A run in which it stays the first time has the same steps as before, and the checks are unchanged. The attack needs no quick rounds any more, so it runs beside any archive,
+as it first did, and has left the test that is expected to fail. The old script timed out on 5 of the seeds 0 to 1,999, even with quick rounds. The new one passes the seeds 0 to 2,999.

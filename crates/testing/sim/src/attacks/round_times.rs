@@ -32,8 +32,6 @@ impl Attack {
                 ],
             ),
             Self::SlowLog => (Duration::ZERO, &["the resolver must have asked", "all must be over by now"]),
-            // Its payment must come before the planner undoes the second move.
-            Self::TwinAsNewMember => (MOMENT, &["timed out waiting for a payment"]),
             _ => return None,
         })
     }
