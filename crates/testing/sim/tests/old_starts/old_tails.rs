@@ -88,8 +88,7 @@ fn the_newest_disks_keep_their_tail_if_only_the_marks_are_lost() {
     assert!(lone_words(&cluster).is_empty());
 }
 
-/// `c` rejoins with no need of its vouch. The marks stay missing, as they do until every other shard of these nodes is back too.
-fn lead_after_the_partners_have_accepted_the_loss(is_vouched_in_time: bool) -> u64 {
+fn reboot_without_marks() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     cluster.commit(SHARD, "apple");
     for name in ["a", "b", "c"] {
@@ -97,6 +96,12 @@ fn lead_after_the_partners_have_accepted_the_loss(is_vouched_in_time: bool) -> u
         cluster.restart(name);
     }
     cluster.run(3.0);
+    cluster
+}
+
+/// `c` rejoins with no need of its vouch. The marks stay missing, as they do until every other shard of these nodes is back too.
+fn lead_after_the_partners_have_accepted_the_loss(is_vouched_in_time: bool) -> u64 {
+    let mut cluster = reboot_without_marks();
     cluster.at("c").host.set_routes_stale(true);
     let vouched = if is_vouched_in_time { &["a", "b", "c"][..] } else { &["a", "b"] };
     vouched.iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
@@ -143,13 +148,7 @@ fn one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it() {
 
 /// `c` rejoins last, has no vouch, and ends as a follower. The others' vouches have run out, and the marks are still missing.
 fn accept_a_first_loss() -> Cluster {
-    let mut cluster = Cluster::form(&["a", "b", "c"]);
-    cluster.commit(SHARD, "apple");
-    for name in ["a", "b", "c"] {
-        lose_marks(&mut cluster, name);
-        cluster.restart(name);
-    }
-    cluster.run(3.0);
+    let mut cluster = reboot_without_marks();
     ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
     cluster.run_until("the era", |it| era(it.status("a").applied_term) == 1);
     cluster.at("c").is_paused = true;
