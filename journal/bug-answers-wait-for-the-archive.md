@@ -40,3 +40,4 @@ the replicas then are. If it did so while the replica was away, it undid the mov
 
 The script now repeats the move back until the replica has stayed for 2 s. A run in which it stays the first time has the same steps as before, and the checks are unchanged. The attack needs no quick rounds any more, so it runs beside any archive,
 as it first did, and has left the test that is expected to fail. The old script timed out on 5 of the seeds 0 to 1,999, even with quick rounds. The new one passes the seeds 0 to 2,999.
+Each catches the planted bug `skip-for-any-start` on 137 of the seeds 0 to 199.
