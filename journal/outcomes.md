@@ -5,6 +5,7 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Not reached
 
+- [Peers that object in turn prolong the wait for a store without limit](bug-objections-in-turn.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
@@ -38,7 +39,6 @@ Older bugs are in [bugs.md](bugs.md).
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](bug-store-lost-before-a-copy-is-believed.md)
-- [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
 - [A view of an era that the directory has lost unnoticed can spread](bug-view-with-a-lost-era.md)
 - [A vouch for one loss of marks excused the next](bug-vouch-outlives-its-loss.md)
 
@@ -46,7 +46,7 @@ Older bugs are in [bugs.md](bugs.md).
 
 - [After all clocks were ahead, payments expire at once](bug-all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](bug-all-holders-lose-an-entry.md)
-- [Every answer waits for the archive, and ten attacks miss their limits beside a slow one](bug-answers-wait-for-the-archive.md)
+- [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](bug-answers-wait-for-the-archive.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](bug-complete-copies.md)
 - [A machine that is paused with its clock can call an old replica current](bug-current-with-a-stopped-clock.md)
 - [A file that every store damages or loses between two reads is lost](bug-damage-between-reads.md)
@@ -238,7 +238,9 @@ Older bugs are in [bugs.md](bugs.md).
 - [A view's version did not say which history of the directory it came from](bug-unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](bug-unread-damage.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](bug-unseen-end-of-log.md)
+- [Thirteen guards could be deleted without failing a test](bug-untested-guards.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](bug-up.md)
+- [Three urgent snapshots from slow disks displaced each other for ever](bug-urgent-snapshots-displace-each-other.md)
 - [A view with 64 leaders that the directory had lost unnoticed could spread](bug-view-with-64-lost-leaders.md)
 - [A node that knew of a move which the directory had lost never followed the directory again](bug-view-with-a-lost-move.md)
 - [A vouch for a clone forked the shard when the first process woke](bug-vouched-twin.md)
