@@ -6,6 +6,7 @@ mod cluster;
 mod elections;
 mod far_behind;
 mod fences;
+mod forked_directory;
 mod forked_rows;
 mod four_voters;
 mod moved_away;
