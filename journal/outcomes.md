@@ -10,6 +10,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](bug-unreleased-fork-needs-an-operator.md)
+- [A vouched clone forks the directory, and both sides confirm changes](bug-vouched-clone-forks-the-directory.md)
 
 ## Tried and failed
 
