@@ -69,6 +69,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [fuzzing.md](fuzzing.md): four coverage-guided targets, what they reach and what they found.
 - [bugs.md](bugs.md): every bug that the fault tests found, and the tests that were themselves wrong.
 - [documents-audit.md](documents-audit.md): checking the documents against the code before a release.
+- [security-review.md](security-review.md): attacking the security fixes, and three bugs that reading had missed.
 - [last-review.md](last-review.md): reading all the fixes as one change, and two bugs where they met.
 - [ci-time.md](ci-time.md): where the time of the full tests goes, and what may run beside what.
 - [reused-terms.md](reused-terms.md): why seven validators of 63 could not reach one shard for a minute.

@@ -4,7 +4,7 @@
 - **Test:** `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token`, in the cluster tests, which is expected to fail.
 - **Cost:** None.
 - **Still open:** Payments go on while the directory is down or out of reach. So a node that missed a revocation, and hears of it neither from another node nor from the archive at its start, still takes signed payments and status queries from that token,
-  and shows it metrics and alarms. It takes no command or vouch from it, and shows it no payment.
+  and shows it metrics and alarms. Unless every member of the directory has lost the revocation, it takes no command or vouch from it, and shows it no payment.
 
 ## How it showed
 

@@ -9,7 +9,7 @@ use axum::middleware::map_request;
 use thiserror::Error;
 use tollgate_topology::{ClientId, Scope, Scopes};
 
-use crate::{ApiError, Service};
+use crate::{ApiError, Service, http::read_body};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Caller {
@@ -96,11 +96,14 @@ impl dyn Service {
     }
 }
 
-/// Makes every one of these routes need a credential with the scope.
+/// Makes every one of these routes need a credential with the scope. It is judged before the body is read, and again after
+/// that, since the sender can hold the body back until the credential has expired or been revoked.
 pub fn require<S: Clone + Send + Sync + 'static>(scope: Scope, routes: Router<S>) -> Router<S> {
     routes.route_layer(map_request(move |request: Request| async move {
-        let (parts, body) = request.into_parts();
-        authorize(&parts, scope).map(|_| Request::from_parts(parts, body))
+        let (parts, mut body) = request.into_parts();
+        authorize(&parts, scope)?;
+        let body = read_body(&mut body).await?;
+        authorize(&parts, scope).map(|_| Request::from_parts(parts, body.into()))
     }))
 }
 

@@ -135,6 +135,13 @@ pub(crate) fn meter<T>(request: &Request<T>) -> Meter {
     request.extensions().get().cloned().expect("the server adds it to every request")
 }
 
+impl Grpc {
+    /// Judges the token again, since its holder may have held the message back until it had expired or been revoked.
+    fn payer<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
+        Ok(self.service.authorize(token(request), Scope::Pay)?)
+    }
+}
+
 type GrpcResult<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
@@ -153,7 +160,7 @@ impl Tollgate for Grpc {
 
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {
         let client_request = ClientRequest::Submit(request.get_ref().payment.clone());
-        match self.service.ask_one(caller(&request), client_request).await {
+        match self.service.ask_one(self.payer(&request)?, client_request).await {
             ClientResponse::Submit(verdict) => Ok(Response::new(verdict.into())),
             other => unreachable!("{other:?} answers another request"),
         }
@@ -161,14 +168,14 @@ impl Tollgate for Grpc {
 
     async fn get_status(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentStatus> {
         let client_request = ClientRequest::Status(payment_id(&request.get_ref().payment_id)?);
-        match self.service.ask_one(caller(&request), client_request).await {
+        match self.service.ask_one(self.payer(&request)?, client_request).await {
             ClientResponse::Status(status) => Ok(Response::new(status.into())),
             other => unreachable!("{other:?} answers another request"),
         }
     }
 
     async fn get_coin(&self, request: Request<v1::CoinRequest>) -> GrpcResult<v1::CoinStatus> {
-        let (caller, bytes) = (caller(&request), &request.get_ref().coin);
+        let (caller, bytes) = (self.payer(&request)?, &request.get_ref().coin);
         let status = match coin_id(bytes) {
             Some(id) => self.service.look_up_coin(token(&request), id).await?,
             None => self.service.ask_coin(caller, coin(bytes)?).await,

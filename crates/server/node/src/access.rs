@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
-use tollgate_api::{Caller, Denied};
+use tollgate_api::{Caller, Denied, Scope};
 use tollgate_directory::{Credential, TokenPrefix, View, token_prefix};
 use tollgate_topology::{ClientId, NodeId};
 
@@ -121,6 +121,15 @@ impl Keyring {
             return Err(Denied::Expired);
         }
         Ok(credential)
+    }
+
+    /// Whether the directory would let the last working admin that never expires be revoked, because it counts another whose
+    /// token is banned. After a restore, it knows nothing of later revocations.
+    pub fn is_last_admin_beside_banned(&self, view: &View, name: &str) -> bool {
+        let is_lasting = |it: &&Credential| it.scopes.contains(&Scope::Admin) && it.expires_unix_s.is_none();
+        let (banned, working): (Vec<_>, Vec<_>) =
+            view.credentials.iter().filter(is_lasting).partition(|it| self.banned.contains(&it.token_sha256));
+        !banned.is_empty() && matches!(working[..], [last] if last.name == name)
     }
 
     pub fn knows(&self, client: ClientId) -> bool {

@@ -7,7 +7,8 @@
 //!
 //! A voter may have started on an old disk, and have forgotten a revocation that it had saved. So a revocation must also be
 //! saved by every voter or by the archive. And a start of a voter counts only once, since that start, the asker has heard from
-//! every other voter or has read the archive.
+//! every other voter or has read the archive. After a cold restore only the archive knows, so the voters alone are not enough until
+//! the asker has read it once, or has tried for [`TRY_FOR`].
 //!
 //! | what is asked for | needs |
 //! | --- | --- |
@@ -75,8 +76,10 @@ impl State {
     /// Whether the archive, or every voter but this one, has been asked since this one started.
     fn has_checked(&self, me: NodeId, voters: &[NodeId], (voter, started): (NodeId, Instant)) -> bool {
         let has_answered = |other| self.answers.get(other).is_some_and(|it| it.asked_at >= started);
+        let has_tried_archive = self.archive_read_at.is_some() || self.last_tick >= self.started + TRY_FOR;
         self.archive_read_at >= Some(started)
-            || voters.iter().filter(|&&other| other != me && other != voter).all(has_answered)
+            || has_tried_archive
+                && voters.iter().filter(|&&other| other != me && other != voter).all(has_answered)
     }
 
     fn has_unchecked_start(&self) -> bool {
@@ -250,5 +253,32 @@ async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
             node.confirmation.0.send_modify(|state| _ = state.answers.remove(&voter));
         }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// After a cold restore, every voter answers at once, and none of them knows of a revocation.
+    #[test]
+    fn voters_do_not_outrun_the_first_read_of_the_archive() {
+        let voters = [1, 2, 3].map(NodeId);
+        let has_checked = |running_for, has_read: bool| {
+            let confirmation = Confirmation::new(0);
+            confirmation.0.send_modify(|state| {
+                let started = state.started;
+                let answer =
+                    || Answer { asked_at: started, saved_version: 0, start: (Incarnation(1), started) };
+                state.answers.extend(voters[1..].iter().map(|&voter| (voter, answer())));
+                state.last_tick = started + running_for;
+                state.archive_read_at = has_read.then_some(started);
+            });
+            let state = confirmation.0.borrow();
+            voters.map(|voter| state.has_checked(voters[0], &voters, (voter, state.started)))
+        };
+        assert_eq!(has_checked(TICK, false), [false; 3]);
+        assert_eq!(has_checked(TICK, true), [true; 3]);
+        assert_eq!(has_checked(TRY_FOR, false), [true; 3], "the archive may be out");
     }
 }

@@ -3,13 +3,11 @@
 use std::{sync::Arc, time::Instant};
 
 use axum::extract::{Request, State};
-use axum::{body::to_bytes, middleware::Next, response::Response};
+use axum::{middleware::Next, response::Response};
 use tollgate_api::{ApiError, Denied, Service, bearer_token};
 
 use crate::confirmation::{has_tried, is_confirmed, is_confirmed_since, wait_until};
 use crate::node::Node;
-
-const MAX_VOUCH_BYTES: usize = 2 << 20;
 
 type Result = std::result::Result<Response, ApiError>;
 
@@ -26,11 +24,10 @@ pub async fn if_confirmed(State(node): State<Arc<Node>>, request: Request, next:
     judge_again(&node, is_confirmed, request, next).await
 }
 
-/// For a vouch. It reads the body first, which its sender could otherwise hold back until after a revocation.
+/// For a vouch. It goes inside [`tollgate_api::require`], which has read the body, so the sender cannot hold that back until
+/// after a revocation.
 pub async fn if_confirmed_afresh(State(node): State<Arc<Node>>, request: Request, next: Next) -> Result {
-    let (head, body) = request.into_parts();
-    let body = to_bytes(body, MAX_VOUCH_BYTES).await.map_err(ApiError::bad_request)?;
-    let (request, arrived) = (Request::from_parts(head, body.into()), Instant::now());
+    let arrived = Instant::now();
     judge_again(&node, move |node| is_confirmed_since(node, arrived), request, next).await
 }
 

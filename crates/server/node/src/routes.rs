@@ -304,7 +304,11 @@ async fn issue(
 }
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    order(&node, &headers, DirectoryCommand::Revoke(param(name)?)).await
+    let (name, view) = (param(name)?, node.view.borrow().clone());
+    if node.keyring.read().is_last_admin_beside_banned(&view, &name) {
+        return Err(refused(CommandError::LastAdmin));
+    }
+    order(&node, &headers, DirectoryCommand::Revoke(name)).await
 }
 
 async fn order(node: &Node, headers: &HeaderMap, command: DirectoryCommand) -> Result {

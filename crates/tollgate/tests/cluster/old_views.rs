@@ -184,6 +184,62 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     assert_ne!(eventually("an answer", is_decided).await, "ok", "the revoked admin has vouched");
 }
 
+/// Every disk goes back to before a revocation, and no store answers. To the nodes, this is no different from a restart during
+/// an outage of the archive, before which nothing was revoked.
+#[tokio::test]
+async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
+    let disks = [0, 1, 2].map(|node| cluster.local.node(node).data_dir());
+    cluster.local.stop().await;
+    disks.iter().for_each(|disk| copy(disk, &disk.with_extension("backup")));
+    cluster.local.start().await.unwrap();
+    eventually("the revocation", async || cluster.admin(0).revoke("leaked").await.ok()).await;
+    archived_revocations(&cluster).await;
+    cluster.local.kill_all();
+    for disk in &disks {
+        fs::remove_dir_all(disk).unwrap();
+        fs::rename(disk.with_extension("backup"), disk).unwrap();
+    }
+    for store in cluster.local.archive_dirs() {
+        fs::rename(&store, store.with_extension("away")).unwrap();
+        fs::write(store, "").unwrap();
+    }
+    (0..3).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+
+    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+    let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
+    // A node says `disk_in_doubt` only after it has taken the vouch for its other replicas.
+    let is_final = |code: &String| ["ok", "disk_in_doubt", "credential_revoked"].contains(&code.as_str());
+    let test = async {
+        let answer = eventually("an answer", async || Some(vouch().await).filter(is_final)).await;
+        assert_eq!(answer, "credential_revoked", "the revoked admin has vouched");
+    };
+    known_bug_async("restore-in-an-outage-revives-tokens", "the revoked admin has vouched", test).await;
+}
+
+/// The archive lists a token that the directory still has, as after a restore to before its revocation.
+#[tokio::test]
+async fn an_admin_that_only_the_archive_knows_to_be_revoked_does_not_make_up_for_the_last_one() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(0)).await;
+    cluster.local.stop().await;
+    for folder in cluster.local.archive_dirs().map(|store| store.join("revocations")) {
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join(hex::encode(Credential::hash(&leaked))), "").unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    wait_for_answer(&cluster, 0, &leaked, "credential_revoked").await;
+
+    let revoke = async |name| {
+        let is_final = |code: &String| code == "ok" || code == "refused" || code == "credential_revoked";
+        let once = async || Some(code(cluster.admin(0).revoke(name).await)).filter(is_final);
+        eventually("a decision", once).await
+    };
+    assert_eq!(revoke("admin").await, "refused", "the cluster has no admin left");
+    assert_eq!(revoke("leaked").await, "ok");
+}
+
 /// The third node is down, and the archive can take no revocation until the files that this returns are deleted.
 async fn hinder_revocations(validators: usize) -> (TestCluster, [PathBuf; 2]) {
     let mut cluster = TestCluster::start_as(Spec { secure: true, validators, ..Spec::new(3) }).await;

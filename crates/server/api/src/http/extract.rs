@@ -65,9 +65,9 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
             request.extensions_mut().remove().expect("the server adds it to every request");
         let meter = request.extensions_mut().remove().expect("the server adds it to every request");
         let is_http2 = request.version() == Version::HTTP_2;
-        let mut body = request.into_body();
+        let (mut parts, mut body) = request.into_parts();
         let sent = match caller {
-            Ok(Payer(caller)) => read(&mut body).await.map(|json| (caller, json)),
+            Ok(_) => read_body(&mut body).await,
             Err(denied) => Err(denied),
         };
         if sent.is_err() && is_http2 {
@@ -75,12 +75,14 @@ impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
             // end.
             spent.run_until_cancelled(discard(body, meter)).await;
         }
-        let (caller, json) = sent?;
+        let json = sent?;
+        // The credential may have expired or been revoked while its holder held the body back.
+        let Payer(caller) = Payer::from_request_parts(&mut parts, &()).await?;
         Ok(Self(caller, parse(&json)?))
     }
 }
 
-async fn read(body: &mut RawBody) -> Result<Vec<u8>, ApiError> {
+pub(crate) async fn read_body(body: &mut RawBody) -> Result<Vec<u8>, ApiError> {
     let too_large = || ApiError::too_large(MAX_BATCH_BYTES, "bytes");
     let size = body.size_hint().exact().map_or(MAX_BATCH_BYTES, |size| size as usize);
     if size > MAX_BATCH_BYTES {

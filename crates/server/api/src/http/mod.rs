@@ -18,6 +18,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub(crate) use self::extract::read_body;
 use self::extract::{JsonBody, PathId, StatedCoin};
 use self::replies::{BatchReply, CoinReply, LedgerReply, Outcome, PaymentReply, RecordReply};
 use self::submission::{Batch, Submission};

@@ -3,6 +3,7 @@
 mod anonymous;
 mod every_route;
 mod grpc;
+mod held_bodies;
 mod http;
 mod limits;
 
