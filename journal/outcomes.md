@@ -37,6 +37,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
 - [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](bug-restore-beside-newer-nodes.md)
+- [A cluster that is restored while its archive is down takes revoked tokens](bug-restore-in-an-outage-revives-tokens.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](bug-reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](bug-stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](bug-store-lost-before-a-copy-is-believed.md)
@@ -118,6 +119,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A leader without the archive kept choosing a successor whose disk hung](bug-handover-to-a-hung-disk.md)
 - [Needless handovers stopped shards during an outage of the archive](bug-handovers-in-an-outage.md)
 - [Handovers stopped a shard while the archive could be read but not written](bug-handovers-on-a-full-archive.md)
+- [A token acted after it had expired, if its request's body was held back](bug-held-body.md)
 - [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](bug-holder-of-64-lost-leaders.md)
 - [The sound nodes ran out of memory when a follower's disk hung](bug-hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](bug-hung-leader.md)
@@ -127,6 +129,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [`import` takes another file for a repeat if it has every row that has been imported](bug-import-takes-a-file-for-a-repeat.md)
 - [A node that could not write its data directory took a new ID at every start](bug-join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](bug-join-replaces-live-node.md)
+- [After a restore, the last working admin's token could be revoked](bug-last-admin-after-a-restore.md)
 - [The last working admin's token could be revoked](bug-last-admin.md)
 - [Disks that went back by less than a second could spend a coin twice](bug-last-second.md)
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](bug-late-commit-passes-the-fence.md)
