@@ -21,3 +21,9 @@ The scripts also took `credential_too_new` to mean that a node knew a new token,
 | [The last admin](bug-last-admin.md) | Six rounds in which every lasting admin was revoked at once through three nodes. A revocation after a restore. | One admin always remained, [except after the restore](bug-last-admin-after-a-restore.md). |
 
 The flood of [small HTTP batches](bug-small-http-batches.md) was not attacked, beyond the batches of the two floods of tickets. The scenario `hostile-client` has a phase for the peer port, and none of its limits has changed.
+
+## Whether the tests notice
+
+One build had eleven guards switched off: the check of the ledger's ID, the ban on intermediates, the gap between strangers' handshakes, the directory's check of an admin, the bound on updates, the rule for the last admin,
+the charge for announced lengths, the scaling of the memory's bound, the room for an admin's connection, the limit on tickets, and the log's filter. Each of the twelve tests that were run for them failed.
+The search for a directory that has moved, the thread for handshakes and the voters' confirmation were not switched off.
