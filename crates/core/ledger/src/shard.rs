@@ -12,7 +12,7 @@ use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
 use crate::Divergence;
 use crate::held::{Held, Milestone};
-use crate::proposer::{Ceiling, Proposer};
+use crate::proposer::{Capacity, Ceiling, Proposer};
 use crate::replay::{ReplayOutcome, ReplayTask, Replayer};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
@@ -45,6 +45,8 @@ pub struct Shard<H> {
     proposer: Option<Proposer>,
     held: Held,
     ceiling: Ceiling,
+    /// Followers keep it too, or each new leader would admit payments until its first tick.
+    is_disk_full: bool,
     stats: ShardStats,
     tracer: SyncTracer,
     uploader: Uploader,
@@ -79,6 +81,7 @@ impl<H: History> Shard<H> {
             proposer: None,
             held: Held::default(),
             ceiling: Ceiling::default(),
+            is_disk_full: false,
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
             uploader: Uploader::default(),
@@ -265,6 +268,8 @@ impl<H: History> Shard<H> {
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While
     /// a disk of the shard `is_nearly_full`, the shard refuses new payments.
     pub fn tick_spool(&mut self, now: Now, is_nearly_full: bool) -> Option<Upload> {
+        self.is_disk_full = is_nearly_full;
+        self.proposer.iter_mut().for_each(|proposer| proposer.capacity.is_disk_full = is_nearly_full);
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
         let front = self.state.spool().front();
         let may_upload = self.proposer.is_some() && !self.state.is_replaying_own_stream();
@@ -272,7 +277,6 @@ impl<H: History> Shard<H> {
             self.uploader.abandon();
         }
         let proposer = self.proposer.as_mut().filter(|_| may_upload)?;
-        proposer.capacity.is_disk_full = is_nearly_full;
         match self.uploader.poll(now, &self.state, &self.tuning.upload) {
             Some(UploadStep::Upload(upload)) => self.held.add_upload(upload),
             Some(UploadStep::LogCut(cut)) => proposer.write(now, &self.state, Write::CutSpool(cut)),
@@ -488,7 +492,11 @@ impl<H: History> StateMachine for Shard<H> {
     fn split(&mut self, at: u32) -> Self {
         // What lies before a split cannot be undone.
         self.next_lone_after = None;
-        let new_shard = Self { ceiling: self.ceiling, ..Self::of(self.state.split(at), self.tuning.clone()) };
+        let new_shard = Self {
+            ceiling: self.ceiling,
+            is_disk_full: self.is_disk_full,
+            ..Self::of(self.state.split(at), self.tuning.clone())
+        };
         if new_shard.state.claim_count() > 0 {
             reached("split: claims went with the new shard");
         }
@@ -507,7 +515,8 @@ impl<H: History> StateMachine for Shard<H> {
         self.replayer = Replayer::default();
         let closed = std::mem::replace(
             &mut self.proposer,
-            leading.then(|| Proposer::new(self.tuning.clone(), self.ceiling)),
+            leading
+                .then(|| Proposer::new(self.tuning.clone(), Capacity::new(self.ceiling, self.is_disk_full))),
         );
         self.held.redirect(closed.map(Proposer::close).unwrap_or_default());
     }

@@ -33,8 +33,8 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(ceiling: Ceiling) -> Self {
-        Self { ceiling, queued_outputs: 0, is_disk_full: false }
+    pub fn new(ceiling: Ceiling, is_disk_full: bool) -> Self {
+        Self { ceiling, queued_outputs: 0, is_disk_full }
     }
 
     pub fn admits<H: History>(&self, state: &ShardState<H>, payment: &Payment) -> bool {

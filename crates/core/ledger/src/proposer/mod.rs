@@ -30,8 +30,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
 use self::backlog::Backlog;
-use self::capacity::Capacity;
-pub(crate) use self::capacity::Ceiling;
+pub(crate) use self::capacity::{Capacity, Ceiling};
 use self::contest::{Contests, SlowedTicket};
 use self::crowding::QueuedClaims;
 use self::drain::Drain;
@@ -169,7 +168,7 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(tuning: LedgerTuning, ceiling: Ceiling) -> Self {
+    pub fn new(tuning: LedgerTuning, capacity: Capacity) -> Self {
         Self {
             spenders: Spenders::new(tuning.remembered_spenders),
             offers: Offers::new(tuning.max_parked_bytes / 4),
@@ -195,7 +194,7 @@ impl Proposer {
             screened: 0,
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
-            capacity: Capacity::new(ceiling),
+            capacity,
             has_diverged: false,
             knows_its_payments: false,
             reads_awaiting_time: Vec::new(),

@@ -107,6 +107,25 @@ fn a_full_disk_refuses_new_payments_although_the_spool_is_short() {
 }
 
 #[test]
+fn a_new_leader_on_a_full_disk_refuses_payments_before_its_first_tick() {
+    let mut leader = TestLeader::new();
+    leader.shard.lead(Duration::ZERO, false);
+    leader.shard.tick_spool(Duration::ZERO, true);
+    leader.shard.lead(Duration::ZERO, true);
+    assert_eq!(leader.call(commit(&mint(0), 6)), Some(ShardReply::Busy(RetryReason::LedgerFull)));
+}
+
+#[test]
+fn a_shard_that_is_split_from_one_on_a_full_disk_refuses_payments_before_its_first_tick() {
+    let mut leader = TestLeader::new();
+    leader.shard.tick_spool(Duration::ZERO, true);
+    leader.shard = leader.shard.split(1 << 16);
+    leader.shard.lead(Duration::ZERO, true);
+    release_all(&mut leader.shard, 0);
+    assert_eq!(leader.call(commit(&mint(0), 6)), Some(ShardReply::Busy(RetryReason::LedgerFull)));
+}
+
+#[test]
 fn a_backlog_drains_without_waiting_for_the_interval() {
     let upload = UploadTuning { max_bytes: 2_000, ..UploadTuning::default() };
     let spool = SpoolLimits { page_bytes: 500, ..SpoolLimits::default() };

@@ -1,0 +1,47 @@
+//! A replica's disk is below its reserve while its shard changes leaders.
+
+use std::time::Duration;
+
+use tollgate_payment::ClientRequest;
+use tollgate_topology::ChangeKind;
+
+use super::{TURN, run};
+use crate::attacks::script::{AttackScript, SHARD};
+use crate::server::SimInput;
+
+/// Either survivor may be elected, and payments keep coming meanwhile.
+#[test]
+fn a_new_leader_refuses_payments_from_the_start_if_a_followers_disk_is_full() {
+    let play = |script: &mut AttackScript| {
+        let [_, full, other] = script.members();
+        script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
+        script.wait(Duration::from_secs(1));
+        script.link_only(&[(full, other)]);
+        let mut sent = Vec::new();
+        for node in [full, other].repeat(150) {
+            let mint = script.new_mint();
+            sent.push(mint.id());
+            script.ask(node, ClientRequest::Submit(mint));
+            script.wait(TURN);
+        }
+        assert!(script.leads(full) || script.leads(other));
+        assert!(script.has_reached("spool: a payment refused for lack of disk"));
+        assert!(!sent.into_iter().any(|mint| script.is_accepted(mint)), "a payment got onto a full disk");
+    };
+    (0..16).for_each(|seed| run(seed, play));
+}
+
+/// It hears nothing, so it does not learn of its removal, and goes on saying that its disk is full.
+#[test]
+fn the_full_disk_of_a_former_member_stops_no_payments() {
+    let play = |script: &mut AttackScript| {
+        let ([leader, _, full], [outsider, _, _]) = (script.members(), script.outsiders());
+        script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
+        for node in script.world.nodes().into_iter().filter(|&node| node != full) {
+            script.cut_one_way(node, full);
+        }
+        script.order(SHARD, ChangeKind::Move { from: Some(full), to: outsider }, |it| it.on(full).is_none());
+        script.pay(leader);
+    };
+    (0..4).for_each(|seed| run(seed, play));
+}
