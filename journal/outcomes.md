@@ -148,6 +148,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [With many shards and a slow store, no old record could be read](bug-many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](bug-marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
+- [A new leader accepted payments on a full disk](bug-new-leader-on-a-full-disk.md)
 - [A store that had been replaced went unread until the next regular comparison](bug-new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
