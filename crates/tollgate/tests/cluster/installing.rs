@@ -8,17 +8,14 @@ use std::process::Command;
 
 use tollgate_local::{LocalCluster, LocalNode, Spec};
 
-use crate::support::{PATIENCE, TestCluster, eventually};
+use crate::support::{PATIENCE, TestCluster, eventually, write_script};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
 
 /// From its next start on, the node's command line follows this shell command.
 fn launch_with(node: &mut LocalNode, launcher: &str) {
     node.binary = node.dir().join("launcher");
-    // Another process writes the script. A file that this one has open could be inherited, and then not be run.
-    let mut write = Command::new("sh");
-    write.args(["-c", r#"printf '%s' "$1" >"$0" && chmod +x "$0""#]).arg(&node.binary);
-    assert!(write.arg(format!("#!/bin/sh\n{launcher} '{BINARY}' \"$@\"\n")).status().unwrap().success());
+    write_script(&node.binary, &format!("{launcher} '{BINARY}' \"$@\""));
 }
 
 async fn assert_refuses_to_start(node: &mut LocalNode) {

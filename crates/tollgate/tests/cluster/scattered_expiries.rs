@@ -1,7 +1,7 @@
 //! Clients choose expiries, and wrong clocks or a long outage widen their choice. Nodes must not run out of files.
 
 use std::fs;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -21,10 +21,8 @@ pub async fn prepare_machines(cluster: &mut TestCluster) {
     fs::write(folder.join("clock.c"), include_str!("../../../testing/chaos/src/faults/clock.c")).unwrap();
     let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
     assert!(Command::new("cc").current_dir(&folder).args(arguments).status().unwrap().success());
-    let script =
-        format!("#!/bin/sh\nulimit -n {OPEN_FILES}\nexec {} \"$@\"\n", env!("CARGO_BIN_EXE_tollgate"));
-    fs::write(folder.join("limited"), script).unwrap();
-    fs::set_permissions(folder.join("limited"), fs::Permissions::from_mode(0o755)).unwrap();
+    let program = env!("CARGO_BIN_EXE_tollgate");
+    write_script(&folder.join("limited"), &format!("ulimit -n {OPEN_FILES}\nexec {program} \"$@\""));
     cluster.local.stop().await;
     for node in cluster.local.nodes_mut() {
         let offset = node.dir().join("offset");

@@ -3,7 +3,7 @@
 //! Cutting the power needs root. So this test records every sync, and looks for a file that a cut could have taken.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use tollgate_local::{LocalCluster, Spec};
 
-use crate::support::PATIENCE;
+use crate::support::{PATIENCE, write_script};
 
 /// Nothing needs these after a restart.
 const DISPOSABLE: [&str; 2] = ["node.log", "ready"];
@@ -24,13 +24,10 @@ async fn every_small_file_is_synced_and_then_its_folder() {
     let arguments = ["-shared", "-fPIC", "-o", "shim.so", "shim.c"];
     assert!(Command::new("cc").current_dir(&tools).args(arguments).status().unwrap().success());
     let (folder, program) = (tools.path().display(), env!("CARGO_BIN_EXE_tollgate"));
-    let script =
-        format!("#!/bin/sh\nSYNC_LOG={folder}/syncs LD_PRELOAD={folder}/shim.so exec {program} \"$@\"\n");
-    // Another process writes the script. If this one did, a child of another test could inherit it open, and then it
-    // could not be run.
-    let write = ["-c", "printf %s \"$0\" > tollgate", &script];
-    assert!(Command::new("sh").current_dir(&tools).args(write).status().unwrap().success());
-    fs::set_permissions(&binary, fs::Permissions::from_mode(0o755)).unwrap();
+    write_script(
+        &binary,
+        &format!("SYNC_LOG={folder}/syncs LD_PRELOAD={folder}/shim.so exec {program} \"$@\""),
+    );
 
     let mut cluster = LocalCluster::temporary(Spec { binary, secure: true, ..Spec::new(1) }).unwrap();
     cluster.start().await.unwrap();

@@ -1,5 +1,7 @@
 //! A cluster for one test, and short ways to make coins and payments on it.
 
+use std::path::Path;
+use std::process::Command;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
@@ -158,6 +160,14 @@ impl Drop for TestCluster {
             self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
         }
     }
+}
+
+/// Another process writes the script. If this one did, a child of another test could inherit the open file, and Linux runs no
+/// file that is open for writing.
+pub fn write_script(path: &Path, commands: &str) {
+    let mut write = Command::new("sh");
+    write.args(["-c", r#"printf '#!/bin/sh\n%s\n' "$1" >"$0" && chmod +x "$0""#]).arg(path).arg(commands);
+    assert!(write.status().unwrap().success());
 }
 
 pub fn with_token<T>(token: &str, message: T) -> tonic::Request<T> {
