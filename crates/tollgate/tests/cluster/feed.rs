@@ -95,6 +95,13 @@ async fn any_endpoint_serves_the_archive_and_then_the_spools_through_splits() {
     assert_exactly(&Vec::from_iter(ids), all());
 }
 
+/// A replica that lags gives a reader at the present some earlier payments. The audit shows only that every replica has applied
+/// them. The feed gives what is released, and a follower hears of that later.
+async fn wait_until_no_replica_lags(cluster: &TestCluster) {
+    cluster.audit().await;
+    cluster.wait_until_all_releases_are_logged().await;
+}
+
 /// A reader's clock that is ahead stands for a ledger time that is behind, as it is after an outage.
 #[tokio::test]
 async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() {
@@ -105,9 +112,8 @@ async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() 
     assert!(Command::new("cc").current_dir(folder).args(arguments).status().await.unwrap().success());
     fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
 
-    // A replica that lags would give some of these as new. The audit waits until all agree.
     mint_to(&cluster, &cluster.alice, 20).await;
-    cluster.audit().await;
+    wait_until_no_replica_lags(&cluster).await;
 
     let mut feed = Command::from(cluster.local.command());
     feed.args(["feed", "--since", "now", "--json", "--endpoint", cluster.endpoints[0].url()]);
@@ -132,12 +138,14 @@ async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() 
 /// The history takes several batches, and the reader starts again from its cursor after each.
 #[tokio::test]
 async fn a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will() {
-    let cluster = TestCluster::start().await;
+    // A reader would pass over an archived history in one step.
+    let settings = vec![("archive_interval_s".into(), "3600".into())];
+    let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
     let wide = |_| cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 1); MAX_OUTPUTS]));
     for _ in 0..10 {
         cluster.accept_all(&Vec::from_iter((0..10).map(wide))).await;
     }
-    cluster.audit().await;
+    wait_until_no_replica_lags(&cluster).await;
 
     let reader = |cursor| FeedReader::new([cluster.endpoints[0].clone()], cursor, OwnerFilter::default());
     let mut cursor = FeedCursor::at_present(IdRange::ALL, now_us() + 3_600_000_000);

@@ -123,6 +123,8 @@ async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_
 
     cluster.local.node_mut(2).start().unwrap();
     cluster.assert_spendable(&coins[..12]).await;
+    // Until then a replay may undo these payments: see journal/bug-replay-undoes-acked-payments.md, which has tests of its own.
+    cluster.wait_until_all_releases_are_logged().await;
 
     // If it is gone for good, an operator decides.
     cluster.local.node_mut(2).kill();

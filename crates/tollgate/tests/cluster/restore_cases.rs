@@ -52,18 +52,6 @@ impl TestCluster {
         self.accept_loss(&self.local.node(number).endpoint()).await;
     }
 
-    /// A leader notes what it has released in the next entry that moves the ledger time.
-    async fn wait_until_releases_are_logged(&self, node: usize, shard: &ShardStatus) {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-        let gauge = format!("tollgate_ledger_time_seconds{{shard=\"{}\"}} ", shard.group);
-        let has_moved_on = async || {
-            let metrics = self.admin(node).metrics().await.ok()?;
-            let time: u64 = metrics.lines().find_map(|line| line.strip_prefix(&gauge))?.parse().unwrap();
-            (time > now).then_some(())
-        };
-        eventually("the ledger time to move on", has_moved_on).await;
-    }
-
     pub fn spend_at(&self, home: &ShardStatus, coin: Input) -> SignedPayment {
         self.sign(&with_home(home, self.draft(&[coin])))
     }

@@ -1,0 +1,32 @@
+# Some cluster tests could lose a race
+
+- **Outcome:** Fixed.
+- **Test:** the tests themselves, named below.
+- **Cost:** Three tests take about 5 s longer.
+
+## How it showed
+
+We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Two of them failed once each. Reading found a third race.
+
+## The causes
+
+**`since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead`** was given some earlier payments too, in 2 of 95 further runs. No later payment was missing.
+[The feed's guide](../docs/feed.md) allows that of a replica that lags, and the test took a passed audit to mean that none did. But an audit compares what replicas have applied. The feed gives
+only what is released, and a follower hears of that after the client. In all three failures, the extra payments were of shards that had begun with their leaders on other nodes than the reader's.
+
+**`a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down`** spent a coin a second time after an accepted loss. That was the system's fault, and is
+[the known bug of replays](bug-replay-undoes-acked-payments.md): the node that the test kills was leading a shard, whose last three payments were neither archived nor logged as released. One vouch began two eras,
+and a replay undid the payments. That bug has deterministic tests of its own. This test is about marks, and met it by chance.
+
+**`prepare_machines`**, which four tests use, wrote a script from the tests' own process. A child of another test can inherit the open file for a moment, and Linux then refuses to run it. We did not see this happen.
+
+## Changed tests
+
+No limit, fault or assertion changed.
+
+| test | what it does now |
+| --- | --- |
+| `since_now_…` | After the audit, it waits until every replica has applied an entry that was made after the acks. The message that brought that entry told of the release. |
+| `a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will`, which had the same race | The same. Its nodes also archive only once an hour, so that the history still takes several batches after that wait. |
+| `a_running_cluster_writes_…` | The same, before it kills the node for good. So it no longer samples the last 200 ms before a loss, which the simulator's `old_tails` tests cover. It still requires that every acked payment is kept. |
+| those that run a script | Another process writes the script, as two of them already had it. |
