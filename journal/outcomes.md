@@ -173,6 +173,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](bug-poisoned-torn-write.md)
 - [A provisional replica stopped a first shard that had partly moved](bug-provisional-replica-stops-the-first-shard.md)
 - [After a fork, the Python client called accepted payments rejected](bug-python-fork.md)
+- [Some cluster tests could lose a race](bug-races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](bug-read-during-purges.md)
 - [A removal counted on a shard that contradicted the archive](bug-removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](bug-removal-counts-stuck-partner.md)
