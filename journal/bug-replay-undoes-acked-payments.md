@@ -2,10 +2,10 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `the_newest_disks_keep_their_tail_if_only_the_marks_are_lost`, `a_tail_is_not_judged_until_every_store_answers`, `what_a_deposed_leader_never_committed_is_undone_although_its_successors_marks_are_lost`,
-  `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
-  `one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it`, `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
+  `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late`, `one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
+  `one_vouch_begins_one_era_although_a_voter_has_never_restarted`, `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
 - **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if marks are lost and a voter's machine has stayed up. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if a voter's process has run since before the marks were lost, or a node restarts between a voter's rejoin and the vouch. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -80,4 +80,14 @@ A fifth reviewer attacked both changes. By reading, neither a stale record of an
 But only a leader saw marks come back, so on a follower [the excuse outlived its loss](bug-vouch-outlives-its-loss.md), and a vouch for a later loss skipped that loss's replay. The partners' own excuses already had that fault.
 
 That reviewer also found that one vouch can **still** begin two eras, which the line for operators did not say. A voter whose machine has stayed up rejoins before the loss is accepted, so it shares nothing. If it is then elected, it uses its own vouch.
-That has a test which is expected to fail, and no fix was tried. The reviewer judged the unmarked test of the late vouch to be as strict, since its script and assertion are unchanged.
+The reviewer judged the unmarked test of the late vouch to be as strict, since its script and assertion are unchanged.
+
+## A voter that has rejoined before the loss is accepted
+
+Such a voter now remembers which marks were missing when it rejoined, with the [number of each loss](bug-vouch-outlives-its-loss.md#the-fix), provided that no voter that answered had a longer log. It forgets them if it takes entries from another replica.
+If it becomes the first leader of an era, its own vouch excuses those same losses without a second era. Its rejoin has told it which entries are lone, just as if it had rebooted, and the era's replay still takes place.
+`one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` failed before. It has the same script, and now also requires that the tail is uncontested and that exactly the stale entry is lone. The condition of the longest log is a precaution, which no test needs.
+
+**A wider rule was built, and failed.** It let any first leader of an era excuse missing marks on its vouch. That also mended a voter whose process has never restarted, and `one_vouch_begins_one_era_although_a_voter_has_never_restarted` passed.
+But a deposed leader that had rejoined before the marks were lost then kept its stale entry beside a released rival, which is a double spend. Only the second era undoes that entry, as `a_deposed_leader_that_rejoined_too_early_to_judge_its_tail_does_not_keep_it` shows.
+So a voter that has not seen the loss in a rejoin still begins a second era.

@@ -2,9 +2,11 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `a_follower_does_not_excuse_a_second_loss_by_the_vouch_for_the_first` and `a_vouch_for_a_second_loss_begins_an_era_on_a_voter_that_missed_the_first`, which both failed before.
-  `a_first_loss_beside_a_reverted_machine_is_not_passed_over` is their control. `a_machine_that_is_reverted_to_the_time_of_a_first_loss_does_not_excuse_a_second` is expected to fail.
-- **Cost:** After an accepted loss, each lane reads a member's missing marks once a second until they are back. No format changes.
-- **Still open:** After `vouch --accept-loss`, a replica does without missing marks until it sees that they are back. If it misses that, or its machine is reverted with its memory to before it, it also passes over their next loss. A coin can then be spent twice if every holder of its payment is gone or reverted with its memory. To rule that out, restart the nodes in turn once the marks are back, and discard earlier snapshots of their memory.
+  So did `a_machine_that_is_reverted_to_the_time_of_a_first_loss_does_not_excuse_a_second`, and `a_first_loss_beside_a_reverted_machine_is_not_passed_over` is their control.
+  `a_replica_that_has_seen_the_marks_come_back_needs_no_number_to_notice_a_second_loss`, and `a_loss_keeps_its_number_and_the_next_has_another` on real files.
+  `a_reverted_machine_does_not_excuse_a_second_loss_that_leaves_the_register_as_the_first_did` and `two_losses_are_told_apart_although_both_take_the_register` are expected to fail.
+- **Cost:** After an accepted loss, each lane reads a member's missing marks once a second until they are back. If a store or its register is lost or replaced meanwhile, that can count as a second loss, and need another vouch. No format changes.
+- **Still open:** After `vouch --accept-loss`, a replica takes a second loss of a node's marks for the first if it leaves the archive's register as the first did: both losses took the register from every store, or the archive went back to the time of the first. The replica must also have missed that the marks were back, or be reverted with its memory to before that. A coin can then be spent twice if every holder of its payment is gone or reverted with its memory. To rule that out, restart the nodes in turn once the marks are back, and discard earlier snapshots of their memory.
 
 ## How it showed
 
@@ -24,10 +26,28 @@ A replica keeps in memory whose missing marks it may do without. It forgot a nod
 ## The fix
 
 A replica that excuses a member's marks, or would do so on a vouch, reads them regularly in any role. A reading counts only if it began after they were found missing.
+That part was written by the reviewer who found the bug. A second reader, who ran nothing, found it sound: a reading counts the marks as back by the same rule as a round does.
+
+It does not help a replica that has seen nothing in between. So each loss now has a **number**, and a replica excuses a node's marks only while they are missing with the number that it had when it took the vouch.
+The archive already held one. A node's entry in the register says how far its folder has got. That stands still while the marks are missing, and rises when the node replaces them.
+If a damaged file is the cause, its name serves instead, since that file outlasts the first new write. The stores' numbers are added up. A reader already fetched that entry, so it makes no further call.
+
+The number can only end an excuse, and never grants one.
 
 ## What is left
 
-Marks are either missing or not, so two losses look like one to a replica that has seen nothing in between. Telling them apart needs the archive to number each loss, which changes its format and was not tried.
-A time limit on the excuse would stop a shard again while a node stays down, and does not help a machine whose clock is reverted too.
+**No fix is possible if the archive goes back to the time of the first loss.** Say that A's marks are missing and the loss has been accepted, and compare two histories from that moment.
 
-The fix was written by the reviewer who found the bug. A second reader, who ran nothing, found it sound: a reading counts the marks as back by the same rule as a round does.
+1. A never returns.
+2. A returns and writes marks, C is paused, and A and B release a payment. Then A is lost, B is reverted with its memory, C wakes, and the stores lose all that was written since.
+
+B and C have the same memory and read the same bytes in both. They must serve in the first, since that is what the vouch is for, so they serve in the second. A time limit on the excuse would stop the shard in the first, and does not help if B's clock is reverted too.
+
+**Two losses that both take the register** both have the number zero. The proof does not cover that. A reader could store a random number beside the missing marks, which the second loss would remove. That was designed, and not built.
+A node may write only to a store that is confirmed, and after a restore that can come later than the reading on which a replica takes its vouch. The number would then change under the excuse, and the leader would begin a second era,
+which [undoes the last acked payments](bug-replay-undoes-acked-payments.md). If an excuse adopted the first number that it saw instead, a machine that is reverted to before that would still adopt the wrong one.
+
+## Changed tests
+
+The simulator's `lose_marks` now numbers each loss as the register does, and the test of the reverted machine is no longer expected to fail. Its script and assertion are the same.
+The scripts as they were, in which two losses look alike, are kept: those of a follower must still pass, and that of the reverted machine is still expected to fail.

@@ -17,6 +17,9 @@
 //! A folder may also lose just its newest files, or be put back from an earlier copy. So a node's entry in the register has its
 //! *floor*: a sequence that the folder has reached. The regular write raises it. Rounds do not read other nodes' floors, which would
 //! cost a call for each. But a process reads its own before it writes, since its memory may have gone back in time.
+//!
+//! A loss has a [number](tollgate_topology::Losses): the floor if the folder is empty, and the hash in the name of the damaged file
+//! otherwise. Both stay the same until the marks are back, and are new by the time that they are lost again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -267,7 +270,8 @@ impl MarkFiles {
         let floor = read_floor(archive, node).await?;
         let mut found = self.list_and_fetch(archive, node).await?;
         if found.listed.last().map_or(0, |highest| highest.sequence) < floor {
-            found.marks.missing.insert(node);
+            // A round does not look for this loss, and must arrive at the same number for any other.
+            found.marks.missing.entry(node).or_insert(0);
         }
         Ok((floor, found))
     }
@@ -306,17 +310,20 @@ impl MarkFiles {
     }
 
     async fn list_and_fetch(&self, archive: &Archive, node: NodeId) -> Result<Folder> {
-        let mut must_have_files = false;
+        let mut floor = None;
         for _ in 0..LISTINGS {
             let listed = archive.store.list_at_once(&folder(archive, node)).await?;
             let listed = BTreeSet::from_iter(listed.iter().filter_map(|name| FileName::parse(name)));
-            if listed.is_empty() && !must_have_files && may_have_written(archive, node).await? {
+            if listed.is_empty()
+                && floor.is_none()
+                && let Some(registered) = floor_of_possible_writer(archive, node).await?
+            {
                 // It may have stored its first file, and entered the register, just after that listing.
-                must_have_files = true;
+                floor = Some(registered);
             } else if let Some(mut found) = self.fetch(archive, node, listed).await? {
-                if !found.damaged.is_empty() || (must_have_files && found.listed.is_empty()) {
-                    found.marks.missing.insert(node);
-                }
+                let damaged = found.damaged.iter().max().map(|name| name.hash);
+                let loss = damaged.or(floor.filter(|_| found.listed.is_empty()));
+                found.marks.missing.extend(loss.map(|number| (node, number)));
                 return Ok(found);
             }
         }
@@ -372,12 +379,14 @@ async fn read_floor(archive: &Archive, node: NodeId) -> Result<u64> {
     }
 }
 
-async fn may_have_written(archive: &Archive, node: NodeId) -> Result<bool> {
+/// `None` if the register shows that the node has never written here.
+async fn floor_of_possible_writer(archive: &Archive, node: NodeId) -> Result<Option<u64>> {
     let epoch = archive.epoch().number;
     let (entry, complete) = (names::writer(epoch, node), names::writers_complete(epoch));
     let read = || try_join3(archive.check_present(), archive.store.get(&entry), archive.store.get(&complete));
-    let ((), entry, complete) = archive.store.with_second_request(read).await?;
-    Ok(entry.is_some() || complete.is_none())
+    let ((), bytes, complete) = archive.store.with_second_request(read).await?;
+    let floor = bytes.map(|bytes| frame::decode(&entry, archive.ledger(), &bytes).unwrap_or(0));
+    Ok(floor.or(complete.is_none().then_some(0)))
 }
 
 pub(crate) async fn register(archive: &Archive, node: NodeId) -> Result<()> {

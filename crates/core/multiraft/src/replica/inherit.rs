@@ -110,6 +110,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.inheritance.own_from = is_own.then_some(own_from);
         let before = Position { term: self.raft.term(), index: index - 1 };
         self.lone_after = is_own.then(|| self.lone_after.unwrap_or(before));
+        self.missing_at_rejoin.retain(|_, _| is_own);
     }
 
     pub fn hear_of_overwritten(&mut self, entry: Position) {

@@ -6,11 +6,12 @@
 //! - The node writes new marks. If it has restarted since the loss, it does so only once each of its replicas has made up for
 //!   whatever its disk may have forgotten.
 //! - An operator accepts the loss. The group then begins a new era, and the replica that took the vouch does without that node's
-//!   marks until it sees that they are back, or either of the two restarts.
+//!   marks until it sees that they are back, or either of the two restarts. The vouch is for the loss with that
+//!   [number](Losses), so it does not cover a later one even if the replica never saw the marks in between.
 
 use std::collections::BTreeSet;
 
-use tollgate_topology::{NodeId, Position};
+use tollgate_topology::{Losses, NodeId, Position};
 
 use super::Replica;
 use crate::StateMachine;
@@ -19,12 +20,11 @@ use crate::io::HostContext;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Those that the recovery round under way has found.
-    pub(super) fn members_without_marks(&self, io: &HostContext<D>) -> Vec<NodeId> {
+    pub(super) fn members_without_marks(&self, io: &HostContext<D>) -> Losses {
         let since = self.recovery.round().expect("it is in a round").marks_since;
         let nodes = BTreeSet::from_iter(self.recovery_state().membership.nodes().chain([io.node]));
-        let is_missing =
-            |&node: &NodeId| io.marks.read_since(node, since).is_some_and(|it| it.missing.contains(&node));
-        nodes.into_iter().filter(is_missing).collect()
+        let loss = |node| Some((node, *io.marks.read_since(node, since)?.missing.get(&node)?));
+        nodes.into_iter().filter_map(loss).collect()
     }
 
     /// For a round that ends. Its partners may have accepted the loss first, so that this replica has not needed its own vouch.
@@ -36,11 +36,24 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let ends = members.voters().filter_map(|id| round.answer(id)).map(|it| it.last);
         let last = ends.fold(self.raft.last_position(), Position::max);
         let is_between_eras = self.excused != Position::default() && last <= self.excused;
+        let since = round.marks_since;
         if is_between_eras {
-            let since = round.marks_since;
-            self.missing_before_era = self.members_without_marks(io).into_iter().collect();
+            self.missing_before_era = self.members_without_marks(io);
             self.missing_since = self.missing_since.max(since);
             self.excuse_shared_loss(io);
+        } else if !self.recovery.has_joined() && last == self.raft.last_position() {
+            self.missing_at_rejoin = self.members_without_marks(io);
+            self.missing_since = self.missing_since.max(since);
+        }
+    }
+
+    /// A replica that has forgotten nothing rejoins without the marks, perhaps before anybody has accepted their loss. If it then
+    /// begins the era, it shares that loss too, since its rejoin has shown it which of its entries are [lone](Self::is_lone).
+    ///
+    /// One that did not see the loss when it rejoined cannot tell that. It must begin a second era, whose replay trusts none of its tail.
+    pub(super) fn share_loss_as_first_leader(&mut self) {
+        if !self.missing_at_rejoin.is_empty() && self.end_of_earlier_era().is_some() {
+            self.missing_before_era.append(&mut self.missing_at_rejoin);
         }
     }
 
@@ -53,7 +66,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub(super) fn excuse_nodes(&mut self, io: &mut HostContext<D>, missing: Vec<NodeId>) {
+    pub(super) fn excuse_nodes(&mut self, io: &mut HostContext<D>, missing: Losses) {
         if !missing.is_empty() {
             self.missing_since = io.token();
             self.excused_nodes.extend(missing);
@@ -65,23 +78,30 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn watch_missing_marks(&mut self, io: &mut HostContext<D>) {
         let left = self.state().and_then(|state| state.last_removed);
         let is_needed = |&node: &NodeId| self.newest_membership().on(node).is_some() || left == Some(node);
-        let watched = self.excused_nodes.union(&self.missing_before_era).copied().filter(is_needed);
-        for node in Vec::from_iter(watched) {
+        let losses = [&self.excused_nodes, &self.missing_before_era, &self.missing_at_rejoin];
+        let watched = losses.into_iter().flat_map(Losses::keys).copied().filter(is_needed);
+        for node in BTreeSet::from_iter(watched) {
             io.want_marks(node, self.missing_since);
-            if io.marks.read_since(node, self.missing_since).is_some_and(|it| !it.missing.contains(&node)) {
-                self.excused_nodes.remove(&node);
-                self.missing_before_era.remove(&node);
+            if let Some(marks) = io.marks.read_since(node, self.missing_since) {
+                self.retain_losses(|of, number| of != node || marks.missing.get(&node) == Some(&number));
             }
         }
     }
 
+    pub(super) fn retain_losses(&mut self, lasts: impl Fn(NodeId, u64) -> bool) {
+        for losses in [&mut self.excused_nodes, &mut self.missing_before_era, &mut self.missing_at_rejoin] {
+            losses.retain(|&node, &mut number| lasts(node, number));
+        }
+    }
+
     /// Those of the `missing` without whose marks a round does not pass.
-    pub(super) fn needed_of(&self, missing: &BTreeSet<NodeId>) -> Vec<NodeId> {
+    pub(super) fn needed_of(&self, missing: &Losses) -> Losses {
         let state = self.state().expect("it leads");
         // Once the last change is released, a fork from before it can release nothing. The node that left may never write again.
         let left = state.last_removed.filter(|_| self.released().index < state.membership.made_by.index);
         let nodes = state.membership.nodes().chain(left);
-        nodes.filter(|node| missing.contains(node) && !self.excused_nodes.contains(node)).collect()
+        let losses = nodes.filter_map(|node| Some((node, *missing.get(&node)?)));
+        losses.filter(|(node, number)| self.excused_nodes.get(node) != Some(number)).collect()
     }
 
     /// Whether its [mark](Self::mark) is as good as any that its node may have written for this group. After an accepted loss that

@@ -34,14 +34,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Marks that are [missing](super::missing_marks) contest nothing. The disks are then usually the newest, and their tails
     /// hold acked payments. What a deposed leader never committed is [lone](Self::is_lone).
     pub(super) fn judge_old_tail(&self, marks: &[Mark], is_from_every_store: bool) -> OldTail {
-        let (term, released) = (self.raft.term(), self.released());
-        if released.term == term {
+        let released = self.released();
+        if released.term == self.raft.term() {
             return OldTail::Unknown;
         }
-        let position = |index| Some(Position { term: self.raft.term_at(index)?, index });
-        let before = (0..=self.raft.last_index()).rev().map_while(position).find(|it| it.term != term);
         // An earlier leader of this era may have released an entry, and its marks then hide the lost ones.
-        let Some(last) = before.filter(|it| era(it.term) < era(term)) else { return OldTail::Contested };
+        let Some(last) = self.end_of_earlier_era() else { return OldTail::Contested };
         let agrees = |mark: &Mark| {
             mark.position <= released
                 || self.hash_at(mark.position.index) == Some(mark.hash)
@@ -52,6 +50,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             (true, true) => OldTail::Uncontested,
             (true, false) => OldTail::Unknown,
         }
+    }
+
+    /// The last entry before this leader's term, if that term begins an era.
+    pub(super) fn end_of_earlier_era(&self) -> Option<Position> {
+        let term = self.raft.term();
+        let position = |index| Some(Position { term: self.raft.term_at(index)?, index });
+        let before = (0..=self.raft.last_index()).rev().map_while(position).find(|it| it.term != term);
+        before.filter(|it| era(it.term) < era(term))
     }
 
     /// For a replica that is rejoining: the furthest that another voter, or the `highest` mark, shows a log to have reached.

@@ -20,12 +20,12 @@
 //! A leader that meets a mark which it lacks stops serving, and so does one that finds [marks missing](super::missing_marks). It stays Raft's leader, since an election would only put new marks
 //! above those of the true history.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Mark, Marks, Membership, NodeId, Now, Position, ReplicaId, era};
+use tollgate_topology::{Losses, Mark, Marks, Membership, NodeId, Now, Position, ReplicaId, era};
 
 use super::old_tail::OldTail;
 use super::{HashedPosition, MarkCheck, Replica};
@@ -115,7 +115,7 @@ struct Round {
     written: Option<u64>,
     /// Set once the archive has answered, while some mark names an entry that is yet to be applied here.
     read: Option<(Vec<Mark>, bool)>,
-    missing: BTreeSet<NodeId>,
+    missing: Losses,
     holders: Option<Vec<NodeId>>,
 }
 
@@ -183,6 +183,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn begin_releasing(&mut self, io: &HostContext<D>) {
         let applied = self.state().filter(|_| self.holds_answers()).map(|state| state.applied);
         self.take_announced();
+        self.share_loss_as_first_leader();
         let may_inherit = self.has_released_with_these_members() && !self.is_provisional();
         let inherits = if may_inherit { Inherits::IfAllTestify } else { Inherits::No };
         self.releaser = applied.map(|applied| Releaser { inherits, ..Releaser::new(io.now, applied) });
@@ -425,7 +426,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             applied,
             written,
             read: None,
-            missing: BTreeSet::new(),
+            missing: Losses::new(),
             holders: None,
         });
         releaser.is_round_wanted &= written.is_none();
@@ -440,10 +441,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             Some(RoundOutcome { marks, is_from_every_store, holders }) => {
                 round.holders = holders.get(&self.group).map(|it| it.iter().map(|id| id.node).collect());
                 round.missing = marks.missing.clone();
-                self.excused_nodes.retain(|node| marks.missing.contains(node));
-                self.missing_before_era.retain(|node| marks.missing.contains(node));
-                let marks = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
-                round.read = Some((marks.collect(), *is_from_every_store || planted(Bug::RoundInOneStore)));
+                let read = marks.all_of(self.group).filter(|_| !planted(Bug::RoundWithoutRead));
+                round.read = Some((read.collect(), *is_from_every_store || planted(Bug::RoundInOneStore)));
+                self.retain_losses(|node, number| marks.missing.get(&node) == Some(&number));
             }
             None => {
                 reached("held: a round failed");
@@ -459,7 +459,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if self.releaser().is_some()
             && let (Some(mark), _) = self.compare_marks(marks.all_of(self.group))
         {
-            self.refuse(io, Some(mark), Vec::new());
+            self.refuse(io, Some(mark), Losses::new());
         }
     }
 
@@ -532,9 +532,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn refuse(&mut self, io: &mut HostContext<D>, lacked: Option<Mark>, missing: Vec<NodeId>) {
+    fn refuse(&mut self, io: &mut HostContext<D>, lacked: Option<Mark>, missing: Losses) {
         reached("held: a leader met a mark that it lacks");
-        let hold = lacked.map_or_else(|| Hold::MarksMissing(missing.clone()), Hold::OtherHistory);
+        let hold =
+            lacked.map_or_else(|| Hold::MarksMissing(missing.keys().copied().collect()), Hold::OtherHistory);
         let releaser = self.releaser.as_mut().expect("it made a round");
         let since = releaser.refusal.as_ref().map_or(io.now, |&(_, since)| since);
         *releaser = Releaser {

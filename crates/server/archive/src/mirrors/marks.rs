@@ -13,7 +13,7 @@ use futures::future::{TryFutureExt, try_join, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_archive_rules::names;
-use tollgate_topology::{GroupId, Incarnation, Marks, NodeId, ReplicaId};
+use tollgate_topology::{GroupId, Incarnation, Losses, Marks, NodeId, ReplicaId};
 
 use super::{Mirror, Mirrors};
 use crate::mark_files::{Writers, is_intact, register};
@@ -34,6 +34,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(10);
 struct Reading {
     marks: Marks,
     intact: BTreeSet<NodeId>,
+    /// The sums of the stores' numbers. Every store counts, so that a sum does not change when one comes to be believed.
+    losses: Losses,
     has_believed_store: bool,
 }
 
@@ -41,12 +43,15 @@ impl Reading {
     /// A store that has been replaced may be an old copy, so it says nothing about what is missing.
     fn add(&mut self, store: &Mirror, node: NodeId, read: &Marks) {
         self.marks.raise(read.iter());
+        let sum = self.losses.entry(node).or_default();
+        *sum = sum.wrapping_add(read.missing.get(&node).copied().unwrap_or(0));
         if !store.is_write_only() {
             self.has_believed_store = true;
             self.intact.extend(is_intact(read).then_some(node));
             self.marks.missing.extend(&read.missing);
-            self.marks.missing.retain(|node| !self.intact.contains(node));
+            self.marks.missing.retain(|node, _| !self.intact.contains(node));
         }
+        self.marks.missing.entry(node).and_modify(|number| *number = *sum);
     }
 
     /// Whether it can do without the other stores.

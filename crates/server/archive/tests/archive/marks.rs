@@ -113,7 +113,7 @@ async fn a_damaged_file_does_not_give_way_to_the_one_before_and_a_lost_store_is_
     flip_a_bit(&files(&sites)[1]);
     fs::remove_dir_all(&sites.paths(&names::marks(0, WRITER))[1]).unwrap();
     let found = read_in_a_round(&sites, None).await.unwrap();
-    assert!(found.covers(&marks(5, 5, 5)) && found.missing.contains(&WRITER), "{found:?}");
+    assert!(found.covers(&marks(5, 5, 5)) && found.missing.contains_key(&WRITER), "{found:?}");
 
     let (own, next) = ((WRITER, Incarnation(1)), marks(7, 7, 7));
     let exchange = || writer.exchange_marks(own, &next, &[], Duration::from_secs(600));
@@ -248,8 +248,8 @@ async fn marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_
         restarted.restore_marks().await.unwrap();
         assert!(matches!(restarted.stores()[0].raise_marks(own, &old).await, Err(Error::MarksMissing)));
         assert!(restarted.exchange_marks(own, &old, &[], Duration::ZERO).await.is_err());
-        assert!(read_in_a_round(&sites, None).await.unwrap().missing.contains(&WRITER));
-        assert!(restarted.read_marks(WRITER).await.unwrap().missing.contains(&WRITER));
+        assert!(read_in_a_round(&sites, None).await.unwrap().missing.contains_key(&WRITER));
+        assert!(restarted.read_marks(WRITER).await.unwrap().missing.contains_key(&WRITER));
 
         restarted.replace_missing_marks(&marks(9, 30, 9));
         for _ in 0..2 {
@@ -257,6 +257,59 @@ async fn marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_
         }
         assert_eq!(sites.node(3).await.read_marks(WRITER).await, Some(marks(9, 30, 9)));
     }
+}
+
+/// The number by which a round and a rejoin both know the present loss of the writer's marks.
+async fn number_of_loss(sites: &Sites) -> u64 {
+    let number = read_in_a_round(sites, None).await.unwrap().missing[&WRITER];
+    assert_eq!(sites.node(3).await.read_marks(WRITER).await.unwrap().missing[&WRITER], number);
+    number
+}
+
+/// Loses the marks in one way, replaces them, and loses them in another. Returns whether a reader can tell the two losses apart.
+async fn are_losses_told_apart(first: usize, second: usize) -> bool {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    exchange(&writer, 1, &marks(5, 5, 5)).await;
+    tidy(&writer, 1).await;
+    (0..2).for_each(|store| LOSSES[first](&sites, store));
+    let number = number_of_loss(&sites).await;
+
+    let restarted = sites.node(1).await;
+    restarted.restore_marks().await.unwrap();
+    for store in restarted.stores() {
+        assert!(store.raise_marks((WRITER, Incarnation(2)), &marks(5, 5, 5)).await.is_err());
+    }
+    assert_eq!(number_of_loss(&sites).await, number, "a loss that lasts would need a second vouch");
+
+    restarted.replace_missing_marks(&marks(9, 9, 9));
+    tidy(&restarted, 2).await;
+    // A damaged file is deleted only by the next tidying.
+    let meanwhile = read_in_a_round(&sites, None).await.unwrap().missing;
+    assert!(meanwhile.get(&WRITER).is_none_or(|&it| it == number), "the repair passes for a second loss");
+    tidy(&restarted, 2).await;
+    (0..2).for_each(|store| LOSSES[second](&sites, store));
+    number_of_loss(&sites).await != number
+}
+
+/// Of [`LOSSES`].
+const WITH_THE_REGISTER: usize = 2;
+
+#[tokio::test]
+async fn a_loss_keeps_its_number_and_the_next_has_another() {
+    for first in 0..LOSSES.len() {
+        for second in (0..LOSSES.len()).filter(|&second| [first, second] != [WITH_THE_REGISTER; 2]) {
+            assert!(are_losses_told_apart(first, second).await, "{second} passes for {first}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn two_losses_are_told_apart_although_both_take_the_register() {
+    let are_told_apart = are_losses_told_apart(WITH_THE_REGISTER, WITH_THE_REGISTER).await;
+    known_bug("vouch-outlives-its-loss", "passes for the first", || {
+        assert!(are_told_apart, "the second loss passes for the first");
+    });
 }
 
 #[tokio::test]
@@ -296,7 +349,7 @@ async fn a_folder_that_has_lost_its_newest_file_is_restored_or_else_reported() {
     (0..2).for_each(lose_newest);
     let restarted = sites.node(1).await;
     assert!(restarted.stores()[0].raise_marks((WRITER, Incarnation(2)), &marks(5, 5, 5)).await.is_err());
-    assert!(sites.node(3).await.read_marks(WRITER).await.unwrap().missing.contains(&WRITER));
+    assert!(sites.node(3).await.read_marks(WRITER).await.unwrap().missing.contains_key(&WRITER));
 }
 
 /// A learner that is still receiving its first snapshot has no mark yet.
@@ -314,7 +367,7 @@ async fn a_node_that_wrote_no_mark_while_a_store_was_down_is_not_reported_missin
 /// Whether a start would find the writer's mark at index 6, or learn that it is missing.
 async fn is_sixth_mark_accounted_for(sites: &Sites) -> bool {
     let found = sites.node(3).await.read_marks(WRITER).await.unwrap();
-    found.covers(&marks(6, 6, 6)) || found.missing.contains(&WRITER)
+    found.covers(&marks(6, 6, 6)) || found.missing.contains_key(&WRITER)
 }
 
 #[tokio::test]

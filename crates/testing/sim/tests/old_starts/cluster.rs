@@ -187,6 +187,8 @@ pub struct Cluster {
     last_start: u64,
     pub superseded: Vec<Name>,
     pub archive: BTreeMap<NodeId, Marks>,
+    /// The archive's register, as of each node's last loss of marks.
+    pub floors: BTreeMap<NodeId, u64>,
     /// While it is, no mark is written. Reads still succeed, as they do once an outage is over.
     pub is_archive_down: bool,
     /// While they do, no mark can be read either.

@@ -35,9 +35,13 @@ fn go_on_and_lose_it(cluster: &mut Cluster, disk: DiskImage) {
     accept_loss(cluster, disk);
 }
 
+/// The register outlives the marks, so the loss has a new number if the node has had marks since the last.
 fn lose_marks(cluster: &mut Cluster, name: Name) {
+    let has_marks = cluster.archive.get(&node(name)).is_none_or(|it| it.missing.is_empty());
+    let floor = cluster.floors.entry(node(name)).or_default();
+    *floor += u64::from(has_marks);
     let mut marks = Marks::default();
-    marks.missing.insert(node(name));
+    marks.missing.insert(node(name), *floor);
     cluster.archive.insert(node(name), marks);
 }
 
@@ -125,25 +129,98 @@ fn one_vouch_begins_one_era_although_it_reaches_a_voter_late() {
     assert_eq!(lead_after_the_partners_have_accepted_the_loss(false), 1, "the loss is accepted twice");
 }
 
-/// `a` has not rebooted, so it rejoins without the marks, and before anybody has accepted their loss. Its log is the longest.
-#[test]
-fn one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it() {
+/// `a` has the longest log, and does not reboot when the marks are lost. `b` and `c` do, and wait for a vouch.
+fn lose_marks_beside_a_machine_that_stays_up(does_its_process_restart: bool) -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c"]);
     cluster.commit(SHARD, "apple");
     cluster.link_only(&[]);
     cluster.at("a").take(Input::Write(SHARD, "stale".into()));
     cluster.run(0.1);
     ["a", "b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
-    cluster.restart_process("a");
+    if does_its_process_restart {
+        cluster.restart_process("a");
+    }
     ["b", "c"].into_iter().for_each(|name| cluster.restart(name));
     cluster.links = None;
     cluster.run(5.0);
+    cluster
+}
+
+/// Returns the era in which the shard then serves.
+fn accept_loss_everywhere(cluster: &mut Cluster) -> u64 {
     ["a", "b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
     cluster.assert_serves("cherry");
-    let era = era(cluster.status("a").applied_term);
+    era(cluster.status("a").applied_term)
+}
+
+/// `a` rejoins without the marks, and before anybody has accepted their loss.
+#[test]
+fn one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it() {
+    let mut cluster = lose_marks_beside_a_machine_that_stays_up(true);
+    assert_eq!(accept_loss_everywhere(&mut cluster), 1, "the loss is accepted twice");
+    assert!(!is_contested(&cluster), "the last acked payments would be undone");
+    assert_eq!(lone_words(&cluster), ["stale"]);
+}
+
+#[test]
+fn one_vouch_begins_one_era_although_a_voter_has_never_restarted() {
+    let era = accept_loss_everywhere(&mut lose_marks_beside_a_machine_that_stays_up(false));
     known_bug("replay-undoes-acked-payments", "the loss is accepted twice", || {
         assert!(era == 1, "the loss is accepted twice")
     });
+}
+
+#[test]
+fn a_voter_that_has_rejoined_before_the_loss_is_accepted_still_needs_its_own_vouch() {
+    let mut cluster = lose_marks_beside_a_machine_that_stays_up(true);
+    ["b", "c"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.run(10.0);
+    assert!(matches!(cluster.status("a").hold, Some(Hold::MarksMissing(_))));
+    assert_eq!(accept_loss_everywhere(&mut cluster), 1, "the loss is accepted twice");
+}
+
+/// The marks may have named a later leader in between.
+#[test]
+fn a_voter_shares_only_the_loss_that_it_saw_when_it_rejoined() {
+    let mut cluster = lose_marks_beside_a_machine_that_stays_up(true);
+    replace_marks(&mut cluster);
+    ["a", "b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    assert_eq!(accept_loss_everywhere(&mut cluster), 2, "the tail is trusted");
+}
+
+/// `a` rejoins while its partners still know better, or before any marks are lost. So it does not find its entry to be lone.
+#[test]
+fn a_deposed_leader_that_rejoined_too_early_to_judge_its_tail_does_not_keep_it() {
+    for sees_the_loss in [false, true] {
+        let mut cluster = Cluster::form(&["a", "b", "c"]);
+        cluster.commit(SHARD, "apple");
+        let disks = ["b", "c"].map(|name| (name, cluster.image(name)));
+        cluster.link_only(&[("b", "c")]);
+        cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+        cluster.run(5.0);
+        cluster.commit(SHARD, "berry");
+        if sees_the_loss {
+            ["b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+        }
+        // `b` and `c` stay out of touch with each other, so there is no leader to replace the entry.
+        cluster.link_only(&[("a", "b"), ("a", "c")]);
+        ["b", "c"].into_iter().for_each(|name| cluster.restart(name));
+        cluster.restart_process("a");
+        cluster.run(5.0);
+        assert_eq!(cluster.status("a").refusal, None, "the script needs a to rejoin");
+        cluster.link_only(&[]);
+        for (name, disk) in disks {
+            lose_marks(&mut cluster, name);
+            cluster.start(name, disk);
+        }
+        cluster.in_flight.clear();
+        cluster.links = None;
+        cluster.run(10.0);
+        let is_begun_again = accept_loss_everywhere(&mut cluster) > 1;
+        assert!(cluster.holds("b", SHARD, "stale"), "the script needs the deposed leader to win");
+        let is_undone = is_begun_again || is_contested(&cluster) || lone_words(&cluster) == ["stale"];
+        assert!(is_undone, "the stale entry is kept");
+    }
 }
 
 /// `c` rejoins last, has no vouch, and ends as a follower. The others' vouches have run out, and the marks are still missing.
@@ -232,7 +309,26 @@ fn a_vouch_for_a_second_loss_begins_an_era_on_a_voter_that_missed_the_first() {
 
 #[test]
 fn a_machine_that_is_reverted_to_the_time_of_a_first_loss_does_not_excuse_a_second() {
-    let is_skipped = skips_the_replay_of_a_second_loss(accept_a_first_loss(), false);
+    assert!(!skips_the_replay_of_a_second_loss(accept_a_first_loss(), false), "the replay is skipped");
+}
+
+/// The second loss leaves the register as the first did, and so gets the same number.
+fn lose_the_register_too(mut cluster: Cluster) -> Cluster {
+    cluster.floors.clear();
+    cluster
+}
+
+#[test]
+fn a_replica_that_has_seen_the_marks_come_back_needs_no_number_to_notice_a_second_loss() {
+    for is_c_to_lead in [false, true] {
+        let cluster = lose_the_register_too(recover_from_an_accepted_loss());
+        assert!(!skips_the_replay_of_a_second_loss(cluster, is_c_to_lead), "the replay is skipped");
+    }
+}
+
+#[test]
+fn a_reverted_machine_does_not_excuse_a_second_loss_that_leaves_the_register_as_the_first_did() {
+    let is_skipped = skips_the_replay_of_a_second_loss(lose_the_register_too(accept_a_first_loss()), false);
     known_bug("vouch-outlives-its-loss", "the replay is skipped", || {
         assert!(!is_skipped, "the replay is skipped")
     });
