@@ -2,11 +2,11 @@
 
 - **Outcome:** Fixed.
 - **Test:** the tests themselves, named below.
-- **Cost:** Three tests take about 5 s longer.
+- **Cost:** Four tests take about 5 s longer.
 
 ## How it showed
 
-We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Two of them failed once each. Reading found a third race.
+We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Three of them failed once each. Reading found two more races.
 
 ## The causes
 
@@ -17,6 +17,12 @@ only what is released, and a follower hears of that after the client. In all thr
 **`a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down`** spent a coin a second time after an accepted loss. That was the system's fault, and is
 [the known bug of replays](bug-replay-undoes-acked-payments.md): the node that the test kills was leading a shard, whose last three payments were neither archived nor logged as released. One vouch began two eras,
 and a replay undid the payments. That bug has deterministic tests of its own. This test is about marks, and met it by chance.
+
+**`a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked`** found that the lost token worked, some 30 ms after the validator had heard of a revocation. The test took that news to mean that the voter
+no longer confirmed the validator's view. But two tasks ask the voter once a second, and only one of them ends a confirmation. If the voter's view changes between their calls, the confirmation lasts for one more second,
+which is well within its lease. We have that order of events from the times in the log and from reading. We did not reproduce it.
+
+**`a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`** repeated a revocation until it succeeded. If one had taken effect without an answer, every later one would have said `not_found`. We did not see this happen.
 
 **`prepare_machines`**, which four tests use, wrote a script from the tests' own process. A child of another test can inherit the open file for a moment, and Linux then refuses to run it. We did not see this happen.
 
@@ -29,4 +35,6 @@ No limit, fault or assertion changed.
 | `since_now_…` | After the audit, it waits until every replica has applied an entry that was made after the acks. The message that brought that entry told of the release. |
 | `a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will`, which had the same race | The same. Its nodes also archive only once an hour, so that the history still takes several batches after that wait. |
 | `a_running_cluster_writes_…` | The same, before it kills the node for good. So it no longer samples the last 200 ms before a loss, which the simulator's `old_tails` tests cover. It still requires that every acked payment is kept. |
+| `a_token_that_was_lost_…` | It waits until the validator says that it is not confirmed, and then requires the same at the first try. |
+| `a_cluster_that_is_restored_…` | Its set-up also takes `not_found`, as a test beside it did. It still waits until the archive lists the revocation. |
 | those that run a script | Another process writes the script, as two of them already had it. |

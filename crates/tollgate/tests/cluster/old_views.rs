@@ -30,6 +30,13 @@ async fn issue_admin(cluster: &TestCluster, name: &str, known_to: Option<usize>)
     token
 }
 
+/// A revocation that was refused for want of a leader may have taken effect, which is as good.
+async fn revoke_after_a_restart(cluster: &TestCluster, name: &str) {
+    let is_revoked = |code: &String| code == "ok" || code == "not_found";
+    let revoke = async || Some(code(cluster.admin(0).revoke(name).await)).filter(is_revoked);
+    eventually("the revocation", revoke).await;
+}
+
 fn door(cluster: &TestCluster, node: usize, token: &str) -> Endpoint {
     cluster.endpoints[node].clone().with_token(token).unwrap()
 }
@@ -169,10 +176,7 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     copy(&disk, &backup);
     cluster.local.start().await.unwrap();
     cluster.local.node_mut(2).kill();
-    // A revocation that was refused for want of a leader may have taken effect, which is as good.
-    let is_revoked = |code: &String| code == "ok" || code == "not_found";
-    let revoke = async || Some(code(cluster.admin(0).revoke("leaked").await)).filter(is_revoked);
-    eventually("the revocation", revoke).await;
+    revoke_after_a_restart(&cluster, "leaked").await;
     cluster.local.kill_all();
     fs::remove_dir_all(&disk).unwrap();
     fs::rename(backup, disk).unwrap();
@@ -194,7 +198,7 @@ async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_re
     cluster.local.stop().await;
     disks.iter().for_each(|disk| copy(disk, &disk.with_extension("backup")));
     cluster.local.start().await.unwrap();
-    eventually("the revocation", async || cluster.admin(0).revoke("leaked").await.ok()).await;
+    revoke_after_a_restart(&cluster, "leaked").await;
     archived_revocations(&cluster).await;
     cluster.local.kill_all();
     for disk in &disks {
@@ -500,6 +504,10 @@ async fn a_node_that_knows_of_a_lost_move_of_the_directory_still_learns_of_revoc
 #[tokio::test]
 async fn a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked() {
     let cluster = revoke_beside_a_lost_move().await;
+    // The voter confirmed this view before the revocation, and that holds until the node next asks it for a confirmation.
+    let has_lapsed =
+        async || (code(cluster.admin(1).credentials().await) == "directory_unavailable").then_some(());
+    eventually("the confirmation to end", has_lapsed).await;
     let is_unknown = code(cluster.admin(0).revoke("lost").await) == "not_found";
     let works = ask_for_metrics(&cluster, 1, "lost").await == "ok";
     assert!(!(works && is_unknown), "the token works, and cannot be revoked");
