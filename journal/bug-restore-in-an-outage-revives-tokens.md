@@ -1,10 +1,11 @@
 # A cluster that is restored while its archive is down takes revoked tokens
 
 - **Outcome:** Partly fixed.
-- **Test:** `voters_do_not_outrun_the_first_read_of_the_archive`, in `node`; `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`, in the cluster tests, which is expected to fail.
-- **Cost:** A node that requires credentials, and starts while no store of the archive answers, takes no payment or command for 3 s.
+- **Test:** `voters_do_not_outrun_the_first_read_of_the_archive`, in `node`. In the cluster tests, `a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_revoked_admin`,
+  and `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`, which is expected to fail.
+- **Cost:** A node that requires credentials, and starts while no store of the archive answers, takes no payment or command for 3 s. It issues no token until a store has answered, unless `trust_saved_credentials` is set.
 - **Still open:** If every member of the directory has gone back to before a revocation or has missed it, as after a cold restore, only the archive can know of it. While no store answers, the token then works again, even an admin's. That admin can vouch, accept a loss,
-  and issue tokens that stay valid. Keep clients away from a restored cluster until you have repeated its revocations.
+  remove nodes, change settings and revoke other tokens. It cannot issue one through a node that has started in the outage. Keep clients away from a restored cluster until you have repeated its revocations.
 
 ## How it showed
 
@@ -20,8 +21,17 @@ It also needed no real outage: with stores that came into reach 1.5 s after the 
 
 The voters alone now count only once the node has read the archive's list since its own start, or has tried for 3 s.
 
+A node also issues no token until it has read that list since its start. It waits up to 8 s, judges the admin's token again, and otherwise answers 503 `archive_unavailable`. So the revoked admin's access ends with the outage.
+A node that has run since before the outage still issues tokens, and so does one with `trust_saved_credentials`. Without this rule, the new test's revoked admin got its token.
+
 ## What is left
 
-With the archive down, these nodes hold and hear exactly what they would after a restart during an outage, before which nothing was revoked. So they must act alike in both cases. To refuse would mean that a cluster which
-restarts in an outage takes no vouch and no command, not even a revocation. It would not be enough either, since a revocation that every voter has saved is acknowledged before the archive has it.
-As with [payments](bug-revoked-token-pays.md), this is a choice between two promises, and we did not build the other one.
+With the archive down, these nodes hold and hear exactly what they would after a restart during an outage, before which nothing was revoked. So they must act alike in both cases, and whatever they refuse the revoked admin,
+they refuse the operator too. A new token can wait. We left the other commands, because each is part of the way out of an outage:
+
+- A revocation must take effect at once.
+- After most of its members have rebooted, the directory cannot read its marks, and rejoins only with a vouch that accepts a loss. Until then it takes no revocation.
+- Repairs must go on without the archive, and may need a node to be removed or a setting to be changed.
+
+The rule for new tokens has two gaps. A node that was not restored with the others, and was cut off during the revocation, may have read the list too early. And a revocation that every voter has saved is acknowledged before the archive has it.
+As with [payments](bug-revoked-token-pays.md), what is left is a choice between two promises.

@@ -13,6 +13,7 @@
 //! | what is asked for | needs |
 //! | --- | --- |
 //! | a command that goes through the directory | nothing more: the directory judges the token |
+//! | a new credential, which would outlast the outage | also that the node has read the archive since its start |
 //! | a vouch | a majority's answers since the request arrived |
 //! | whole payments, the feed, the audit, traces and the list of credentials | a majority's answers within [`LEASE`] |
 //! | anything else: payments, their status, metrics and alarms | those answers, or that the node has tried for them |
@@ -48,6 +49,8 @@ const LEASE: Duration = Duration::from_secs(5);
 const TRY_FOR: Duration = Duration::from_secs(3);
 /// How long a request waits for answers before it is refused.
 const WAIT_FOR: Duration = Duration::from_secs(4);
+/// How long a request for a credential waits for the first read of the archive, whose stores may still be opening.
+const READ_WITHIN: Duration = Duration::from_secs(8);
 /// A voter hears of a revocation, saves it and is asked about it within a second each.
 const SAVED_WITHIN: Duration = Duration::from_secs(8);
 
@@ -144,6 +147,12 @@ pub fn is_confirmed_since(node: &Node, time: Instant) -> bool {
 /// Waits a few seconds for one of the conditions above, and returns whether it holds.
 pub async fn wait_until(node: &Node, holds: impl Fn(&Node) -> bool) -> bool {
     wait(node, WAIT_FOR, holds).await
+}
+
+/// Waits until the node has read the archive's revocations since its start, and returns whether it has.
+pub async fn wait_for_archive(node: &Node) -> bool {
+    let has_read = |node: &Node| node.confirmation.0.borrow().archive_read_at.is_some();
+    !node.config.secure || node.config.trust_saved_credentials || wait(node, READ_WITHIN, has_read).await
 }
 
 /// Waits until the revocation of this version is saved by every voter, or by a majority and the archive. Returns whether it is.

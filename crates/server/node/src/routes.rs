@@ -39,13 +39,14 @@ type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 pub fn router(node: Arc<Node>) -> Router {
     let confirmed = from_fn_with_state(node.clone(), guards::if_confirmed);
     let confirmed_afresh = from_fn_with_state(node.clone(), guards::if_confirmed_afresh);
+    let issuing = post(issue).route_layer(from_fn_with_state(node.clone(), guards::if_archive_is_read));
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
         .route("/v1/admin/audit", get(audit).layer(confirmed.clone()))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
-        .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).post(issue))
+        .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/starts", get(all_starts))
         .route("/v1/admin/starts/{node}", get(start_of))

@@ -189,12 +189,11 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
 }
 
 /// Every disk goes back to before a revocation, and no store answers. To the nodes, this is no different from a restart during
-/// an outage of the archive, before which nothing was revoked.
-#[tokio::test]
-async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
-    let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
-    let disks = [0, 1, 2].map(|node| cluster.local.node(node).data_dir());
+/// an outage of the archive, before which nothing was revoked. Returns the revoked admin's token.
+async fn restore_without_the_archive(nodes: usize) -> (TestCluster, String) {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(nodes) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(nodes - 1)).await;
+    let disks = Vec::from_iter((0..nodes).map(|node| cluster.local.node(node).data_dir()));
     cluster.local.stop().await;
     disks.iter().for_each(|disk| copy(disk, &disk.with_extension("backup")));
     cluster.local.start().await.unwrap();
@@ -209,8 +208,13 @@ async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_re
         fs::rename(&store, store.with_extension("away")).unwrap();
         fs::write(store, "").unwrap();
     }
-    (0..3).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    (0..nodes).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    (cluster, leaked)
+}
 
+#[tokio::test]
+async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin() {
+    let (cluster, leaked) = restore_without_the_archive(3).await;
     let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
     let vouch = async || first_answer(async || thief.vouch_here(&Default::default()).await).await;
     // A node says `disk_in_doubt` only after it has taken the vouch for its other replicas.
@@ -220,6 +224,35 @@ async fn a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_re
         assert_eq!(answer, "credential_revoked", "the revoked admin has vouched");
     };
     known_bug_async("restore-in-an-outage-revives-tokens", "the revoked admin has vouched", test).await;
+}
+
+/// A token that the revoked admin issued would outlast the outage. The operator can still revoke, and has a way to issue.
+#[tokio::test]
+async fn a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_revoked_admin() {
+    let (mut cluster, leaked) = restore_without_the_archive(1).await;
+    let vouch = VouchHere { shard: Some("directory".into()), seconds: 300, accept_loss: true };
+    let operator = cluster.admin(0);
+    let start_directory = async || {
+        eventually("the node to take a vouch", async || operator.vouch_here(&vouch).await.ok()).await;
+        eventually("the directory", async || operator.status().await.ok()).await;
+    };
+    let issue = async |admin: &Admin, name: &str| {
+        let (name, scopes, owners) = (name.into(), [Scope::Admin].into(), [].into());
+        let wanted = CredentialInfo { name, scopes, expires_unix_s: None, rate_limit: None, owners };
+        let once = async || first_answer(async || admin.issue(&wanted).await).await;
+        eventually("a decision", async || Some(once().await).filter(|it| it != "directory_unavailable")).await
+    };
+    start_directory().await;
+    let thief = Admin::new(door(&cluster, 0, &leaked)).unwrap();
+    assert_eq!(issue(&thief, "backdoor").await, "archive_unavailable");
+    eventually("the revocation", async || operator.revoke("leaked").await.ok()).await;
+
+    cluster.local.node_mut(0).set("trust_saved_credentials", true);
+    cluster.local.node_mut(0).restart().unwrap();
+    start_directory().await;
+    // A try that has timed out may have taken the name.
+    let answer = issue(&operator, "heir").await;
+    assert!(answer == "ok" || answer == "refused", "{answer}");
 }
 
 /// The archive lists a token that the directory still has, as after a restore to before its revocation.
