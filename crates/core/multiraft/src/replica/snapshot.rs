@@ -253,13 +253,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Gives up a stalled fetch for another group's urgent offer from `sender`, and says whether it did. Urgent snapshots
     /// of one sender wait for the same disk, and would only displace each other for ever. So would those of three slow
-    /// senders, and an urgent fetch therefore does not give way twice in a row.
-    pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId) -> bool {
+    /// senders, and an urgent fetch therefore does not give way twice in a row. The exception is the offer of a group that
+    /// has not `had_a_turn`, since its sender may be healthy.
+    pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId, had_a_turn: bool) -> bool {
         let Some(fetch) = self.job.fetch() else { return false };
-        let keeps_place = fetch.is_urgent && (fetch.sender.node == sender || fetch.follows_displaced);
+        let keeps_place =
+            fetch.is_urgent && (fetch.sender.node == sender || (fetch.follows_displaced && had_a_turn));
         let must_yield = fetch.is_stalled(io.now, FETCH_TIMEOUT) && !keeps_place;
         if must_yield {
             self.was_displaced = fetch.is_urgent;
+            self.had_a_turn |= fetch.is_urgent;
             self.abandon_fetch(io);
         }
         must_yield
@@ -370,6 +373,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             "snapshot: initialized a replica"
         });
         tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
+        self.had_a_turn = false;
         let state = AppliedState::restored(machine, &header, io.new_author());
         self.reset_to(io, state, Some(header));
     }

@@ -110,6 +110,33 @@ fn three_urgent_snapshots_from_slow_disks_do_not_displace_each_other() {
     assert_eq!(lacking, [false; 3], "a snapshot has not arrived");
 }
 
+/// As before, but the three leaders read no piece at all, and their snapshots have displaced each other. Then a fourth shard,
+/// whose leader is healthy, needs `c` too.
+#[test]
+fn three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth() {
+    const LAST: GroupId = GroupId::shard((b't' as u32) << 24, 0);
+    let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f"]);
+    [LAST, UPPER, MIDDLE].into_iter().for_each(|it| cluster.order(SHARD, ChangeKind::Split(it.first())));
+    for (group, to) in [(MIDDLE, "d"), (UPPER, "e"), (LAST, "f")] {
+        cluster.order(group, ChangeKind::Move { from: Some(node("a")), to: node(to) });
+        cluster.run(10.0);
+    }
+    cluster.link_only(&[("a", "b"), ("b", "d"), ("b", "e"), ("b", "f")]);
+    outgrow_the_logs(&mut cluster, &[&THREE_SHARDS[..], &[(LAST, "w")]].concat());
+
+    cluster.processes.remove("b");
+    cluster.link_only(&[("a", "c"), ("c", "d"), ("c", "e")]);
+    for name in ["a", "d", "e"] {
+        cluster.at(name).take(Input::ServeFilesEvery(Duration::from_secs(600)));
+    }
+    cluster.run(15.0);
+    assert_eq!(fetches(&cluster, "c"), 2, "the script needs both places to be taken");
+
+    cluster.links = None;
+    cluster.run(CLAIM_LIMIT.as_secs_f32());
+    assert_eq!(cluster.leader(LAST), Some("f"), "the shard has committed nothing");
+}
+
 /// `c` has lost its replica, and fetches a checkpoint from before a split. The new shard's snapshot has a higher horizon,
 /// and arrives first. The simulated disk refuses to free rows that the unfinished checkpoint needs.
 #[test]
