@@ -21,3 +21,13 @@ Every replica keeps track, and passes what it knows to its own leadership and to
 That alone would let a former member stop its old shard for as long as it has not heard of its removal. So both messages now count only if they come from a member. The last test failed without that rule.
 
 The test of real nodes is unchanged.
+
+## Review
+
+An independent reviewer found that a split still left a gap, if only a follower's disk was full. The new shard forgot what it had been passed at its first tick, since that follower had yet to say anything about it.
+On 12 of 16 seeds it then accepted payments for about 50 ms. A lane now also passes what other nodes have said of a shard to one that is split from it.
+`a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full` plays that script.
+
+Reading found no fault in the rule about members. Learners count as members, and the messages are repeated in every tick, so one that comes before its receiver knows of a move is soon made up for.
+
+In the test of real nodes, the reviewer saw no other way for the refused payment to be accepted. The test sends some requests only once, so it still needs a machine that does not stall for as long as a client waits.

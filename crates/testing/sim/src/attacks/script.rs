@@ -139,7 +139,7 @@ impl<'a> AttackScript<'a> {
         self.new_mint_on(SHARD)
     }
 
-    fn new_mint_on(&mut self, shard: GroupId) -> Payment {
+    pub fn new_mint_on(&mut self, shard: GroupId) -> Payment {
         let range = self.world.raft_checker.groups[&shard].range;
         let mut mints = std::iter::repeat_with(|| self.world.workload.new_mint());
         mints.find(|mint| range.contains(&mint.id())).expect("the iterator is endless")

@@ -31,6 +31,27 @@ fn a_new_leader_refuses_payments_from_the_start_if_a_followers_disk_is_full() {
     (0..16).for_each(|seed| run(seed, play));
 }
 
+#[test]
+fn a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full() {
+    let play = |script: &mut AttackScript| {
+        let [leader, _, full] = script.members();
+        script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
+        script.wait(Duration::from_secs(1));
+        let new_shard = script.split();
+        let mut sent = Vec::new();
+        for _ in 0..300 {
+            let mint = script.new_mint_on(new_shard);
+            sent.push(mint.id());
+            script.ask(leader, ClientRequest::Submit(mint));
+            script.wait(Duration::from_millis(2));
+        }
+        script.wait(Duration::from_secs(2));
+        assert!(script.has_reached("spool: a payment refused for lack of disk"));
+        assert!(!sent.into_iter().any(|mint| script.is_accepted(mint)), "a payment got onto a full disk");
+    };
+    (0..16).for_each(|seed| run(seed, play));
+}
+
 /// It hears nothing, so it does not learn of its removal, and goes on saying that its disk is full.
 #[test]
 fn the_full_disk_of_a_former_member_stops_no_payments() {
