@@ -41,3 +41,7 @@ the replicas then are. If it did so while the replica was away, it undid the mov
 The script now repeats the move back until the replica has stayed for 2 s. A run in which it stays the first time has the same steps as before, and the checks are unchanged. The attack needs no quick rounds any more, so it runs beside any archive,
 as it first did, and has left the test that is expected to fail. The old script timed out on 5 of the seeds 0 to 1,999, even with quick rounds. The new one passes the seeds 0 to 2,999.
 Each catches the planted bug `skip-for-any-start` on 137 of the seeds 0 to 199.
+
+An independent reviewer judged the new script as strict as the old. The repeated move only prepares the attack: the payment, the waking of the hung process and every check come after it, and are unchanged. If the replica never stays, the script still fails.
+Each move back makes a new member, which is what the attack needs, and the seeds now include slow archives. The reviewer ran the seeds 40 to 49, 426 and 3,000 to 3,099, but not the planted bug.
+The set-up that two scripts in `old_starts/old_tails.rs` now share has the same steps as each had before.

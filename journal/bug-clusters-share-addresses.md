@@ -24,3 +24,9 @@ A temporary cluster listens on one more port of its first address for as long as
 The tests of `up` chose their ports on 127.0.0.1 in a similar way, with a check that missed those of a test whose nodes were not running. They now count on from one random port. That change has no test.
 
 Neither of the two tests that failed was changed.
+
+## Review
+
+An independent reviewer read the change and found no fault. Every test that draws a range also reserves it, and no other test listens on a fixed port of those ranges. The Python tests draw their own ports, but run after the others.
+
+The new `some_port` is as strict as the old. It checks the same ports in the same way, and no test's limits or assertions depend on which it returns. Its few calls stay below the ports that Linux hands out, and do not reach each other's peer ports.
