@@ -16,3 +16,8 @@ A token was judged when the headers arrived. Only a vouch and the look-ups of wh
 ## The fix
 
 Every route that takes a body judges the token again once it has all of it. For an operator's routes that happens in one place, before the checks that the node's credentials are current.
+
+## Review
+
+The fix holds for every HTTP route, the feed and the look-ups. An open stream of payments is judged twice a second, however its messages are timed. The gRPC calls `GetLedger` and `GetLeaders` had been missed, and now judge the token again too.
+The test, with `GetLeaders` added, failed without that. It cannot fail by chance, since the token lapses before the body's first byte is sent.

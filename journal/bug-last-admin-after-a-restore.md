@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `an_admin_that_only_the_archive_knows_to_be_revoked_does_not_make_up_for_the_last_one`, in the cluster tests.
-- **Cost:** None.
+- **Cost:** After a restore, the lost revocations of admins that never expire must be repeated before any other such admin can be revoked. The refusal names the one to revoke first.
 
 ## How it showed
 
@@ -14,5 +14,10 @@ The directory [keeps one admin that never expires](bug-last-admin.md). But a res
 
 ## The fix
 
-A node refuses to pass on a revocation that would leave only such tokens. Unlike the directory's check, this one does not put commands in order: two revocations within the same second can both pass it.
-It plays no part once the operator has repeated the lost revocations, which is the last step of a restore.
+While the directory lists an admin that never expires and that a node refuses, that node passes on no revocation of a working one. Once the operator has repeated the lost revocations, which is the last step of a restore,
+the directory's own count is right again. A node that [cannot know of the lost revocation](bug-restore-in-an-outage-revives-tokens.md) still takes that token, and counts it.
+
+## Review
+
+The first fix refused only the revocation of the last working admin. But a node does not put commands in order, so with two working admins, both revocations could pass it at once, and the directory then allowed both.
+The reviewer widened the rule to the one above, and added that case to the test, which then failed with the first fix. A node that hears of a revocation before it has the directory's update can refuse in the same way until the update arrives.

@@ -35,3 +35,9 @@ they refuse the operator too. A new token can wait. We left the other commands, 
 
 The rule for new tokens has two gaps. A node that was not restored with the others, and was cut off during the revocation, may have read the list too early. And a revocation that every voter has saved is acknowledged before the archive has it.
 As with [payments](bug-revoked-token-pays.md), what is left is a choice between two promises.
+
+## Review
+
+This covers the wait of 3 s, and not the later rule for new tokens. A node is not ready until it has read the archive or has tried for that long. So the wait only delays readiness, and changes nothing that a ready node answers.
+It does not help a node that has run throughout, missed the revocation, and then meets restored voters: their answers can still arrive before its next read of the archive. A restore therefore stops every node first.
+The test that is expected to fail did so for its stated reason in 40 runs of 40, on a machine with over ten times more work than cores.

@@ -140,17 +140,24 @@ impl Grpc {
     fn payer<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
         Ok(self.service.authorize(token(request), Scope::Pay)?)
     }
+
+    /// The same, for a call that is also open to readers of the feed.
+    fn payer_or_reader<T>(&self, request: &Request<T>) -> Result<Caller, Status> {
+        self.service.authorize(token(request), Scope::Feed).or_else(|_| self.payer(request))
+    }
 }
 
 type GrpcResult<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
 impl Tollgate for Grpc {
-    async fn get_ledger(&self, _: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
+    async fn get_ledger(&self, request: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
+        self.payer_or_reader(&request)?;
         Ok(Response::new(self.service.ledger().into()))
     }
 
-    async fn get_leaders(&self, _: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {
+    async fn get_leaders(&self, request: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {
+        self.payer_or_reader(&request)?;
         let range = |(first_prefix, url): (_, Option<_>)| v1::RangeLeader {
             first_prefix,
             url: url.unwrap_or_default(),

@@ -123,13 +123,13 @@ impl Keyring {
         Ok(credential)
     }
 
-    /// Whether the directory would let the last working admin that never expires be revoked, because it counts another whose
-    /// token is banned. After a restore, it knows nothing of later revocations.
-    pub fn is_last_admin_beside_banned(&self, view: &View, name: &str) -> bool {
+    /// The banned admin that must leave the directory before the one with this name may. The directory keeps one admin that
+    /// never expires, but after a restore it knows nothing of later revocations, and could keep one that no longer works.
+    pub fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str> {
         let is_lasting = |it: &&Credential| it.scopes.contains(&Scope::Admin) && it.expires_unix_s.is_none();
         let (banned, working): (Vec<_>, Vec<_>) =
             view.credentials.iter().filter(is_lasting).partition(|it| self.banned.contains(&it.token_sha256));
-        !banned.is_empty() && matches!(working[..], [last] if last.name == name)
+        banned.first().filter(|_| working.iter().any(|it| it.name == name)).map(|it| it.name.as_str())
     }
 
     pub fn knows(&self, client: ClientId) -> bool {

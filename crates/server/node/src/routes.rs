@@ -306,8 +306,11 @@ async fn issue(
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
     let (name, view) = (param(name)?, node.view.borrow().clone());
-    if node.keyring.read().is_last_admin_beside_banned(&view, &name) {
-        return Err(refused(CommandError::LastAdmin));
+    if let Some(first) = node.keyring.read().admin_to_revoke_before(&view, &name) {
+        let message = format!(
+            "the admin {first} has been revoked but is still listed, as after a restore; revoke it again, and then {name}"
+        );
+        return Err(ApiError::new(StatusCode::CONFLICT, "refused", message));
     }
     order(&node, &headers, DirectoryCommand::Revoke(name)).await
 }

@@ -274,7 +274,12 @@ async fn an_admin_that_only_the_archive_knows_to_be_revoked_does_not_make_up_for
         eventually("a decision", once).await
     };
     assert_eq!(revoke("admin").await, "refused", "the cluster has no admin left");
+    // If either of two working admins could be revoked now, both could be at once, and the directory would allow it.
+    issue_admin(&cluster, "spare", Some(0)).await;
+    assert_eq!(revoke("spare").await, "refused", "only the node has counted the admins");
     assert_eq!(revoke("leaked").await, "ok");
+    assert_eq!(revoke("spare").await, "ok");
+    assert_eq!(revoke("admin").await, "refused");
 }
 
 /// The third node is down, and the archive can take no revocation until the files that this returns are deleted.

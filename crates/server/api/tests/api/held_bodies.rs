@@ -29,6 +29,11 @@ impl Service for Lapsing {
         }
     }
 
+    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+        self.has_acted.store(true, SeqCst);
+        Vec::new()
+    }
+
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {
         self.has_acted.store(true, SeqCst);
         let answer = |request| match request {
@@ -82,6 +87,7 @@ async fn a_token_that_lapses_before_the_end_of_a_body_does_nothing() {
             grpc(v1::StatusRequest { payment_id: ID.0.to_vec().into() }.encode_to_vec()),
         ),
         ("/tollgate.v1.Tollgate/GetCoin", grpc(v1::CoinRequest { coin: stated_coin.into() }.encode_to_vec())),
+        ("/tollgate.v1.Tollgate/GetLeaders", grpc(Vec::new())),
     ];
     let mut served = Vec::new();
     for (path, body) in requests {
