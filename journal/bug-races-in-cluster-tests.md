@@ -6,7 +6,7 @@
 
 ## How it showed
 
-We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Three of them failed once each. Reading found two more races.
+We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Four of them lost a race, once each. Reading found two more races.
 
 ## The causes
 
@@ -22,13 +22,16 @@ and a replay undid the payments. That bug has deterministic tests of its own. Th
 no longer confirmed the validator's view. But two tasks ask the voter once a second, and only one of them ends a confirmation. If the voter's view changes between their calls, the confirmation lasts for one more second,
 which is well within its lease. We have that order of events from the times in the log and from reading. We did not reproduce it.
 
+**`a_node_on_a_copy_keeps_its_alarm_when_another_node_goes_down`** failed if any alarm of that node ended. The node had led two shards when its peer was killed, and had rightly raised `answers_held`
+until it handed them over. Its alarm about the copy stood.
+
 **`a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`** repeated a revocation until it succeeded. If one had taken effect without an answer, every later one would have said `not_found`. We did not see this happen.
 
 **`prepare_machines`**, which four tests use, wrote a script from the tests' own process. A child of another test can inherit the open file for a moment, and Linux then refuses to run it. We did not see this happen.
 
 ## Changed tests
 
-No limit, fault or assertion changed.
+No limit or fault changed, and only one assertion did.
 
 | test | what it does now |
 | --- | --- |
@@ -37,4 +40,10 @@ No limit, fault or assertion changed.
 | `a_running_cluster_writes_…` | The same, before it kills the node for good. So it no longer samples the last 200 ms before a loss, which the simulator's `old_tails` tests cover. It still requires that every acked payment is kept. |
 | `a_token_that_was_lost_…` | It waits until the validator says that it is not confirmed, and then requires the same at the first try. |
 | `a_cluster_that_is_restored_…` | Its set-up also takes `not_found`, as a test beside it did. It still waits until the archive lists the revocation. |
+| `a_node_on_a_copy_…` | It looks for the end of that one alarm, and not of any. It still forbids the false alarm about a lost file. |
 | those that run a script | Another process writes the script, as two of them already had it. |
+
+## What we left
+
+`with_no_archive_and_no_disk_payments_are_refused_and_none_is_lost` sends each of its wide payments once, and requires an ack. At a load of about 600 on 23 cores, while starved leaders were handing over, one was answered `overloaded`.
+That is a true answer, and the test is unchanged.

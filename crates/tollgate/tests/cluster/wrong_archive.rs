@@ -153,7 +153,8 @@ async fn a_node_on_a_copy_keeps_its_alarm_when_another_node_goes_down() {
     sleep(Duration::from_secs(15)).await;
     let log = since_alarm().await.unwrap();
     assert_eq!(log.lines().find(|line| line.contains("cannot read back")), None);
-    assert_eq!(log.lines().find(|line| line.contains("an alarm is over")), None);
+    // Its answers may have been held until it had handed its shards over, and that alarm does end.
+    assert_eq!(log.lines().find(|line| line.contains("an alarm is over kind=ArchiveUnusable")), None);
     // The cluster's status has one alarm of each kind, and node-1 may raise this kind too.
     let has_alarm = async || {
         let alarms = cluster.admin(1).own_alarms().await.ok()?;
