@@ -700,9 +700,9 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `vouched-twin-splits` | kept | |
 | `vouched-twin-splits-b` | | kept |
 
-### On the last code
+### On cbb6d20e
 
-We then ran 65 schedules once each, which the checker had chosen or had not repeated. Ten ran on 6c6dca8a, and the rest on cbb6d20e, which differs from it in one rule for starved candidates and is the last change to the code.
+We then ran 65 schedules once each, which the checker had chosen or had not repeated. Ten ran on 6c6dca8a, and the rest on cbb6d20e, which differs from it in one rule for starved candidates.
 The simulator ran beside them at the lowest priority, and builds during the first five minutes, so 39 runs are marked as short of processor time.
 
 **55 kept every promise, some by refusing, and 10 broke one.** Each of those had broken the same promises before, except that `vouched-twin-stores` broke fewer.
@@ -715,8 +715,41 @@ The simulator ran beside them at the lowest priority, and builds during the firs
 | `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](bug-restart-stall.md) |
 | `big-snapshot` | P3b, P10 | [claims-wait-for-a-snapshot](bug-claims-wait-for-a-snapshot.md) |
 | `overload-links` | P10 | [claims-queue-on-narrow-links](bug-claims-queue-on-narrow-links.md) |
-| `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on: [twins-with-a-store-each](bug-twins-with-a-store-each.md) or [unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md). We did not trace it. |
+| `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on. [The fifth pass](#the-fifth-pass) traced it to [vouched-clone-forks-the-directory](bug-vouched-clone-forks-the-directory.md). |
 
 These kept every promise: `all-after-outage`, `all-hung-rivals`, `all-last-second`, `all-stores-swap`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `cold-restore-faults`, `crashes`, `damage-running`, `disk-full`, `elections-in-outage`, `empty-disk`, `expiry`, `false-vouch`, `five`, `flaky-crashes`, `flaky-routine`, `leader-without-archive`, `moves`, `old-after-move`, `old-all`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-majority`, `old-only-store`, `old-two`, `old-with-store`, `overload`, `partitions`, `power`, `reshard-voter-down`, `restore-flaky`, `restore-no-marks`, `restore-then-reshard`, `restore-twice`, `routine`, `routine-in-outage`, `slow-250`, `snapshot`, `splits`, `stalling-routine`, `starved`, `store-copy`, `store-full`, `store-hung`, `store-lost`, `store-replaced-kills`, `twins`, `vouched-twin`, `vouched-twin-splits`, `vouched-twin-splits-b`.
 
 `all-in-outage`, which is known to spend coins twice, was not among the 65. `old-only-store` ended without the alarm that had [outlasted an unmount](bug-alarm-outlasts-an-unmount.md).
+
+## The fifth pass
+
+An independent checker, who wrote none of the fixes, ran 61 more schedules once each on cbb6d20e, whose code is that of a5fe1c8a. They made 36 million requests and 3.8 million accepted payments. No run was short of processor time.
+**The fixes after a5fe1c8a were not checked in this pass.** These 8 of the 124 schedules have not run on cbb6d20e: `all-with-archive`, `old-marks-lost-in-one`, `old-no-marks`, `old-store-replaced`, `old-stores-swap`, `old-window`, `replayed-split`, `vouch-last-second`.
+
+**The checker passed 38 schedules, five of them for refusing, and 23 broke a promise.** Each of those is an open bug, by its faults and by the times and kinds of its violations.
+
+| schedule | broke | open bug |
+| --- | --- | --- |
+| `all-in-outage` | P1, P2, P4a, P6, P7, P9, P12: 5,090 coins were spent twice | [outage-forgotten](bug-outage-forgotten.md) |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `lost-side-returns`, `restore-orphans` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md) |
+| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](bug-partial-loss-destroys-money.md) |
+| `vouched-twin-power`, `vouched-twin-snapshots`, `old-vouch-in-outage` | P13 | [unreleased-fork-needs-an-operator](bug-unreleased-fork-needs-an-operator.md) |
+| `reboot-in-outage`, `reboot-store-lost` | P13 | [reboot-in-an-outage](bug-reboot-in-an-outage.md), [reboot-with-a-store-down](bug-reboot-with-a-store-down.md) |
+| `voter-and-archive`, `voter-and-store`, `voter-and-hung-store` | P3b | [voter-and-store-down](bug-voter-and-store-down.md) |
+| `archive-copy-each`, `restart-in-outage` | P3b | [restarts-together-in-an-outage](bug-restarts-together-in-an-outage.md), and in the second also [voter-and-store-down](bug-voter-and-store-down.md) |
+| `archive-outage`, `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](bug-one-reboot-in-an-outage.md) |
+| `slow-store` | P3b, P10 | [claims-on-a-slow-archive](bug-claims-on-a-slow-archive.md) |
+| `slow-400`, `slow-700` | P10, and in the second P3b | [rivals-on-slow-disks](bug-rivals-on-slow-disks.md), [claims-on-slow-machines](bug-claims-on-slow-machines.md) |
+| `clock-all-ahead` | P11 | [all-clocks-ahead](bug-all-clocks-ahead.md) |
+
+These passed: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-after-outage`, `all-last-second`, `all-stores-swap`, `archive-copy-one`, `clock-one`, `clock-skew`, `clock-two-ahead`, `damage-log`, `damage-spool`, `damage-stopped`, `damage-two-logs`, `expiry`, `garbled-log-ends`, `garbled-two-logs`, `hung-follower`, `hung-leader`, `last-write-all`, `last-write-two`, `leader-cut`, `machine-id`, `namesakes`, `old-across-splits`, `old-last-second`, `old-only-store`, `old-statuses`, `partner-down`, `quiet`, `remove-needed`, `slow-survivor`, `small-files-lost`, `stalled-disk`, `stand-in`, `starved`, `store-rot`, `unmounted-two`, `vouched-twin-moves`.
+
+### What the fifth pass found
+
+- **[A vouched clone forks the directory](bug-vouched-clone-forks-the-directory.md).** That is why `vouched-twin-stores` broke P13. Two new schedules, each run twice, change credentials on both sides, and a token that had been issued was lost.
+  In both runs with a store down, one or two status queries of acked payments were also refused (P4b), just as [a voter was cut off](bug-voter-and-store-down.md).
+- **The checker passes some runs that break P13.** It asks only restarted nodes whether they are ready, and does not look for stopped replicas. On cbb6d20e, `vouched-twin`, `vouched-twin-moves`, `vouched-twin-splits` and `vouched-twin-splits-b`
+  all passed although one node ended with [replicas stopped as forks](bug-unreleased-fork-needs-an-operator.md). Earlier passes of those schedules should be read in the same way. Among the rest of the 124 that passed on cbb6d20e, only those that may refuse ended with an alarm.
+- **The excuse for one panic on a full disk is right.** The node catches the library's panic, says that the disk is full, and exits with status 1, as P13 and P19 allow. Any other panic still counts.
+  The excuse does not check that the node says why, so we read that in the log. A new schedule filled two disks 12 times each: all 24 exits gave the cause, and every promise was kept.
+  None of them met that panic, so no run has yet restarted a node after it.
