@@ -71,6 +71,11 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.lead(now, leading))
     }
 
+    /// The directory decides no payment, and must go on repairing and reporting while the archive is down.
+    fn holds_answers(&self) -> bool {
+        matches!(self, Self::Shard(_))
+    }
+
     fn release(&mut self, now: Now, progress: Release) {
         either!(self, machine => machine.release(now, progress))
     }

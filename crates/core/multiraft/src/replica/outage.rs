@@ -84,6 +84,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             reach => reach != ArchiveReach::Sound,
         };
         let may_stay = io.slowness.is_none_or(|own| Duration::from(own) <= TOO_SLOW_TO_STAY);
-        is_down && may_stay && voter != self.id && self.group != tollgate_topology::GroupId::DIRECTORY
+        is_down && may_stay && voter != self.id && self.holds_answers()
     }
 }

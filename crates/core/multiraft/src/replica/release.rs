@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, Losses, Mark, Marks, Membership, NodeId, Now, Position, ReplicaId, era};
+use tollgate_topology::{Losses, Mark, Marks, Membership, NodeId, Now, Position, ReplicaId, era};
 
 use super::old_tail::OldTail;
 use super::{HashedPosition, MarkCheck, Replica};
@@ -506,11 +506,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let (spared, first_of_starts) = (self.spares_a_store_up_to(), self.first_entry_of_starts());
         let releaser = self.releaser.as_mut().expect("it has a round");
         (releaser.round, releaser.last_ended, releaser.has_failed) = (None, io.now, false);
-        if lacked.is_none() && !missing.is_empty() && self.group == GroupId::DIRECTORY {
-            // It must go on raising the alarms, so the round merely fails.
-            releaser.has_failed = true;
-            return;
-        }
         if lacked.is_some() || !missing.is_empty() {
             return self.refuse(io, lacked, missing);
         }
@@ -574,8 +569,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     fn has_round_within(&mut self, io: &HostContext<D>, age: Duration) -> bool {
         let changed_at = self.membership().map_or(0, |members| members.made_by.index);
-        let is_shard = self.group != GroupId::DIRECTORY;
-        let Some(releaser) = self.releaser.as_mut().filter(|_| is_shard) else { return true };
+        let Some(releaser) = &mut self.releaser else { return true };
         // A lane that is starved of processor time may take its next tick only after any such age.
         let age = age.saturating_add(io.tuning.tick * io.missed_ticks as u32);
         let is_fresh = releaser.last_passed.is_some_and(|passed| io.now - passed <= age)
@@ -624,8 +618,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 None => hold.clone(),
             });
         }
-        let serving =
-            self.lifecycle.serving().filter(|_| self.is_stalled(io) && self.group != GroupId::DIRECTORY)?;
+        let serving = self.lifecycle.serving().filter(|_| self.is_stalled(io))?;
         if !releaser.awaited_holders.is_empty() {
             return Some(Hold::MayExistOn(releaser.awaited_holders.clone()));
         }

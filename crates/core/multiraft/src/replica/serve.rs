@@ -126,8 +126,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
         // While a store is down, nothing is released until a voter's new start has acknowledged an entry that was made for it.
-        let is_full = state.applied.index - self.released().index >= MAX_UNRELEASED_ENTRIES
-            && self.group != tollgate_topology::GroupId::DIRECTORY;
+        let is_full = state.applied.index - self.released().index >= MAX_UNRELEASED_ENTRIES;
         let may_hold_more =
             !(is_full || self.pauses_for_split()) || self.raft.last_index() < self.first_entry_of_starts();
         let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries
