@@ -10,7 +10,6 @@ Older bugs are in [bugs.md](bugs.md).
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](bug-unreleased-fork-needs-an-operator.md)
-- [A vouched clone forks the directory, and both sides confirm changes](bug-vouched-clone-forks-the-directory.md)
 
 ## Tried and failed
 
@@ -24,6 +23,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [Valid rivals have no winner for over 10 s on slow disks](bug-rivals-on-slow-disks.md)
 - [Clients that share a proxy's connection are evicted together](bug-shared-proxy-connection.md)
 - [One stalled shard stops every shard's horizon](bug-stalled-shard-stops-horizons.md)
+- [A vouched clone forks the directory, and both sides confirm changes](bug-vouched-clone-forks-the-directory.md)
 
 ## Partly fixed
 
