@@ -5,7 +5,7 @@
   `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late`, `one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
   `one_vouch_begins_one_era_although_a_voter_has_never_restarted`, `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
 - **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if a voter's process has run since before the marks were lost, or a node restarts between a voter's rejoin and the vouch. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the lead changes or a loss is accepted again early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if a voter's process has run since before the marks were lost, a node restarts between a voter's rejoin and the vouch, or a voter of a shard with more than three rejoins before the vouch. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -84,10 +84,21 @@ The reviewer judged the unmarked test of the late vouch to be as strict, since i
 
 ## A voter that has rejoined before the loss is accepted
 
-Such a voter now remembers which marks were missing when it rejoined, with the [number of each loss](bug-vouch-outlives-its-loss.md#the-fix), provided that no voter that answered had a longer log. It forgets them if it takes entries from another replica.
+Such a voter now remembers which marks were missing when it rejoined, with the [number of each loss](bug-vouch-outlives-its-loss.md#the-fix), provided that no voter that answered had a longer log, and that a majority has all of its log that is not lone. It forgets them if it takes entries from another replica.
 If it becomes the first leader of an era, its own vouch excuses those same losses without a second era. Its rejoin has told it which entries are lone, just as if it had rebooted, and the era's replay still takes place.
-`one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` failed before. It has the same script, and now also requires that the tail is uncontested and that exactly the stale entry is lone. The condition of the longest log is a precaution, which no test needs.
+`one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` failed before. It has the same script, and now also requires that the tail is uncontested and that exactly the stale entry is lone.
 
 **A wider rule was built, and failed.** It let any first leader of an era excuse missing marks on its vouch. That also mended a voter whose process has never restarted, and `one_vouch_begins_one_era_although_a_voter_has_never_restarted` passed.
 But a deposed leader that had rejoined before the marks were lost then kept its stale entry beside a released rival, which is a double spend. Only the second era undoes that entry, as `a_deposed_leader_that_rejoined_too_early_to_judge_its_tail_does_not_keep_it` shows.
 So a voter that has not seen the loss in a rejoin still begins a second era.
+
+### Review of that rule
+
+An independent reviewer found that it **opened a double spend with five voters.** Two of them share an entry, the other three replace it and then lose their marks and their newest disks, and the deposed leader's process restarts.
+The entry is not lone, so only the second era undid it. The rule now also requires that a majority has all of the log that is not lone, which is always so with three voters. Otherwise a second era begins, as it did before the rule.
+`a_deposed_leader_that_rejoined_before_the_vouch_does_not_keep_what_only_a_minority_has` failed without that. A leader that has rebooted instead still keeps such an entry, as the line for operators says.
+
+The condition of the longest log is needed too. A longer log of a later term makes the stale entry look shared, and its holder may go back to an earlier disk before the era. `a_deposed_leader_that_rejoined_beside_a_longer_log_does_not_keep_its_tail` fails without the conditions, and passes with that one alone.
+
+By reading, a move, a split or a reverted machine between the rejoin and the era adds no other case. Whoever releases an entry meanwhile must write marks. Those then contest the tail, or are lost with another number, [with the exceptions of that number](bug-vouch-outlives-its-loss.md#what-is-left).
+The reviewer judged the unmarked test of the early rejoin to be stricter, since it has the same script and two more assertions.

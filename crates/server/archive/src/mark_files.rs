@@ -19,7 +19,7 @@
 //! cost a call for each. But a process reads its own before it writes, since its memory may have gone back in time.
 //!
 //! A loss has a [number](tollgate_topology::Losses): the floor if the folder is empty, and the hash in the name of the damaged file
-//! otherwise. Both stay the same until the marks are back, and are new by the time that they are lost again.
+//! otherwise. Both stay the same until the marks are back. The floor is new once the regular write has raised it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -41,10 +41,22 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.missing_before_era = self.members_without_marks(io);
             self.missing_since = self.missing_since.max(since);
             self.excuse_shared_loss(io);
-        } else if !self.recovery.has_joined() && last == self.raft.last_position() {
+        } else if !self.recovery.has_joined()
+            && last == self.raft.last_position()
+            && self.can_judge_own_tail()
+        {
             self.missing_at_rejoin = self.members_without_marks(io);
             self.missing_since = self.missing_since.max(since);
         }
+    }
+
+    /// For the longest log: whether a majority has all of it that is not [lone](Self::is_lone). With more than three voters, two
+    /// may share an entry that the others have replaced.
+    fn can_judge_own_tail(&self) -> bool {
+        let (round, members) = (self.recovery.round().expect("it is in a round"), self.newest_membership());
+        let end = |id| round.answer(id).map(|it| it.last);
+        let shared = members.voters().filter_map(end).max();
+        members.has_quorum(|node| members.on(node).is_some_and(|it| it.id == self.id || end(it.id) == shared))
     }
 
     /// A replica that has forgotten nothing rejoins without the marks, perhaps before anybody has accepted their loss. If it then

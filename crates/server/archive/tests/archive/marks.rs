@@ -312,6 +312,23 @@ async fn two_losses_are_told_apart_although_both_take_the_register() {
     });
 }
 
+/// Only the regular write raises the floor.
+#[tokio::test]
+async fn two_losses_are_told_apart_although_only_a_round_has_written_in_between() {
+    let sites = Sites::new().await;
+    let writer = sites.node(1).await;
+    exchange(&writer, 1, &marks(5, 5, 5)).await;
+    tidy(&writer, 1).await;
+    (0..2).for_each(|store| LOSSES[0](&sites, store));
+    let first = number_of_loss(&sites).await;
+    assert_eq!(exchange(&writer, 1, &marks(6, 6, 6)).await, [6]);
+    (0..2).for_each(|store| LOSSES[0](&sites, store));
+    let second = number_of_loss(&sites).await;
+    known_bug("vouch-outlives-its-loss", "passes for the first", || {
+        assert!(first != second, "the second loss passes for the first");
+    });
+}
+
 #[tokio::test]
 async fn a_start_on_an_old_disk_gives_a_store_the_marks_that_it_has_lost_and_not_just_its_own() {
     let sites = Sites::new().await;

@@ -223,6 +223,70 @@ fn a_deposed_leader_that_rejoined_too_early_to_judge_its_tail_does_not_keep_it()
     }
 }
 
+/// Accepts the loss everywhere, and checks that the replay would undo the entry which `berry` had replaced.
+fn assert_undoes_the_stale_entry(mut cluster: Cluster) {
+    cluster.processes.values_mut().for_each(|it| _ = it.take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+    assert!(cluster.holds("b", SHARD, "stale"), "the script needs the deposed leader to win");
+    let is_begun_again = era(cluster.status("a").applied_term) > 1;
+    let is_lone = lone_words(&cluster).iter().any(|it| it == "stale");
+    assert!(is_begun_again || is_contested(&cluster) || is_lone, "the stale entry is kept");
+}
+
+/// `a` sees that the marks of `c` are missing. But `b` answers with a later term, and only then goes back to its earlier disk.
+#[test]
+fn a_deposed_leader_that_rejoined_beside_a_longer_log_does_not_keep_its_tail() {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    let (disk, marks) = (cluster.image("b"), cluster.archive[&node("b")].clone());
+    cluster.link_only(&[("b", "c")]);
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(5.0);
+    cluster.commit(SHARD, "berry");
+    assert_eq!(cluster.leader(SHARD), Some("c"), "the script needs c to have marked the entry");
+    cluster.processes.remove("c");
+    lose_marks(&mut cluster, "c");
+    // `b` has had no time to record its own marks.
+    cluster.archive.insert(node("b"), marks);
+    cluster.is_archive_down = true;
+    cluster.restart("b");
+    cluster.restart_process("a");
+    cluster.links = None;
+    cluster.at("a").take(Input::Vouch);
+    cluster.run(5.0);
+    assert_eq!(cluster.status("a").refusal, None, "the script needs a to rejoin");
+    cluster.start("b", disk);
+    cluster.is_archive_down = false;
+    cluster.run(5.0);
+    assert_undoes_the_stale_entry(cluster);
+}
+
+/// Of five voters, two may have an entry that the other three have replaced. It is then not lone.
+#[test]
+fn a_deposed_leader_that_rejoined_before_the_vouch_does_not_keep_what_only_a_minority_has() {
+    let mut cluster = Cluster::form_with(5, &["a", "b", "c", "d", "e"]);
+    cluster.commit(SHARD, "apple");
+    let disks = ["c", "d", "e"].map(|name| (name, cluster.image(name)));
+    cluster.link_only(&[("a", "b"), ("c", "d"), ("c", "e"), ("d", "e")]);
+    cluster.at("a").take(Input::Write(SHARD, "stale".into()));
+    cluster.run(0.1);
+    cluster.link_only(&[("c", "d"), ("c", "e"), ("d", "e")]);
+    cluster.at("a").take(Input::Write(SHARD, "lone".into()));
+    cluster.run(5.0);
+    cluster.commit(SHARD, "berry");
+    assert!(cluster.is_released(SHARD, "berry"), "the script needs an ack");
+    for (name, disk) in disks {
+        lose_marks(&mut cluster, name);
+        cluster.start(name, disk);
+    }
+    cluster.restart("b");
+    cluster.restart_process("a");
+    cluster.in_flight.clear();
+    cluster.links = None;
+    cluster.run(5.0);
+    assert_undoes_the_stale_entry(cluster);
+}
+
 /// `c` rejoins last, has no vouch, and ends as a follower. The others' vouches have run out, and the marks are still missing.
 fn accept_a_first_loss() -> Cluster {
     let mut cluster = reboot_without_marks();
