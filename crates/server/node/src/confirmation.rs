@@ -233,13 +233,9 @@ pub async fn check_new_starts(node: Arc<Node>) {
     let mut changes = node.confirmation.0.subscribe();
     while changes.wait_for(State::has_unchecked_start).await.is_ok() {
         let began = Instant::now();
-        let Some(revoked) = read_revocations(&node).await else {
+        if !read_revocations(&node).await {
             sleep(RETRY_AFTER).await;
             continue;
-        };
-        // After a restore, the saved credentials may have no admin but one that has since been revoked.
-        if !node.config.trust_saved_credentials {
-            node.keyring.write().ban(revoked);
         }
         node.confirmation.0.send_modify(|state| state.archive_read_at = Some(began));
     }

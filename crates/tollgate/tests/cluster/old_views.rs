@@ -255,6 +255,33 @@ async fn a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_re
     assert!(answer == "ok" || answer == "refused", "{answer}");
 }
 
+/// A cold restore begins with the replacement of a store that is lost. Only the other has the revocation, and it answers later.
+#[tokio::test]
+async fn a_replaced_store_does_not_stand_in_for_the_one_that_has_a_revocation() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let leaked = issue_admin(&cluster, "leaked", Some(0)).await;
+    let checked = cluster.local.node(0).data_dir().join("archive-checked");
+    eventually("the node to know its stores", async || checked.exists().then_some(())).await;
+    cluster.local.stop().await;
+    let [replaced, late] = cluster.local.archive_dirs();
+    fs::rename(&replaced, replaced.with_extension("lost")).unwrap();
+    copy(&replaced.with_extension("lost"), &replaced);
+    fs::create_dir_all(late.join("revocations")).unwrap();
+    fs::write(late.join("revocations").join(hex::encode(Credential::hash(&leaked))), "").unwrap();
+    fs::rename(&late, late.with_extension("away")).unwrap();
+    cluster.local.node_mut(0).start().unwrap();
+
+    let (name, scopes, owners) = ("backdoor".into(), [Scope::Admin].into(), [].into());
+    let wanted = CredentialInfo { name, scopes, expires_unix_s: None, rate_limit: None, owners };
+    let thief = Admin::new(door(&cluster, 0, &leaked)).unwrap();
+    let once = async || first_answer(async || thief.issue(&wanted).await).await;
+    let decision = async || Some(once().await).filter(|it| it != "directory_unavailable");
+    assert_eq!(eventually("a decision", decision).await, "archive_unavailable");
+
+    fs::rename(late.with_extension("away"), &late).unwrap();
+    wait_for_answer(&cluster, 0, &leaked, "credential_revoked").await;
+}
+
 /// The archive lists a token that the directory still has, as after a restore to before its revocation.
 #[tokio::test]
 async fn an_admin_that_only_the_archive_knows_to_be_revoked_does_not_make_up_for_the_last_one() {

@@ -68,6 +68,7 @@ impl Mirrors {
         let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
         if is_clean {
             self.restore_marks().await?;
+            self.restore_revocations().await?;
         }
         Ok((comparison, is_clean))
     }

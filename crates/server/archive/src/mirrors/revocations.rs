@@ -15,7 +15,7 @@ use tollgate_archive_rules::names;
 use super::{Comparison, Mirror, Mirrors};
 use crate::{Error, Result};
 
-/// How long a read waits for the other stores once one has answered.
+/// How long a read waits for the other stores once one that is not new has answered.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 impl Mirror {
@@ -71,18 +71,34 @@ impl Mirrors {
         Ok(Comparison { requests, restored, ..Comparison::default() })
     }
 
-    /// Those of all stores that answer, since one may be new. `None` if none does.
-    pub async fn revocations(&self) -> Option<BTreeSet<[u8; 32]>> {
-        let mut reads = FuturesUnordered::from_iter(self.stores.iter().map(Mirror::revocations));
-        let mut revoked = loop {
-            if let Ok(revoked) = reads.next().await? {
-                break revoked;
+    /// Hands `take` the list of each store that answers, and returns whether those are enough. A store that `is_new`, by its number
+    /// and identity, may have yet to be filled. So it takes an answer from one that is not, or from all.
+    pub async fn read_revocations(
+        &self,
+        is_new: impl Fn(usize, &str) -> bool,
+        mut take: impl FnMut(BTreeSet<[u8; 32]>),
+    ) -> bool {
+        let mut reads = FuturesUnordered::new();
+        for (number, store) in self.stores.iter().enumerate() {
+            reads.push(async move {
+                let revoked = store.revocations().await.ok()?;
+                Some((number, store.opened()?.identity().await.ok()?, revoked))
+            });
+        }
+        let mut answers = 0;
+        loop {
+            let Some(read) = reads.next().await else { return answers == self.stores.len() };
+            let Some((number, identity, revoked)) = read else { continue };
+            take(revoked);
+            answers += 1;
+            if !is_new(number, &identity) {
+                break;
             }
-        };
+        }
         let give_up_at = Instant::now() + PATIENCE;
         while let Ok(Some(read)) = timeout_at(give_up_at, reads.next()).await {
-            revoked.extend(read.unwrap_or_default());
+            read.into_iter().for_each(|(_, _, revoked)| take(revoked));
         }
-        Some(revoked)
+        true
     }
 }

@@ -36,11 +36,19 @@ pub async fn record_revocations_of_views(node: Arc<Node>) {
     }
 }
 
-/// `None` if no store answers.
-pub async fn read_revocations(node: &Arc<Node>) -> Option<BTreeSet<[u8; 32]>> {
-    let archive = node.archive.clone();
-    if archive.discards() {
-        return Some(BTreeSet::new());
-    }
-    node.archive.spawn(async move { archive.stores.revocations().await }).await.ok()?
+/// Has the node refuse the tokens that any store lists. Returns whether enough stores have answered for that to be all of them.
+pub async fn read_revocations(node: &Arc<Node>) -> bool {
+    let reader = node.clone();
+    let read = async move {
+        let Node { archive, config, keyring, .. } = &*reader;
+        let is_new = |store: usize, identity: &str| archive.known.is_new(store, identity);
+        let ban = |revoked| {
+            // After a restore, the saved credentials may have no admin but one that has since been revoked.
+            if !config.trust_saved_credentials {
+                keyring.write().ban(revoked);
+            }
+        };
+        archive.stores.read_revocations(is_new, ban).await
+    };
+    node.archive.discards() || node.archive.spawn(read).await.unwrap_or(false)
 }
