@@ -113,6 +113,15 @@ impl Confirmation {
     pub fn note_saved(&self, version: u64) {
         self.0.send_modify(|state| state.saved_version = version);
     }
+
+    /// A voter's last confirmation lasts for its lease, unless the voter `disputes` this node's tokens.
+    fn note_answer(&self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
+        if let Some(answer) = confirming {
+            self.0.send_modify(|state| _ = state.answers.insert(voter, answer));
+        } else if disputes {
+            self.0.send_modify(|state| _ = state.answers.remove(&voter));
+        }
+    }
 }
 
 /// Whether a majority of the directory's voters have lately had no newer credentials.
@@ -249,14 +258,13 @@ async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
         let asked_at = Instant::now();
         let answer = peer_views::ask(&node, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
-        if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
+        let confirming = answer.as_ref().filter(|answer| answer.node == voter && !is_behind).map(|answer| {
             let first = start.filter(|&(known, _)| known == answer.incarnation);
             let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
-            let answer = Answer { asked_at, saved_version: answer.saved_version, start };
-            node.confirmation.0.send_modify(|state| _ = state.answers.insert(voter, answer));
-        } else if answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some()) {
-            node.confirmation.0.send_modify(|state| _ = state.answers.remove(&voter));
-        }
+            Answer { asked_at, saved_version: answer.saved_version, start }
+        });
+        let disputes = answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some());
+        node.confirmation.note_answer(voter, confirming, disputes);
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }
 }
@@ -285,5 +293,18 @@ mod tests {
         assert_eq!(has_checked(TICK, false), [false; 3]);
         assert_eq!(has_checked(TICK, true), [true; 3]);
         assert_eq!(has_checked(TRY_FOR, false), [true; 3], "the archive may be out");
+    }
+
+    #[test]
+    fn a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does() {
+        let (confirmation, voter, now) = (Confirmation::new(0), NodeId(1), Instant::now());
+        let counts_after = |confirming, disputes| {
+            confirmation.note_answer(voter, confirming, disputes);
+            confirmation.0.borrow().answers.contains_key(&voter)
+        };
+        let answer = Answer { asked_at: now, saved_version: 0, start: (Incarnation(1), now) };
+        assert!(counts_after(Some(answer), false));
+        assert!(counts_after(None, false), "the voter is only silent, or ahead");
+        assert!(!counts_after(None, true));
     }
 }
