@@ -21,3 +21,6 @@ the directory's own count is right again. A node that [cannot know of the lost r
 
 The first fix refused only the revocation of the last working admin. But a node does not put commands in order, so with two working admins, both revocations could pass it at once, and the directory then allowed both.
 The reviewer widened the rule to the one above, and added that case to the test, which then failed with the first fix. A node that hears of a revocation before it has the directory's update can refuse in the same way until the update arrives.
+
+A second reviewer read that rule. No test revokes two such admins in turn through a node whose view can lag, and a repeated revocation is never refused, so the brief refusal cannot fail a test by chance. It never applies to a token that expires or is not an admin's.
+It lasts only at a node that [no longer follows the directory](bug-view-with-a-lost-move.md), and any other node then takes the revocation.

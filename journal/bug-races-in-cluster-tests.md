@@ -6,7 +6,7 @@
 
 ## How it showed
 
-We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Four of them lost a race, once each. Reading found two more races.
+We ran all the cluster tests again and again, 32 at a time, on a machine that was far busier than CI's. Four of them lost a race, once each. Reading suggested two more.
 
 ## The causes
 
@@ -25,7 +25,7 @@ which is well within its lease. We have that order of events from the times in t
 **`a_node_on_a_copy_keeps_its_alarm_when_another_node_goes_down`** failed if any alarm of that node ended. The node had led two shards when its peer was killed, and had rightly raised `answers_held`
 until it handed them over. Its alarm about the copy stood.
 
-**`a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`** repeated a revocation until it succeeded. If one had taken effect without an answer, every later one would have said `not_found`. We did not see this happen.
+**`a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`** repeated a revocation until it succeeded. We feared that if one took effect without an answer, every later one would say `not_found`. The review found that this cannot happen.
 
 **`prepare_machines`**, which four tests use, wrote a script from the tests' own process. A child of another test can inherit the open file for a moment, and Linux then refuses to run it. We did not see this happen.
 
@@ -47,3 +47,15 @@ No limit or fault changed, and only one assertion did.
 
 `with_no_archive_and_no_disk_payments_are_refused_and_none_is_lost` sends each of its wide payments once, and requires an ack. At a load of about 600 on 23 cores, while starved leaders were handing over, one was answered `overloaded`.
 That is a true answer, and the test is unchanged.
+
+## Review
+
+An independent reviewer judged each change by reading, except that of `a_running_cluster_writes_…`.
+
+| test | was it wrong? | is it as strict? |
+| --- | --- | --- |
+| `since_now_…` and `a_reader_at_the_present_…` | Yes. They forbade what the feed's guide allows of a replica that lags. | Yes. They still forbid any earlier payment and require every later one. The second no longer meets a history that is archived by chance, but it always gets the several batches that it is about. |
+| `a_token_that_was_lost_…` | Yes. A confirmation may stand for its lease of 5 s, and the test allowed it no time. | Not alone. It still fails if the confirmation never ends, but it would pass if only the lease ended it. A limit on the time could fail by chance, so the reviewer added `a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does`, in `node`. |
+| `a_cluster_that_is_restored_…` | No. The directory remembers the last token that was revoked under each name, so a repeated revocation succeeds. | Yes. The change is harmless, since the test goes on only once both stores list the revocation. |
+| `a_node_on_a_copy_…` | Yes. The log of the failure shows the end of `answers_held`, which is another alarm. | Yes. The alarm about the copy is of the kind that it now looks for, and the log names kinds in that form. It also still asks the node for that alarm. |
+| those that run a script | Yes, in their set-up. | Yes. The scripts and the assertions are the same. |

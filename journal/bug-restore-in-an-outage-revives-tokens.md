@@ -2,10 +2,11 @@
 
 - **Outcome:** Partly fixed.
 - **Test:** `voters_do_not_outrun_the_first_read_of_the_archive`, in `node`. In the cluster tests, `a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_revoked_admin`,
+  `a_replaced_store_does_not_stand_in_for_the_one_that_has_a_revocation`,
   and `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`, which is expected to fail.
-- **Cost:** A node that requires credentials, and starts while no store of the archive answers, takes no payment or command for 3 s. It issues no token until a store has answered, unless `trust_saved_credentials` is set.
-- **Still open:** If every member of the directory has gone back to before a revocation or has missed it, as after a cold restore, only the archive can know of it. While no store answers, the token then works again, even an admin's. That admin can vouch, accept a loss,
-  remove nodes, change settings and revoke other tokens. It cannot issue one through a node that has started in the outage. Keep clients away from a restored cluster until you have repeated its revocations.
+- **Cost:** A node that requires credentials, and starts while no store of the archive answers, takes no payment or command for 3 s. It issues no token until a store that it has used before has answered, or every store, unless `trust_saved_credentials` is set.
+- **Still open:** If every member of the directory has gone back to before a revocation or has missed it, as after a cold restore, only the archive can know of it. While no store that has the revocation answers, the token then works again, even an admin's. That admin can vouch, accept a loss,
+  remove nodes, change settings and revoke other tokens. It cannot issue one through a node that has started in the outage, unless that node has a new disk and an empty replacement of a store answers it first. Keep clients away from a restored cluster until you have repeated its revocations.
 
 ## How it showed
 
@@ -33,11 +34,19 @@ they refuse the operator too. A new token can wait. We left the other commands, 
 - After most of its members have rebooted, the directory cannot read its marks, and rejoins only with a vouch that accepts a loss. Until then it takes no revocation.
 - Repairs must go on without the archive, and may need a node to be removed or a setting to be changed.
 
-The rule for new tokens has two gaps. A node that was not restored with the others, and was cut off during the revocation, may have read the list too early. And a revocation that every voter has saved is acknowledged before the archive has it.
+The rule for new tokens has three gaps. A node on a new disk knows no store, so it takes a replacement that is still empty for the archive, and reads again only when a voter starts.
+A node that was not restored with the others, and was cut off during the revocation, may have read the list too early. And a revocation that every voter has saved is acknowledged before the archive has it.
 As with [payments](bug-revoked-token-pays.md), what is left is a choice between two promises.
 
 ## Review
 
-This covers the wait of 3 s, and not the later rule for new tokens. A node is not ready until it has read the archive or has tried for that long. So the wait only delays readiness, and changes nothing that a ready node answers.
+The first review covered the wait of 3 s. A node is not ready until it has read the archive or has tried for that long. So the wait only delays readiness, and changes nothing that a ready node answers.
 It does not help a node that has run throughout, missed the revocation, and then meets restored voters: their answers can still arrive before its next read of the archive. A restore therefore stops every node first.
 The test that is expected to fail did so for its stated reason in 40 runs of 40, on a machine with over ten times more work than cores.
+
+A second reviewer read the rule for new tokens, and found that an empty replacement of a lost store counted as a read of the list. With the other store late, the revoked admin issued a token. The node would not have read that store afterwards either.
+A cold restore begins with such a replacement. Now a node refuses what any store lists, but reads on until a store that it knew has answered, or every store. A new store is also given the revocations before it is believed (`a_new_store_has_the_revocations_before_it_is_believed`, in `archive`).
+The cluster test failed without this.
+
+By reading, the rule guards only the `POST` of `/v1/admin/credentials`, inside the check of the admin's token. A cluster that discards payments counts as having read the list, and one store is enough where there is no other.
+The read writes nothing and needs no other node, so an `issue` just after a start is refused only if the stores are silent for 8 s. `init` and `up` issue no token through a node.
