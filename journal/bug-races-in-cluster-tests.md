@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** the tests themselves, named below.
-- **Cost:** Four tests take about 5 s longer.
+- **Cost:** Three tests take about 5 s longer.
 
 ## How it showed
 
@@ -14,9 +14,11 @@ We ran all the cluster tests again and again, 32 at a time, on a machine that wa
 [The feed's guide](../docs/feed.md) allows that of a replica that lags, and the test took a passed audit to mean that none did. But an audit compares what replicas have applied. The feed gives
 only what is released, and a follower hears of that after the client. In all three failures, the extra payments were of shards that had begun with their leaders on other nodes than the reader's.
 
-**`a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down`** spent a coin a second time after an accepted loss. That was the system's fault, and is
-[the known bug of replays](bug-replay-undoes-acked-payments.md): the node that the test kills was leading a shard, whose last three payments were neither archived nor logged as released. One vouch began two eras,
-and a replay undid the payments. That bug has deterministic tests of its own. This test is about marks, and met it by chance.
+**`a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down`** spent a coin a second time after an accepted loss. That was [the system's fault](bug-handover-undoes-acked-payments.md), and is fixed there.
+At first we made the test wait until the danger had passed. That only hid the fault, so we undid it.
+
+The same test also had a race of its own, which it lost in 11 of 912 runs on six overloaded cores. A node that was comparing the stores had read the marks just before the test removed them, and rightly put them back, so no shard had to wait.
+In the seven failures that we examined, both stores had a file that was such a copy.
 
 **`a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_revoked`** found that the lost token worked, some 30 ms after the validator had heard of a revocation. The test took that news to mean that the voter
 no longer confirmed the validator's view. But two tasks ask the voter once a second, and only one of them ends a confirmation. If the voter's view changes between their calls, the confirmation lasts for one more second,
@@ -37,7 +39,7 @@ No limit or fault changed, and only one assertion did.
 | --- | --- |
 | `since_now_…` | After the audit, it waits until every replica has applied an entry that was made after the acks. The message that brought that entry told of the release. |
 | `a_reader_at_the_present_has_no_complete_time_until_it_has_left_out_all_that_it_will`, which had the same race | The same. Its nodes also archive only once an hour, so that the history still takes several batches after that wait. |
-| `a_running_cluster_writes_…` | The same, before it kills the node for good. So it no longer samples the last 200 ms before a loss, which the simulator's `old_tails` tests cover. It still requires that every acked payment is kept. |
+| `a_running_cluster_writes_…` | While it waits for the alarm, it removes the dead node's marks again if they are back. |
 | `a_token_that_was_lost_…` | It waits until the validator says that it is not confirmed, and then requires the same at the first try. |
 | `a_cluster_that_is_restored_…` | Its set-up also takes `not_found`, as a test beside it did. It still waits until the archive lists the revocation. |
 | `a_node_on_a_copy_…` | It looks for the end of that one alarm, and not of any. It still forbids the false alarm about a lost file. |

@@ -48,6 +48,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.note_lone_entry())
     }
 
+    fn doubts_old_tail(&self) -> bool {
+        either!(self, machine => machine.doubts_old_tail())
+    }
+
     fn doubts_split(&self) -> bool {
         either!(self, machine => machine.doubts_split())
     }

@@ -477,6 +477,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.next_lone_after.get_or_insert(self.state.watermark());
     }
 
+    fn doubts_old_tail(&self) -> bool {
+        self.state.is_replaying_own_stream()
+    }
+
     fn doubts_split(&self) -> bool {
         self.state.doubts_split()
     }

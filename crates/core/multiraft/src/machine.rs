@@ -44,6 +44,11 @@ pub trait StateMachine: Sized {
     /// history may have replaced it without leaving a mark, so the machine must undo it unless it can confirm it.
     fn note_lone_entry(&mut self) {}
 
+    /// Whether it has yet to decide which entries from before the era it keeps.
+    fn doubts_old_tail(&self) -> bool {
+        false
+    }
+
     /// Whether its last split is from before an era, and may not be part of the history that goes on. The new shard waits meanwhile.
     fn doubts_split(&self) -> bool {
         false

@@ -69,6 +69,14 @@ impl TestCluster {
             fs::rename(marks, self.local.dir().join(format!("lost-{}", rand::random::<u64>()))).unwrap();
         }
     }
+
+    /// A node that was comparing the stores may have read these marks just before their loss, and put them back.
+    fn lose_marks_again(&self, node: NodeId) {
+        let folders = self.local.archive_dirs().map(|store| store.join(names::marks(0, node)));
+        for marks in folders.into_iter().filter(|it| it.exists()) {
+            fs::rename(marks, self.local.dir().join(format!("lost-{}", rand::random::<u64>()))).unwrap();
+        }
+    }
 }
 
 /// One payment was archived, and the only trace of the other was in the marks. The coins' shard is home to neither.
@@ -115,6 +123,7 @@ async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_
     cluster.local.node_mut(2).kill();
     cluster.lose_marks();
     let is_held = async || {
+        cluster.lose_marks_again(NodeId(3));
         let mut alarms = cluster.admin(0).own_alarms().await.ok()?;
         alarms.extend(cluster.admin(1).own_alarms().await.ok()?);
         alarms.iter().any(|it| it.message.contains("has lost the marks of node-3,")).then_some(())
@@ -123,8 +132,6 @@ async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_
 
     cluster.local.node_mut(2).start().unwrap();
     cluster.assert_spendable(&coins[..12]).await;
-    // Until then a replay may undo these payments: see journal/bug-replay-undoes-acked-payments.md, which has tests of its own.
-    cluster.wait_until_all_releases_are_logged().await;
 
     // If it is gone for good, an operator decides.
     cluster.local.node_mut(2).kill();

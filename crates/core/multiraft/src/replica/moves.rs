@@ -128,6 +128,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     self.propose_change(GroupEntry::Remove(dead));
                 }
             }
+            ChangeKind::Lead(_) if self.stays_for_old_tail(io) => {}
             ChangeKind::Lead(node) => {
                 if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
                     // Nobody can inherit the shortcut from a term that has released nothing.

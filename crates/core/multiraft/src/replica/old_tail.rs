@@ -8,12 +8,13 @@
 //! - Marks can be lost, so it is also told of each **lone** entry, which it must undo whatever they show. That is one which this
 //!   process made and never saw committed. If marks were missing when the replica rejoined, it is also one that no other voter had
 //!   reached then. An acked entry is on a majority of the disks, so none is lone if every voter has answered from its newest.
+//! - Only the era's first leader can judge them, so it does not hand over for balance or speed until the machine has decided.
 //! - A follower hears that they are released only once it is sent the era's first entry too.
 //! - A split cannot be undone, so a replica drops one that it does not know to be committed. If it has applied one, the new shard waits
 //!   until the machine has confirmed it, and then begins an era of its own.
 
 use tollgate_probe::reached;
-use tollgate_topology::{Mark, Membership, Position, era, last_term_of_era};
+use tollgate_topology::{Mark, Membership, Position, Slowness, era, last_term_of_era};
 
 use super::Replica;
 use super::apply::GroupEntry;
@@ -50,6 +51,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             (true, true) => OldTail::Uncontested,
             (true, false) => OldTail::Unknown,
         }
+    }
+
+    /// Whether this leader must not hand over just yet. A successor would count the tail as contested, and undo acked payments.
+    /// A node that is unfit to lead may be unable to read the archive, so its machine would never decide.
+    pub(super) fn stays_for_old_tail(&self, io: &HostContext<D>) -> bool {
+        self.may_keep_old_tail()
+            && self.state().is_some_and(|state| state.machine.doubts_old_tail())
+            && io.slowness != Some(Slowness::WORST)
     }
 
     /// The last entry before this leader's term, if that term begins an era.

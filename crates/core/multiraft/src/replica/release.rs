@@ -308,6 +308,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    pub(super) fn may_keep_old_tail(&self) -> bool {
+        self.releaser().is_some_and(|it| it.old_tail != OldTail::Contested)
+    }
+
     pub(super) fn tell_machine(&mut self, io: &HostContext<D>) {
         if !self.holds_answers() {
             self.note_released(u64::MAX);

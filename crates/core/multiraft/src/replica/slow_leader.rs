@@ -118,7 +118,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return self.slowness.hand_over_at = None;
         }
         let due = *self.slowness.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
-        if io.now < due || self.raft.is_changing() {
+        if io.now < due || self.raft.is_changing() || self.stays_for_old_tail(io) {
             return;
         }
         // The choice is random, so that a node with many shards does not give them all to one other.

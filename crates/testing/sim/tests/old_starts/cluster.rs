@@ -76,6 +76,7 @@ pub struct Process {
     pub host: MultiRaft<PayingWords, SimDisk>,
     pub is_paused: bool,
     pub is_disk_hung: bool,
+    pub slowness: Slowness,
     /// How often the files thread takes the jobs that wait, and when it next does.
     busy_files: Option<(Duration, Now)>,
     mark_reads: Vec<NodeId>,
@@ -110,6 +111,7 @@ impl Process {
             host: host.unwrap(),
             is_paused: false,
             is_disk_hung: false,
+            slowness: Slowness(1_000),
             busy_files: None,
             mark_reads: Vec::new(),
             round: None,
@@ -152,7 +154,7 @@ impl Process {
             }
             Input::Turn => {
                 self.now += STEP;
-                self.host.set_slowness(Some(Slowness(1_000)));
+                self.host.set_slowness(Some(self.slowness));
                 let jobs = mem::take(&mut self.disk.drive.borrow_mut().observations).len();
                 let mut queues =
                     [DiskQueue::Log, DiskQueue::Bulk].repeat(if self.is_disk_hung { 0 } else { jobs });

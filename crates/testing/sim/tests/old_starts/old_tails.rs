@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tollgate_known_bug::known_bug;
 use tollgate_multiraft::{Hold, MarkRefusal};
 use tollgate_sim::DiskImage;
-use tollgate_topology::{ChangeKind, Marks, era};
+use tollgate_topology::{ChangeKind, Marks, Slowness, era};
 
 use crate::cluster::*;
 use crate::words::prefix;
@@ -168,6 +168,59 @@ fn one_vouch_begins_one_era_although_a_voter_has_never_restarted() {
     known_bug("replay-undoes-acked-payments", "the loss is accepted twice", || {
         assert!(era == 1, "the loss is accepted twice")
     });
+}
+
+/// `c` is gone, and the marks are lost. Returns the first leader of the era, whose replay has just begun, and its follower.
+fn begin_a_replay() -> (Cluster, Name, Name) {
+    let mut cluster = Cluster::form(&["a", "b", "c"]);
+    cluster.commit(SHARD, "apple");
+    cluster.processes.remove("c");
+    ["a", "b", "c"].into_iter().for_each(|name| lose_marks(&mut cluster, name));
+    ["a", "b"].into_iter().for_each(|name| _ = cluster.at(name).take(Input::AcceptLoss));
+    cluster.assert_serves("cherry");
+    assert_eq!(era(cluster.status("a").applied_term), 1, "the script needs an accepted loss");
+    set_replaying(&mut cluster, true);
+    let leader = cluster.leader(SHARD).unwrap();
+    (cluster, leader, if leader == "a" { "b" } else { "a" })
+}
+
+fn set_replaying(cluster: &mut Cluster, is_replaying: bool) {
+    for name in ["a", "b"] {
+        cluster.at(name).host.machine_mut(SHARD).unwrap().doubts_old_tail = is_replaying;
+    }
+}
+
+/// A successor would undo the last acked payments.
+#[test]
+fn the_first_leader_of_an_era_is_not_ordered_away_until_its_replay_has_judged_the_tail() {
+    let (mut cluster, leader, follower) = begin_a_replay();
+    cluster.order(SHARD, ChangeKind::Lead(node(follower)));
+    assert!(cluster.leader(SHARD) == Some(leader) && !is_contested(&cluster));
+
+    set_replaying(&mut cluster, false);
+    cluster.order(SHARD, ChangeKind::Lead(node(follower)));
+    assert_eq!(cluster.leader(SHARD), Some(follower));
+}
+
+#[test]
+fn the_first_leader_of_an_era_stays_although_it_is_slow_until_its_replay_has_judged_the_tail() {
+    let (mut cluster, leader, follower) = begin_a_replay();
+    cluster.at(leader).slowness = Slowness(100_000);
+    cluster.run(5.0);
+    assert!(cluster.leader(SHARD) == Some(leader) && !is_contested(&cluster));
+
+    set_replaying(&mut cluster, false);
+    cluster.run(5.0);
+    assert_eq!(cluster.leader(SHARD), Some(follower));
+}
+
+/// That is how a node states that it alone cannot use a store, so its replay would never end.
+#[test]
+fn the_first_leader_of_an_era_hands_over_during_its_replay_if_it_is_unfit_to_lead() {
+    let (mut cluster, leader, follower) = begin_a_replay();
+    cluster.at(leader).slowness = Slowness::WORST;
+    cluster.run(5.0);
+    assert_eq!(cluster.leader(SHARD), Some(follower));
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub struct PayingWords {
     words: Words,
     pub ledger: ShardState<SimDisk>,
     pub is_old_tail_contested: bool,
+    /// A script sets this for as long as a shard would replay its own stream.
+    pub doubts_old_tail: bool,
     /// The words of lone entries, which a shard would undo.
     pub lone: Vec<String>,
     is_next_lone: bool,
@@ -51,6 +53,7 @@ impl PayingWords {
             words: Words::default(),
             ledger: ShardState::new(range, TagKey([7; 16]), disk),
             is_old_tail_contested: true,
+            doubts_old_tail: false,
             lone: Vec::new(),
             is_next_lone: false,
         }
@@ -102,6 +105,10 @@ impl StateMachine for PayingWords {
         self.is_next_lone = false;
     }
 
+    fn doubts_old_tail(&self) -> bool {
+        self.doubts_old_tail
+    }
+
     fn is_made_again(&self) -> bool {
         self.words.words.contains(REPLAYED)
     }
@@ -123,6 +130,7 @@ impl StateMachine for PayingWords {
             words: self.words.split(at),
             ledger: self.ledger.split(at),
             is_old_tail_contested: true,
+            doubts_old_tail: false,
             lone: Vec::new(),
             is_next_lone: false,
         }
