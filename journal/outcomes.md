@@ -117,6 +117,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [The holders of a move that had been given up came back and served](bug-given-up-history-serves.md)
 - [A payment that one restore had given up came back with a newer disk](bug-given-up-payment-returns.md)
 - [A leader without the archive kept choosing a successor whose disk hung](bug-handover-to-a-hung-disk.md)
+- [A handover early in a replay undid acked payments](bug-handover-undoes-acked-payments.md)
 - [Needless handovers stopped shards during an outage of the archive](bug-handovers-in-an-outage.md)
 - [Handovers stopped a shard while the archive could be read but not written](bug-handovers-on-a-full-archive.md)
 - [A token acted after it had expired, if its request's body was held back](bug-held-body.md)
