@@ -1,9 +1,9 @@
 # A claim outlasts 10 s while its shard's majority waits for a large snapshot
 
 - **Outcome:** Partly fixed.
-- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, expected to fail.
+- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, and `a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_hang` on bare Raft groups. Both are expected to fail.
 - **Cost:** None.
-- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s.
+- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s. If the same node is fetching two other such snapshots from nodes whose disks hang, the copy may also wait 30 s or more to begin.
 
 ## How it showed
 
@@ -19,6 +19,8 @@ The copy [no longer begins again](bug-checkpoint-restarts-snapshot.md), and the 
 
 Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
 only copy of a committed entry without being able to lead, so elections and rejoining would need new arguments for their safety. Neither was built.
+
+The copy may also have to [wait for its turn](bug-urgent-snapshots-displace-each-other.md#review), if it has been displaced before.
 
 ## Review
 

@@ -3,7 +3,7 @@
 - **Outcome:** Fixed.
 - **Test:** `the_first_leader_of_an_era_is_not_ordered_away_until_its_replay_has_judged_the_tail` and `the_first_leader_of_an_era_stays_although_it_is_slow_until_its_replay_has_judged_the_tail`, which both failed before.
   `the_first_leader_of_an_era_hands_over_during_its_replay_if_it_is_unfit_to_lead` covers the exception.
-- **Cost:** After an accepted loss, a slow node goes on leading a shard until it has replayed that shard's own stream, which can therefore take longer. No format changes.
+- **Cost:** After an accepted loss, a slow node goes on leading a shard until it has replayed that shard's own stream, which can therefore take longer. A drain of that node waits for the same. No format changes.
 
 ## How it showed
 
@@ -28,3 +28,14 @@ Other handovers go ahead as before, so [the wider bug](bug-replay-undoes-acked-p
 - A node that cannot use the archive, or a store of it, would never finish the replay.
 - A node that stops must give up the lead anyway.
 - A replay may need a split, which waits for a move to end. So a leader that is being moved cannot wait for the replay.
+
+## Review
+
+An independent reviewer found no wrong answer, and no replay that now stalls for good.
+
+- The replay of a shard's own stream needs no other shard, and waits for the directory for at most 10 s. The leader orders its splits itself. So a leader that is cut off from those still finishes.
+- A leader that cannot make rounds still hands over, by a rule that did not change. One whose disk hangs still steps down, as `the_first_leader_of_an_era_steps_down_during_its_replay_if_its_disk_hangs` now checks.
+- A shard that a replay has split off has no entry of an earlier era, so its leader's first round ends the rule.
+- The planner forgets a dropped order after 3 s, and a repair comes before a handover. But it moves a leader's replica only after the handover. So if a replay is [stuck for another reason](bug-applied-split-stops-the-replay.md), a drain of its leader's node waits until that node is stopped.
+
+Only the hung disk was tested, and the rest is from reading. The wider bug's line for operators had come to name only a leader that "fails, stops or is moved". A lost store, a stalled disk or an election changes the lead too, so it now says that.

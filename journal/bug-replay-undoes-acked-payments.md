@@ -5,7 +5,7 @@
   `the_newest_disks_give_up_only_what_no_majority_has_stored`, `the_newest_disks_keep_their_last_acked_entry_however_few_voters_there_are`, `one_vouch_begins_one_era_although_a_voter_hears_the_directory_late`, `one_vouch_begins_one_era_although_it_reaches_a_voter_late`, `one_vouch_begins_one_era_although_a_voter_has_rejoined_before_it` and `an_uncontested_tail_is_undone_from_its_first_lone_entry_and_in_that_era_only`.
   `one_vouch_begins_one_era_although_a_voter_has_never_restarted`, `an_acked_payment_stays_although_the_log_ends_before_it_notes_the_release`, `an_acked_entry_stays_although_the_other_voter_that_has_it_is_silent` and `an_entry_that_was_committed_and_replaced_is_undone_although_the_marks_of_that_are_lost` are expected to fail.
 - **Cost:** The first entry of an era is released only by a round in every store, which the replay needs anyway. If marks are missing, a restarted replica undoes an acked payment that no other voter that answers has, unless its disk or a mark shows the commit.
-- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if the leader fails, stops or is moved, or a loss is accepted again, early in the replay, or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if a voter's process has run since before the marks were lost, a node restarts between a voter's rejoin and the vouch, or a voter of a shard with more than three rejoins before the vouch. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
+- **Still open:** After `vouch --accept-loss`, a replay can misjudge the unarchived payments in about the last 200 ms of the surviving log. It undoes them, even if they were acked, if the lost history had a later leader, if a loss is accepted again or the lead changes early in the replay (as when the leader stops, is cut off or moved, loses a store, or has a disk that stalls for 1.5 s), or if marks are lost and only one of the voters that answer has them, so let every node finish loading first. One vouch can count twice if a voter's process has run since before the marks were lost, a node restarts between a voter's rejoin and the vouch, or a voter of a shard with more than three rejoins before the vouch. It can keep one whose coins a rival has spent, if every store has lost a later leader's marks and that leader had archived nothing later for the shard, which is normally so for up to 10 s. That also takes something rarer, such as an earlier false vouch, a shard with more than three voters, or a deposed leader that has restarted and rejoined without seeing that marks were missing.
 
 ## How it showed
 
@@ -102,3 +102,5 @@ The condition of the longest log is needed too. A longer log of a later term mak
 
 By reading, a move, a split or a reverted machine between the rejoin and the era adds no other case. Whoever releases an entry meanwhile must write marks. Those then contest the tail, or are lost with another number, [with the exceptions of that number](bug-vouch-outlives-its-loss.md#what-is-left).
 The reviewer judged the unmarked test of the early rejoin to be stricter, since it has the same script and two more assertions.
+
+A second reviewer read `can_judge_own_tail`, and found no fault. It can only withhold the excuse, which leads to the second era of before. With three voters, the replica and the partner with the longest log are a majority, so it changes nothing once a partner has answered.

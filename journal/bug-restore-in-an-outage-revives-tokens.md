@@ -5,8 +5,9 @@
   `a_replaced_store_does_not_stand_in_for_the_one_that_has_a_revocation`,
   and `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin`, which is expected to fail.
 - **Cost:** A node that requires credentials, and starts while no store of the archive answers, takes no payment or command for 3 s. It issues no token until a store that it has used before has answered, or every store, unless `trust_saved_credentials` is set.
+  Until then it also takes no vouch while a member of the directory is silent, as if no store had answered.
 - **Still open:** If every member of the directory has gone back to before a revocation or has missed it, as after a cold restore, only the archive can know of it. While no store that has the revocation answers, the token then works again, even an admin's. That admin can vouch, accept a loss,
-  remove nodes, change settings and revoke other tokens. It cannot issue one through a node that has started in the outage, unless that node has a new disk and an empty replacement of a store answers it first. Keep clients away from a restored cluster until you have repeated its revocations.
+  remove nodes, change settings and revoke other tokens. It cannot issue one through a node that has started in the outage, unless that node has a new disk and an empty replacement of a store answers it first. Such a node goes on taking the token after the outage, until it or a member of the directory restarts. Keep clients away from a restored cluster until you have repeated its revocations.
 
 ## How it showed
 
@@ -50,3 +51,6 @@ The cluster test failed without this.
 
 By reading, the rule guards only the `POST` of `/v1/admin/credentials`, inside the check of the admin's token. A cluster that discards payments counts as having read the list, and one store is enough where there is no other.
 The read writes nothing and needs no other node, so an `issue` just after a start is refused only if the stores are silent for 8 s. `init` and `up` issue no token through a node.
+
+A third reviewer read that change, and found no start that it stalls. Readiness still waits for at most 3 s, a request to a store ends within 30 s, and the read is repeated. If every store is replaced, their answers together count.
+The reviewer confirmed the gap on a new disk by reading, and it has no test. `KnownStores::is_new` says no there until a peer says otherwise, which can be after the first read. The line for operators did not say that the token then outlasts the outage at that node, and now does.

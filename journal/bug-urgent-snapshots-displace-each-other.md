@@ -26,3 +26,7 @@ A fourth shard's urgent snapshot then waited for 22 s, where it had waited for 2
 
 So a second try now does give way, after 5 s without a piece, to a group that has not been displaced since its last snapshot. If that group's sender is slow too, it is displaced in turn and loses this right, so the turns still end.
 With the fourth shard's offer at 13 different times, it had a leader within 4.5 s. `three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth` plays one of them, at which it took 20 s without this change.
+
+A second reviewer measured the wait that "Cost" names. Three or four senders hung, and then the disk of a displaced shard's sender recovered. At six different moments, its snapshot took between 1 and 26 s more to arrive.
+Nothing keeps the others from winning a free place again, so 30 s is no firm limit. That is now part of [the open bug of waiting for a snapshot](bug-claims-wait-for-a-snapshot.md), with a test that is expected to fail.
+That test shares its set-up with the one above, whose steps and assertions are the same.

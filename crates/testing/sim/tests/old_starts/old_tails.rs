@@ -223,6 +223,17 @@ fn the_first_leader_of_an_era_hands_over_during_its_replay_if_it_is_unfit_to_lea
     assert_eq!(cluster.leader(SHARD), Some(follower));
 }
 
+/// The leader's disk hangs, and it does not count as unfit. It must not keep the shard waiting for that disk.
+#[test]
+fn the_first_leader_of_an_era_steps_down_during_its_replay_if_its_disk_hangs() {
+    let (mut cluster, leader, _) = begin_a_replay();
+    cluster.at(leader).slowness = Slowness(100_000);
+    cluster.at(leader).take(Input::HangDisk);
+    cluster.at(leader).take(Input::Write(SHARD, "date".into()));
+    cluster.run(5.0);
+    assert_ne!(cluster.leader(SHARD), Some(leader));
+}
+
 #[test]
 fn a_voter_that_has_rejoined_before_the_loss_is_accepted_still_needs_its_own_vouch() {
     let mut cluster = lose_marks_beside_a_machine_that_stays_up(true);

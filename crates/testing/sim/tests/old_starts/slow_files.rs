@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_known_bug::known_bug;
 use tollgate_multiraft::Phase;
 use tollgate_payment::Expiry;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
@@ -11,6 +12,7 @@ use crate::cluster::*;
 use crate::paying::EXPIRING;
 
 const MIDDLE: GroupId = GroupId::shard((b'g' as u32) << 24, 0);
+const LAST: GroupId = GroupId::shard((b't' as u32) << 24, 0);
 const WAIT: Duration = Duration::from_secs(8);
 
 /// Begins to move `c`'s replica to `d`.
@@ -110,11 +112,9 @@ fn three_urgent_snapshots_from_slow_disks_do_not_displace_each_other() {
     assert_eq!(lacking, [false; 3], "a snapshot has not arrived");
 }
 
-/// As before, but the three leaders read no piece at all, and their snapshots have displaced each other. Then a fourth shard,
-/// whose leader is healthy, needs `c` too.
-#[test]
-fn three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth() {
-    const LAST: GroupId = GroupId::shard((b't' as u32) << 24, 0);
+/// As before, but the three leaders read no piece at all, and their snapshots have displaced each other. A fourth shard
+/// needs `c` too, but its leader `f` is still cut off.
+fn take_both_places_from_hung_disks() -> Cluster {
     let mut cluster = Cluster::form(&["a", "b", "c", "d", "e", "f"]);
     [LAST, UPPER, MIDDLE].into_iter().for_each(|it| cluster.order(SHARD, ChangeKind::Split(it.first())));
     for (group, to) in [(MIDDLE, "d"), (UPPER, "e"), (LAST, "f")] {
@@ -131,10 +131,30 @@ fn three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth() {
     }
     cluster.run(15.0);
     assert_eq!(fetches(&cluster, "c"), 2, "the script needs both places to be taken");
+    cluster
+}
 
+#[test]
+fn three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth() {
+    let mut cluster = take_both_places_from_hung_disks();
     cluster.links = None;
     cluster.run(CLAIM_LIMIT.as_secs_f32());
     assert_eq!(cluster.leader(LAST), Some("f"), "the shard has committed nothing");
+}
+
+#[test]
+fn a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_hang() {
+    let mut cluster = take_both_places_from_hung_disks();
+    let phase = cluster.processes["c"].host.statuses().find(|it| it.group == UPPER).unwrap().phase;
+    assert!(!matches!(phase, Phase::Receiving { .. }), "the script needs this shard to be the displaced one");
+    cluster.at("e").take(Input::ServeFilesEvery(Duration::ZERO));
+    let has_arrived = |it: &Cluster| it.holds("c", UPPER, &"p".repeat(4 << 20));
+    cluster.run(CLAIM_LIMIT.as_secs_f32());
+    known_bug("claims-wait-for-a-snapshot", "the snapshot has not arrived", || {
+        assert!(has_arrived(&cluster), "the snapshot has not arrived");
+    });
+    cluster.run(20.0);
+    assert!(has_arrived(&cluster), "the others' timeouts have not let it in");
 }
 
 /// `c` has lost its replica, and fetches a checkpoint from before a split. The new shard's snapshot has a higher horizon,

@@ -1,9 +1,11 @@
-//! A replica's disk is below its reserve while its shard changes leaders.
+//! A replica's disk is below its reserve, or its memory is full, while its shard changes leaders or splits.
 
 use std::time::Duration;
 
+use tollgate_directory::MemoryUsage;
+use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
-use tollgate_topology::ChangeKind;
+use tollgate_topology::{ChangeKind, NodeId};
 
 use super::{TURN, run};
 use crate::attacks::script::{AttackScript, SHARD};
@@ -31,25 +33,48 @@ fn a_new_leader_refuses_payments_from_the_start_if_a_followers_disk_is_full() {
     (0..16).for_each(|seed| run(seed, play));
 }
 
+/// Splits the shard, and returns whether the new one accepts any of the mints that come just afterwards.
+fn new_shard_accepts_a_mint(script: &mut AttackScript, leader: NodeId) -> bool {
+    let new_shard = script.split();
+    let mut sent = Vec::new();
+    for _ in 0..300 {
+        let mint = script.new_mint_on(new_shard);
+        sent.push(mint.id());
+        script.ask(leader, ClientRequest::Submit(mint));
+        script.wait(Duration::from_millis(2));
+    }
+    script.wait(Duration::from_secs(2));
+    sent.into_iter().any(|mint| script.is_accepted(mint))
+}
+
 #[test]
 fn a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full() {
     let play = |script: &mut AttackScript| {
         let [leader, _, full] = script.members();
         script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
         script.wait(Duration::from_secs(1));
-        let new_shard = script.split();
-        let mut sent = Vec::new();
-        for _ in 0..300 {
-            let mint = script.new_mint_on(new_shard);
-            sent.push(mint.id());
-            script.ask(leader, ClientRequest::Submit(mint));
-            script.wait(Duration::from_millis(2));
-        }
-        script.wait(Duration::from_secs(2));
+        assert!(!new_shard_accepts_a_mint(script, leader), "a payment got onto a full disk");
         assert!(script.has_reached("spool: a payment refused for lack of disk"));
-        assert!(!sent.into_iter().any(|mint| script.is_accepted(mint)), "a payment got onto a full disk");
     };
     (0..16).for_each(|seed| run(seed, play));
+}
+
+#[test]
+fn a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full() {
+    let play = |script: &mut AttackScript| {
+        let [leader, _, full] = script.members();
+        let memory = MemoryUsage { used_bytes: 1 << 30, limit_bytes: 1 << 30 };
+        script.world.feed_all(script.server(full), || SimInput::Memory(memory));
+        script.wait(Duration::from_secs(1));
+        let early = script.new_mint();
+        script.ask(leader, ClientRequest::Submit(early.clone()));
+        script.wait(Duration::from_secs(1));
+        assert!(!script.is_accepted(early.id()), "the script needs the source to be full");
+        assert!(!new_shard_accepts_a_mint(script, leader), "a coin was added to a full node");
+    };
+    known_bug("new-shard-on-full-memory", "a coin was added to a full node", || {
+        (0..16).for_each(|seed| run(seed, play))
+    });
 }
 
 /// It hears nothing, so it does not learn of its removal, and goes on saying that its disk is full.
