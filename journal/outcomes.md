@@ -5,6 +5,7 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Not reached
 
+- [A new shard adds coins for a moment although a follower's memory is full](bug-new-shard-on-full-memory.md)
 - [Peers that object in turn prolong the wait for a store without limit](bug-objections-in-turn.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
