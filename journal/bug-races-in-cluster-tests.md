@@ -62,9 +62,9 @@ An independent reviewer judged each change by reading, except that of `a_running
 | `a_node_on_a_copy_…` | Yes. The log of the failure shows the end of `answers_held`, which is another alarm. | Yes. The alarm about the copy is of the kind that it now looks for, and the log names kinds in that form. It also still asks the node for that alarm. |
 | those that run a script | Yes, in their set-up. | Yes. The scripts and the assertions are the same. |
 
-A second reviewer judged `a_running_cluster_writes_…`, by reading. Its only remaining change is the repeated removal of the marks. The test was wrong without it: marks that a comparison has put back are not lost, and a shard need not wait for them.
+A second reviewer judged `a_running_cluster_writes_…`. Its only remaining change is the repeated removal of the marks. The test was wrong without it: marks that a comparison has put back are not lost, and a shard need not wait for them.
 Its limits, workload and assertions are the same, and the second half has its first timing. The repeated removal would hide a comparison that made up marks which no store has, but the test met a comparison only by chance.
 `marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them`, in `archive`, forbids that in every run. So the two together are as strict.
 
 **That test can still meet [the open bug of replays](bug-replay-undoes-acked-payments.md).** The node that it kills must lead a shard with a payment that is neither archived nor noted as released. Then the other survivor must win the era's election,
-or the era's first leader must lose the lead early in its replay. Those take a process, disk or store that stalls for about as long as an election timeout. Such a failure is a true wrong answer, so the test must not avoid it.
+or the era's first leader must lose the lead early in its replay. Those take a process, disk or store that stalls for about as long as an election timeout. Such a failure is a true wrong answer, so the test must not avoid it. It passed 96 runs of 96, 12 at a time, with its files in memory.
