@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
-use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
@@ -72,9 +71,7 @@ fn a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full() {
         assert!(!script.is_accepted(early.id()), "the script needs the source to be full");
         assert!(!new_shard_accepts_a_mint(script, leader), "a coin was added to a full node");
     };
-    known_bug("new-shard-on-full-memory", "a coin was added to a full node", || {
-        (0..16).for_each(|seed| run(seed, play))
-    });
+    (0..16).for_each(|seed| run(seed, play));
 }
 
 /// It hears nothing, so it does not learn of its removal, and goes on saying that its disk is full.
