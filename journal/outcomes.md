@@ -5,7 +5,6 @@ Older bugs are in [bugs.md](bugs.md).
 
 ## Not reached
 
-- [A new shard adds coins for a moment although a follower's memory is full](bug-new-shard-on-full-memory.md)
 - [Peers that object in turn prolong the wait for a store without limit](bug-objections-in-turn.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](bug-overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
@@ -151,6 +150,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A store that replaced another was believed without the marks of dead nodes](bug-marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
 - [A new leader accepted payments on a full disk](bug-new-leader-on-a-full-disk.md)
+- [A new shard added coins for a moment although a follower's memory was full](bug-new-shard-on-full-memory.md)
 - [A store that had been replaced went unread until the next regular comparison](bug-new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
