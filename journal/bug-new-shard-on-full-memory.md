@@ -16,3 +16,13 @@ A new shard inherits its source's ceiling on coins. But it dropped the ceiling a
 ## The fix
 
 Before that tick, the lane passes on what other nodes have said of their memory, as it does for their disks. The test is the reviewer's, without its marker.
+
+## Review
+
+An independent reviewer read the fix, ran nothing, and found no regression. The new shard gets its source's deadline and no later one, so it refuses for at most 1 s after the follower last said that it was full.
+The rule for disks still runs before the tick that uses it.
+
+By reading, one case is left, for disks as well, and it has no test. A follower names the new shard only once it has applied the split. If it does so more than 1 s late, the new shard accepts payments until then, as any shard does whose full follower is silent.
+
+The reviewer also checked the two tests whose set-up had been moved into shared functions, `a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full` and `three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth`.
+Their steps, timing, seeds and assertions are the same, so they are as strict.

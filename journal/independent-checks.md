@@ -724,7 +724,7 @@ These kept every promise: `all-after-outage`, `all-hung-rivals`, `all-last-secon
 ## The fifth pass
 
 An independent checker, who wrote none of the fixes, ran 61 more schedules once each on cbb6d20e, whose code is that of a5fe1c8a. They made 36 million requests and 3.8 million accepted payments. No run was short of processor time.
-**The fixes after a5fe1c8a were not checked in this pass.** These 8 of the 124 schedules have not run on cbb6d20e: `all-with-archive`, `old-marks-lost-in-one`, `old-no-marks`, `old-store-replaced`, `old-stores-swap`, `old-window`, `replayed-split`, `vouch-last-second`.
+The fixes after a5fe1c8a were not checked until [the sixth pass](#the-sixth-pass). These 8 of the 124 schedules have not run on cbb6d20e: `all-with-archive`, `old-marks-lost-in-one`, `old-no-marks`, `old-store-replaced`, `old-stores-swap`, `old-window`, `replayed-split`, `vouch-last-second`.
 
 **The checker passed 38 schedules, five of them for refusing, and 23 broke a promise.** Each of those is an open bug, by its faults and by the times and kinds of its violations.
 
@@ -753,3 +753,28 @@ These passed: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-after-outage`, `all-
 - **The excuse for one panic on a full disk is right.** The node catches the library's panic, says that the disk is full, and exits with status 1, as P13 and P19 allow. Any other panic still counts.
   The excuse does not check that the node says why, so we read that in the log. A new schedule filled two disks 12 times each: all 24 exits gave the cause, and every promise was kept.
   None of them met that panic, so no run has yet restarted a node after it.
+
+## The sixth pass
+
+63 of the 124 schedules ran once each on 133e8b5e, which has the fixes after a5fe1c8a, and an independent reviewer judged the verdicts. They made 43 million requests and 3.8 million accepted payments.
+Ten clusters ran at a time, on three cores each, and no run was marked as short of processor time.
+
+**The checker passed 56 schedules, some of them for refusing, and 7 broke a promise.** All but `replayed-split` had broken the same promises in an earlier pass, and we found nothing that points to a regression. In all but `all-with-archive`, an operator accepts a loss under load.
+
+| schedule | broke | open bug, by its symptoms |
+| --- | --- | --- |
+| `lost-tail-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](bug-all-holders-lose-an-entry.md), [restore-creates-money](bug-restore-creates-money.md) |
+| `loss-then-splits` | the same and P9 | those two. P9 was one payment that was rejected 0.7 s before the restore and accepted after it. A rival for that coin had been due at the same moment, so we take it that the restore lost the rival's spend. |
+| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](bug-partial-loss-destroys-money.md) |
+| `replayed-split` | P1, P2, P3a, P4a, P6, P7, P9, P12 | those three, and [restore-beside-newer-nodes](bug-restore-beside-newer-nodes.md) |
+| `all-with-archive` | P1, P2, P4a, P6, P9, P12 | [everything-goes-back](bug-everything-goes-back.md) |
+
+`replayed-split` had passed twice by refusing, and [a reviewer's run](bug-restore-beside-newer-nodes.md) in which it replayed had broken P1, P2, P4a and P6. This run broke more: 1,089 times a coin was spent by no accepted payment, and the checker counted 1,977 double spends.
+The two payments that we looked at were acked in the last second before the disks went back. We did not trace the others, or repeat the run on an earlier build, so a regression there is not ruled out.
+
+`vouched-twin`, `vouched-twin-splits` and `vouched-twin-splits-b` passed, but again ended with one node's [replicas stopped as forks](bug-unreleased-fork-needs-an-operator.md). That breaks P13, and the checker does not see it.
+`lost-side-feed` also ended with stopped replicas, as it had before.
+
+These others passed: `all-after-outage`, `all-hung-rivals`, `all-last-second`, `all-stores-swap`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `cold-restore-faults`, `crashes`, `damage-running`, `disk-full`, `elections-in-outage`, `empty-disk`, `expiry`, `false-vouch`, `five`, `flaky-crashes`, `flaky-routine`, `leader-without-archive`, `moves`, `old-after-move`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-marks-lost-in-one`, `old-no-marks`, `old-only-store`, `old-store-replaced`, `old-stores-swap`, `old-window`, `partitions`, `power`, `reshard-voter-down`, `restore-flaky`, `restore-no-marks`, `restore-then-reshard`, `restore-twice`, `routine`, `routine-in-outage`, `slow-250`, `snapshot`, `splits`, `stalling-routine`, `starved`, `store-copy`, `store-full`, `store-hung`, `store-lost`, `store-replaced-kills`, `twins`, `vouch-last-second`.
+
+**These 61 did not run on 133e8b5e,** and they include most of those that show an open bug: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-in-outage`, `archive-copy-each`, `archive-copy-one`, `archive-outage`, `big-snapshot`, `clock-all-ahead`, `clock-one`, `clock-skew`, `clock-two-ahead`, `damage-log`, `damage-spool`, `damage-stopped`, `damage-two-logs`, `empty-and-restart`, `garbled-log-ends`, `garbled-two-logs`, `hung-follower`, `hung-leader`, `last-write-all`, `last-write-two`, `leader-cut`, `lost-side-returns`, `machine-id`, `namesakes`, `old-across-splits`, `old-all`, `old-last-second`, `old-majority`, `old-statuses`, `old-two`, `old-vouch-in-outage`, `old-with-store`, `one-reboot-in-outage`, `overload`, `overload-links`, `partner-down`, `quiet`, `reboot-in-outage`, `reboot-store-lost`, `remove-in-repair`, `remove-needed`, `restart-in-outage`, `restore-orphans`, `slow-400`, `slow-700`, `slow-store`, `slow-survivor`, `small-files-lost`, `stalled-disk`, `stand-in`, `store-rot`, `unmounted-two`, `voter-and-archive`, `voter-and-hung-store`, `voter-and-store`, `vouched-twin-moves`, `vouched-twin-power`, `vouched-twin-snapshots`, `vouched-twin-stores`.
