@@ -1,13 +1,13 @@
 # The last runs of the simulator, the reproductions and the scenarios
 
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
-- **Status:** Done in part. Only 55,000 of the 100,000 seeds were run, 16,000 of them on the last code. Most other runs are from before the last fixes.
+- **Status:** Done in part. Only 82,000 of the 100,000 seeds had run when this was written, 3,000 of them on the last code. Most other runs are from before the last fixes.
 - **Key figure:** No run gave a wrong answer. They found one delay of the feed and two false alarms of the simulator, which are all fixed.
 - **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
 
 ## The simulator
 
-A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. From 9115000 on, a fifth of the seeds had `--twins` and a fifth `--hostile`. Start at 9200000 for seeds that have not been used.
+A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. From 9115000 on, a fifth of the seeds had `--twins` and a fifth `--hostile`. Start at 9300000 for seeds that have not been used.
 
 | seeds | commit | violations |
 | --- | --- | --- |
@@ -20,7 +20,8 @@ A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. From 9115000 on, 
 | 9125000..9132000 | 42b7d98d | 0 |
 | 9132000..9139000 | 0e6565e9 | 0 |
 | 9139000..9140000 | 6c6dca8a | 0 |
-| 9140000..9156000 | cbb6d20e | 0 |
+| 9140000..9180000 | cbb6d20e | 0 |
+| 9200000..9203000 | 133e8b5e | 0 |
 
 ## The reproductions
 
