@@ -1,8 +1,10 @@
 # A new shard added coins for a moment although a follower's memory was full
 
-- **Outcome:** Fixed.
+- **Outcome:** Partly fixed.
 - **Test:** `a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full` in the simulator, which failed before.
+  `a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split` is expected to fail.
 - **Cost:** None.
+- **Still open:** If a follower whose memory or disk is full applies a split more than a second late, the new shard accepts payments until it has, where it should say `ledger_full`. They use up some of that node's reserve when it catches up.
 
 ## How it showed
 
@@ -22,7 +24,7 @@ Before that tick, the lane passes on what other nodes have said of their memory,
 An independent reviewer read the fix, ran nothing, and found no regression. The new shard gets its source's deadline and no later one, so it refuses for at most 1 s after the follower last said that it was full.
 The rule for disks still runs before the tick that uses it.
 
-By reading, one case is left, for disks as well, and it has no test. A follower names the new shard only once it has applied the split. If it does so more than 1 s late, the new shard accepts payments until then, as any shard does whose full follower is silent.
+One case is left, for disks as well, and no fix was tried for it. A follower names the new shard only once it has applied the split. If it does so more than 1 s late, the new shard accepts payments until then, as any shard does whose full follower is silent.
 
 The reviewer also checked the two tests whose set-up had been moved into shared functions, `a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full` and `three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth`.
 Their steps, timing, seeds and assertions are the same, so they are as strict.

@@ -770,7 +770,10 @@ Ten clusters ran at a time, on three cores each, and no run was marked as short 
 | `all-with-archive` | P1, P2, P4a, P6, P9, P12 | [everything-goes-back](bug-everything-goes-back.md) |
 
 `replayed-split` had passed twice by refusing, and [a reviewer's run](bug-restore-beside-newer-nodes.md) in which it replayed had broken P1, P2, P4a and P6. This run broke more: 1,089 times a coin was spent by no accepted payment, and the checker counted 1,977 double spends.
-The two payments that we looked at were acked in the last second before the disks went back. We did not trace the others, or repeat the run on an earlier build, so a regression there is not ruled out.
+The two payments that we looked at were acked in the last second before the disks went back. We did not trace the others.
+
+To look for a regression, we then ran that schedule five times on each of cbb6d20e and 133e8b5e, side by side. The older build broke promises in four runs and the newer in two, and the rest passed by refusing.
+Two runs of the older build had the same large losses, with 2,194 and 2,098 double spends. Between them, its runs broke every promise that the newer build's did. So this is not a regression.
 
 `vouched-twin`, `vouched-twin-splits` and `vouched-twin-splits-b` passed, but again ended with one node's [replicas stopped as forks](bug-unreleased-fork-needs-an-operator.md). That breaks P13, and the checker does not see it.
 `lost-side-feed` also ended with stopped replicas, as it had before.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
+use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
@@ -72,6 +73,26 @@ fn a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full() {
         assert!(!new_shard_accepts_a_mint(script, leader), "a coin was added to a full node");
     };
     (0..16).for_each(|seed| run(seed, play));
+}
+
+/// The follower hears nothing, so it goes on naming only the source.
+#[test]
+fn a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split() {
+    run(0, |script| {
+        let [leader, other, full] = script.members();
+        script.world.feed_all(script.server(full), || SimInput::DiskLow(u64::MAX));
+        [leader, other].into_iter().for_each(|node| script.cut_one_way(node, full));
+        script.wait(Duration::from_secs(1));
+        let new_shard = script.split();
+        script.wait(Duration::from_secs(2));
+        let mints = [SHARD, new_shard].map(|shard| script.new_mint_on(shard));
+        mints.iter().for_each(|mint| script.ask(leader, ClientRequest::Submit(mint.clone())));
+        script.wait(Duration::from_secs(2));
+        assert!(!script.is_accepted(mints[0].id()), "the script needs the source to be full");
+        known_bug("new-shard-on-full-memory", "the new shard has accepted a payment", || {
+            assert!(!script.is_accepted(mints[1].id()), "the new shard has accepted a payment")
+        });
+    });
 }
 
 /// It hears nothing, so it does not learn of its removal, and goes on saying that its disk is full.
