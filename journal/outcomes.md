@@ -35,6 +35,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A payment that was given up can come back if the archive has no trace of that restore](bug-given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](bug-many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](bug-mark-in-one-store.md)
+- [A new shard added coins for a moment although a follower's memory was full](bug-new-shard-on-full-memory.md)
 - [A replay undid acked payments that every disk still had](bug-replay-undoes-acked-payments.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](bug-restore-beside-newer-nodes.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](bug-restore-in-an-outage-revives-tokens.md)
@@ -150,7 +151,6 @@ Older bugs are in [bugs.md](bugs.md).
 - [A store that replaced another was believed without the marks of dead nodes](bug-marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](bug-move-disk-as-root.md)
 - [A new leader accepted payments on a full disk](bug-new-leader-on-a-full-disk.md)
-- [A new shard added coins for a moment although a follower's memory was full](bug-new-shard-on-full-memory.md)
 - [A store that had been replaced went unread until the next regular comparison](bug-new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](bug-new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](bug-no-leader-beside-a-very-slow-disk.md)
