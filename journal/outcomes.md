@@ -10,6 +10,7 @@ Older bugs are in [bugs.md](bugs.md).
 - [A token can fill the ledger with small coins](bug-token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](bug-twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](bug-unreleased-fork-needs-an-operator.md)
+- [One simulated run answers `not_found` wrongly after an accepted loss](bug-wrong-not-found-in-one-seed.md)
 
 ## Tried and failed
 
