@@ -8,7 +8,7 @@ import pytest
 
 @contextmanager
 def known_bug(bug: str, symptom: str) -> Iterator[None]:
-    """Requires an assertion in the block to fail, with `symptom` in its message. `bug` names `journal/bug-NAME.md`."""
+    """Requires an assertion in the block to fail, with `symptom` in its message. `bug` names `journal/open-bugs/NAME.md`."""
     assert symptom.strip(), f"the known bug {bug} needs a symptom, or any failure would pass for it"
     try:
         yield
@@ -16,4 +16,4 @@ def known_bug(bug: str, symptom: str) -> Iterator[None]:
         if symptom not in str(failure):
             raise
         pytest.xfail(f"the known bug {bug}")
-    pytest.fail(f"the known bug {bug} did not show. If it is fixed, unmark this test, and update the README")
+    pytest.fail(f"the known bug {bug} did not show. If it is fixed, unmark this test, and update the manual")

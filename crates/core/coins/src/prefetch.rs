@@ -5,7 +5,7 @@ const LINE_BYTES: usize = 64;
 const MAX_BYTES: usize = 8 * LINE_BYTES;
 
 /// Starts to fetch the cache lines of the value, and does not wait for them as a read would. So the fetches overlap
-/// with the work that follows (journal/cache-misses.md).
+/// with the work that follows (journal/decisions/cache-misses.md).
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_at(std::ptr::from_ref(value).addr(), size_of_val(value).min(MAX_BYTES));

@@ -38,7 +38,7 @@ impl Footprint {
 }
 
 /// Returns all free memory to the system, which may take tens of milliseconds. That breaks up huge pages, without
-/// which a spend takes a quarter longer, so the allocator is not left to do it all the time (journal/costs.md).
+/// which a spend takes a quarter longer, so the allocator is not left to do it all the time (journal/decisions/costs.md).
 #[allow(unsafe_code)]
 pub fn purge() {
     const GAP_KIB: std::ffi::c_long = 64;

@@ -2,9 +2,9 @@
 //!
 //! Such a test asserts the behaviour that is promised, and runs with all the others. It passes only while it panics with
 //! the bug's own symptom. So it turns red once the bug is gone, and also if it breaks for any other reason.
-//! `#[should_panic]` would do as much for one test, but it names no bug, so nothing could hold the README to the tests.
+//! `#[should_panic]` would do as much for one test, but it names no bug, so nothing could hold the manual to the tests.
 //!
-//! A bug is named by its entry in the journal: `"slow-rivals"` means `journal/bug-slow-rivals.md`. Simulated runs and fault
+//! A bug is named by its entry in the journal: `"lead-spreads"` means `journal/open-bugs/lead-spreads.md`. Simulated runs and fault
 //! scenarios are marked in the Rust test that starts them. Python's tests have `known_bug`, in `tests/known_bug.py`.
 
 use std::any::Any;
@@ -31,7 +31,7 @@ fn judge(bug: &str, symptom: &str, outcome: Result<(), Box<dyn Any + Send>>) {
     );
     let Err(panic) = outcome else {
         panic!(
-            "the known bug {bug} did not show. If it is fixed, unmark this test, and update the README and the journal"
+            "the known bug {bug} did not show. If it is fixed, unmark this test, and update the manual and the journal"
         );
     };
     let message =

@@ -1,4 +1,4 @@
-//! Holds the README, the journal and the tests to one list of open bugs.
+//! Holds the manual, the journal and the tests to one list of open bugs.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,18 +13,18 @@ fn between(text: &str, before: &str, after: &str) -> BTreeSet<String> {
     text.split(before).skip(1).filter_map(|rest| Some(rest.split_once(after)?.0.to_owned())).collect()
 }
 
-/// The bugs that have an entry in the journal for which `is_wanted` holds.
-fn journal(is_wanted: impl Fn(&str) -> bool) -> BTreeSet<String> {
-    let paths = fs::read_dir(project("journal")).unwrap().map(|entry| entry.unwrap().path());
-    let bug = |path: PathBuf| {
-        let name = path.file_stem()?.to_str()?.strip_prefix("bug-")?;
-        is_wanted(&fs::read_to_string(&path).unwrap()).then(|| name.to_owned())
+/// The entries in a folder of the journal for whose text `is_wanted` holds.
+fn entries(folder: &str, is_wanted: impl Fn(&str) -> bool) -> BTreeSet<String> {
+    let paths = fs::read_dir(project("journal").join(folder)).unwrap().map(|entry| entry.unwrap().path());
+    let entry = |path: PathBuf| {
+        let name = path.file_stem()?.to_str()?;
+        (name != "README" && is_wanted(&fs::read_to_string(&path).unwrap())).then(|| name.to_owned())
     };
-    paths.filter_map(bug).collect()
+    paths.filter_map(entry).collect()
 }
 
 fn open_bugs() -> BTreeSet<String> {
-    journal(|entry| entry.contains("- **Still open:**"))
+    entries("open-bugs", |_| true)
 }
 
 /// The bugs that the tests at or below `path` are marked with.
@@ -45,14 +45,22 @@ fn each_open_bug_has_a_test_that_is_expected_to_fail() {
 }
 
 #[test]
-fn the_readme_lists_exactly_the_open_bugs() {
-    let readme = fs::read_to_string(project("README.md")).unwrap();
-    let section = between(&readme, "\n## Known bugs\n", "\n## ").pop_first().unwrap();
-    assert_eq!(between(&section, "(journal/bug-", ".md)"), open_bugs());
+fn the_manual_lists_exactly_the_open_bugs() {
+    let page = fs::read_to_string(project("docs/known-bugs.md")).unwrap();
+    assert_eq!(between(&page, "(../journal/open-bugs/", ".md)"), open_bugs());
 }
 
 #[test]
-fn the_index_of_bugs_lists_every_entry() {
-    let index = fs::read_to_string(project("journal/outcomes.md")).unwrap();
-    assert_eq!(between(&index, "(bug-", ".md)"), journal(|_| true));
+fn a_bug_is_filed_as_open_exactly_if_its_entry_says_so() {
+    let is_open = |entry: &str| entry.contains("- **Still open:**");
+    assert_eq!(entries("open-bugs", is_open), open_bugs());
+    assert_eq!(entries("fixed-bugs", is_open), BTreeSet::new());
+}
+
+#[test]
+fn each_index_lists_every_entry() {
+    for folder in ["decisions", "open-bugs", "fixed-bugs", "retired"] {
+        let index = fs::read_to_string(project("journal").join(folder).join("README.md")).unwrap();
+        assert_eq!(between(&index, "](", ".md)"), entries(folder, |_| true), "run scripts/index-journal");
+    }
 }

@@ -119,7 +119,7 @@ pub struct Rules {
     pub hashes_votes: bool,
 }
 
-/// The rule of `journal/held-answers.md`.
+/// The rule of `journal/decisions/held-answers.md`.
 pub const HELD: Rules = Rules {
     round: Round::WriteThenRead,
     shortcut: Shortcut::AfterRoundOrHandover,

@@ -1,6 +1,6 @@
 //! Model-checks the rule of held answers: a leader holds each final answer until every voter has the entry, or until
-//! it has written its mark to the archive and then read the others. `journal/held-answers.md` has the rule, the results,
-//! and what the model leaves out. `journal/held-answers-review.md` has the additions that `reviewed.rs`, `moves.rs` and `inherit.rs` check.
+//! it has written its mark to the archive and then read the others. `journal/decisions/held-answers.md` has the rule, the results,
+//! and what the model leaves out. `journal/decisions/held-answers-review.md` has the additions that `reviewed.rs`, `moves.rs` and `inherit.rs` check.
 //!
 //! It runs none of the real code. It has three voters, one coin, two rival payments, and two or three terms.
 //! `--nocapture` shows the steps to each wrong answer.

@@ -1,4 +1,4 @@
-//! Why a replica that restarts waits for every voter, although marks come first. `journal/bug-restart-stall.md` has the proof.
+//! Why a replica that restarts waits for every voter, although marks come first. `journal/open-bugs/restart-stall.md` has the proof.
 //!
 //! Each rule that lets it rejoin with one partner ends that stall, and spends a coin twice where the code waits.
 

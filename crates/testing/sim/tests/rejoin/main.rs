@@ -3,7 +3,7 @@
 //!
 //! Unlike the model of claims, this does not run the real code, whose Raft cannot be copied or hashed. It keeps the
 //! table of starts, the recovery round, and the ways in which replicas are created and removed. It leaves out terms,
-//! payments and entries that are never committed. `journal/naming-starts.md` says what that could hide.
+//! payments and entries that are never committed. `journal/decisions/naming-starts.md` says what that could hide.
 
 mod case;
 mod model;

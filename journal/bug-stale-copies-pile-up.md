@@ -1,46 +1,0 @@
-# After a surge, nodes spent minutes on stale copies of payments
-
-- **Outcome:** Partly fixed.
-- **Test:** `copies_do_not_pile_up_unread_after_a_surge_of_five_times_the_capacity`, in a model of one node, and `refusals_that_have_to_wait_all_arrive_though_nothing_is_served`. `copies_do_not_pile_up_unread_after_a_surge_of_twenty_times_the_capacity` is expected to fail.
-- **Cost:** A stream that is refused over seven times as often as it is served hears of the excess up to 3 s late. One that sends without waiting for answers can make the node refuse 64 requests for each that it serves, where it was 8.
-- **Still open:** Copies from clients that resend on a timer still pile up unread if their undecided payments are over three minutes of work. Recovery can then take minutes. No answer is wrong.
-
-## How it showed
-
-In the independent checker's schedule `overload`, six nodes share one core, and clients resend every 3 s. Up to 1.9 million requests were open 45 s after the surge, and the closing audit's look-ups
-were not done within 80 s. We first took it for a regression. But f27bd9e failed in one run of three, and c803bba in three of three.
-
-## The cause
-
-A stream that was being refused was read only eight times as fast as it was served. That slows a client which resends when it is refused. A client that resends on a timer is not slowed, and once its undecided
-payments are 24 s of work, it sends faster than it is read. Its copies then waited in its socket for up to a minute, and two in three of the `accepted` answers were for copies.
-The model shows the same: requests lay unread for 56 s, and a surge of 80 s of work took 166 s.
-
-## The fix
-
-The ratio now [paces the refusals](../crates/core/flow/src/refusal_pace.rs), which slows the first kind of client as much as before. The stream is read on, up to 64 times as fast as it is served.
-In the model nothing lies unread, and the surge takes 100 s. A client whose undecided payments are over three minutes of work still fills its socket.
-
-## What is left
-
-A client whose undecided payments are over three minutes of work still fills its socket, as the model shows.
-
-The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
-a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.
-
-- The public port's thread hardly ran, while its sockets were full. We blamed its lower priority, but [it was losing its turn at a lock](bug-starved-public-port.md). With that fixed, the backlog is gone by the end of the load, and the audit is answered.
-- The archive's threads took 32% to 47% of the one core, even after the load had ended. Much of it went to looking up paths and starting threads. The checker uploads every 3 s, which also set the pace of the archive's checks. [Two of the three checks now have their own pace](bug-archive-checks-follow-uploads.md), which saves about 30% of that time.
-
-## Changed tests
-
-The clients in `flow/tests/model.rs` now hear their refusals through the pace, as on a real stream. `a_flood_that_is_held_back_still_gives_way_to_a_client_that_needs_most_of_the_node` checks that the flood is
-held back at all. It counted the requests in the socket for that, and now adds the refusals that wait. It is renamed for that reason. Every limit is the same.
-
-## Review
-
-An independent reviewer read the pace and the stream for a way to hold memory, to lose a refusal or to delay another client, and found none. Waiting refusals belong to one stream, and count against its client's quota.
-Those for which there is no room are sent at once, though they are not counted until the client reads them.
-
-The changed model is as strict: its clients go through the real pace, and the limits on the other clients are the same. Its last assertion only shows that the flood was a flood.
-
-The stream's new test fails without the pace. With held answers, the reviewer saw the scenarios `partition` and `zone-loss` pass, and those of hot coins and overload.

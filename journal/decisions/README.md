@@ -1,0 +1,94 @@
+# Decisions
+
+- [A node at the full ledger's size](a-full-node.md)
+- [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
+- [Admission](admission.md)
+- [What a shard must know before it drops a record](archive-evidence.md)
+- [The archive's format](archive-format.md)
+- [Floods and the slowest node](backpressure.md)
+- [Clients that do not make trouble worse](balancing-clients.md)
+- [Baseline](baseline.md)
+- [Being paid safely](being-paid.md)
+- [What one client can make a lane do](bounded-turns.md)
+- [Cache misses in a replica](cache-misses.md)
+- [Judging what clients saw](checker.md)
+- [Checkpoints, history, splits and snapshots](checkpoints-and-snapshots.md)
+- [Where CI's time goes](ci-time.md)
+- [The claim protocol](claim-protocol.md)
+- [A coin in 24 bytes](coin-tags.md)
+- [What a node's return costs](coming-back.md)
+- [The console's charts](console-charts.md)
+- [What the fixes since f27bd9e cost](cost-of-correctness.md)
+- [What keeping every payment costs](costs.md)
+- [Damaged logs and torn writes](damaged-logs.md)
+- [Waiting for a claim whose validator is dead](dead-validators.md)
+- [The log and checkpoints on one disk](disk-io.md)
+- [Checking the documents against the code](documents-audit.md)
+- [A node that knows better than its operator](doubts.md)
+- [Limits that no route can escape](every-route.md)
+- [Expiry in the clients](expiry-in-clients.md)
+- [What really limits Fabric-X, and why it does not limit us](fabric-x.md)
+- [The slowest payment when a machine fails](failover.md)
+- [Signatures without IFMA](fallback-verifier.md)
+- [The feed](feed.md)
+- [Fewer turns, and replication that does not wait](fewer-turns.md)
+- [Why a node's memory kept growing](flat-memory.md)
+- [One policy on overload: a first attempt](flow.md)
+- [When to flush, and when to relay](flush-policy.md)
+- [Follow or scatter](follow-or-scatter.md)
+- [Fuzzing](fuzzing.md)
+- [A review of held answers, and a cure for the stall after one restart](held-answers-review.md)
+- [A review of the tests that held answers changed](held-answers-tests.md)
+- [Holding answers until every voter or the archive knows](held-answers.md)
+- [The history store](history-store.md)
+- [The horizon](horizon.md)
+- [Clients that mean harm](hostile-clients.md)
+- [Hot coins, chains and overload](hot-coins.md)
+- [Independent checks of the second version](independent-checks.md)
+- [What a payment costs in a lane](lane-cost.md)
+- [Reading all the fixes together](last-review.md)
+- [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)
+- [Leadership transfers that failed on a healthy cluster](leadership-transfers.md)
+- [Ledger time, expiry and timestamps](ledger-time.md)
+- [Libraries](libraries.md)
+- [Links between nodes](links.md)
+- [The load generator](load-generator.md)
+- [Bytes in the log](log-entries.md)
+- [Many small machines: packets, hops and the slowest percent](many-small-machines.md)
+- [One bound on the memory of all clients](many-tokens.md)
+- [What a validator and its messages cost](message-costs.md)
+- [Moves and repairs that do not weaken a shard](moves-and-repairs.md)
+- [Three more twin bugs, and the end of inheritance](naming-starts.md)
+- [Whose certificate is it?](node-certificates.md)
+- [Offers: three hops in place of four](offers.md)
+- [Six nodes on one machine](one-machine.md)
+- [The console, and following our own deployment guide](operations.md)
+- [CPU outside the lanes](outside-the-lanes.md)
+- [A log that overwrites](overwritten-log.md)
+- [Placement and balancing](placement.md)
+- [What the public API costs](public-api.md)
+- [Rejoining, and the holes in it](rejoining.md)
+- [Reorganising the code without changing what it does](reorganisation.md)
+- [Saying when a restart is safe](restartable.md)
+- [A node that recovers from retries by itself](retry-storms.md)
+- [A map that remembers a term from before a restore](reused-terms.md)
+- [One turn of a lane for each round of packets](rounds.md)
+- [When a replica may say that it is current](saying-current.md)
+- [Scattered expiries](scattered-expiries.md)
+- [Attacking the security fixes](security-review.md)
+- [The simulator](simulator.md)
+- [A contested coin on a slow log](slow-contests.md)
+- [Elections on slow disks](slow-elections.md)
+- [Rivals that were slow in a healthy cluster](slow-rivals.md)
+- [One measure of slowness, taken by the node itself](slowness.md)
+- [Small files and power cuts](small-files.md)
+- [A split that waits only for the local disk](splits.md)
+- [Holding payments until they are archived](spool.md)
+- [Keeping doomed payments from starving a valid one](starvation.md)
+- [A retry that was refused for a minute](starved-retries.md)
+- [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
+- [A node's threads](threads.md)
+- [Making a slow payment explain itself](traces.md)
+- [Two starts of one node](twins.md)
+- [A shard that waits for a snapshot gets it at full speed](urgent-snapshots.md)
+- [Rivals that never finished on slow disks](withdrawn-claims.md)

@@ -1,0 +1,185 @@
+# Fixed bugs
+
+- [The accepted loss of whole disks revived a shard that had moved away](accepted-loss-revives-a-moved-shard.md)
+- [A few tokens kept every admin out of a node](admin-locked-out.md)
+- [`archive_unusable` stayed raised after the archive was back](alarm-outlasts-an-unmount.md)
+- [One token filled a node's memory by announcing long messages](announced-length.md)
+- [Strangers filled a small node's memory](anonymous-memory.md)
+- [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
+- [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
+- [Bugs that the fault tests found](before-f27bd9e.md)
+- [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
+- [A hung process and its stand-in could both exit](both-twins-exit.md)
+- [The scenarios' checker passed five broken histories](checker-gaps.md)
+- [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
+- [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
+- [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
+- [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
+- [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
+- [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
+- [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
+- [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
+- [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
+- [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
+- [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
+- [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
+- [`node drain` gave up when one endpoint died, and could watch another node](drain-watch.md)
+- [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
+- [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
+- [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
+- [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
+- [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
+- [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
+- [Late answers made a replica say that it is current](false-current.md)
+- [`feed --since now` skipped payments that were made after it began](feed-since-now.md)
+- [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
+- [A reverted leader could lead an old disk past its fence](fence-without-a-hash.md)
+- [Five tests could fail by chance](flaky-tests.md)
+- [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
+- [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
+- [Replicas were deleted on the word of another history](fork-deletes-replicas.md)
+- [A fork in place of one store was believed, and its files were copied into the true store](fork-of-one-store.md)
+- [Nodes panicked when two histories of a shard met](fork-panics.md)
+- [A node on a fork of the archive called acked payments expired](forked-archive.md)
+- [A losing fork's payments counted in shards that the true history had split off](forked-rows-in-a-split-shard.md)
+- [Empty disks founded the same ledger again from a read-only folder](founder-starts-twice.md)
+- [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
+- [The holders of a move that had been given up came back and served](given-up-history-serves.md)
+- [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
+- [A leader without the archive kept choosing a successor whose disk hung](handover-to-a-hung-disk.md)
+- [A handover early in a replay undid acked payments](handover-undoes-acked-payments.md)
+- [Needless handovers stopped shards during an outage of the archive](handovers-in-an-outage.md)
+- [Handovers stopped a shard while the archive could be read but not written](handovers-on-a-full-archive.md)
+- [A token acted after it had expired, if its request's body was held back](held-body.md)
+- [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](holder-of-64-lost-leaders.md)
+- [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
+- [A leader whose disk hung stayed leader for good](hung-leader.md)
+- [A hung mount of the archive silently stopped the feed](hung-mount.md)
+- [`import` minted rows twice if the file changed or was reordered](import-mints-twice.md)
+- [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
+- [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
+- [A node that could not write its data directory took a new ID at every start](join-loop.md)
+- [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
+- [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
+- [The last working admin's token could be revoked](last-admin.md)
+- [Disks that went back by less than a second could spend a coin twice](last-second.md)
+- [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](late-commit-passes-the-fence.md)
+- [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
+- [A vouch that was carried out late covered a process that nobody had vouched for](late-vouch.md)
+- [A leader that could not reach the archive kept its shard](leader-without-archive.md)
+- [A stranger flooded a node's log](log-flood.md)
+- [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
+- [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
+- [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
+- [A payment that its home had lost was acked again, and did not exist](lost-payment-is-acked-again.md)
+- [A request that was lost just after its shard had been slow was never sent again](lost-request-taken-for-queued.md)
+- [A load that ran out of coins dropped its open requests from the record](lost-requests-in-the-harness.md)
+- [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
+- [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
+- [With many shards and a slow store, no old record could be read](many-streams.md)
+- [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
+- [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
+- [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
+- [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
+- [A token that had just been issued got a final 401](new-token-refused.md)
+- [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
+- [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
+- [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
+- [A majority on old disks spent coins twice](old-majority.md)
+- [Behind a backlog of old statuses, every answer came after its client had given up](old-statuses-all-late.md)
+- [Statuses of old payments were refused above 2,000 a second](old-statuses-refused.md)
+- [A member of the directory on an old disk could confirm a revoked token](old-voter-confirms-revoked-token.md)
+- [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
+- [After an outage, one wrong clock kept a shard from catching up](one-clock-holds-time-back.md)
+- [One lost file of the archive lost acked payments](one-store.md)
+- [A shard had no leader for 17 s, since its majority included one very slow follower](one-very-slow-follower.md)
+- [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
+- [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
+- [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
+- [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
+- [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
+- [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
+- [The test of a paused object store could fail by chance](paused-server-still-answers.md)
+- [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
+- [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
+- [A provisional replica stopped a first shard that had partly moved](provisional-replica-stops-the-first-shard.md)
+- [After a fork, the Python client called accepted payments rejected](python-fork.md)
+- [Some cluster tests could lose a race](races-in-cluster-tests.md)
+- [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
+- [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
+- [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
+- [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
+- [A replay missed payments that another shard had yet to archive, and their coins were spent again](replay-misses-spooled-payments.md)
+- [A replay made no progress while a few calls to the stores failed](replay-on-a-flaky-store.md)
+- [A replay judged by its clock whether other shards had spent its coins, and they were spent again](replay-trusts-clocks.md)
+- [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
+- [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
+- [After a process had restarted while every store was down, its shards answered nothing](restart-in-an-outage.md)
+- [With five replicas and one down, restarts stalled a shard](restart-stall-of-five.md)
+- [A restart was allowed while a store was down, although it would stop shards](restartable-in-an-outage.md)
+- [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
+- [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
+- [A cluster that was restored beside an archive without its marks spent coins twice](restore-without-marks.md)
+- [A node that came back after the directory had moved never found it](returning-node.md)
+- [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
+- [A machine that was reverted with its memory hid the loss of its marks](reverted-machine-refills-its-marks.md)
+- [A machine that was reverted with its memory voted as if it had forgotten nothing](reverted-memory.md)
+- [The route of a revived shard kept the true one from serving again](revived-route-outlasts-its-shard.md)
+- [Former members that had revived a shard went on after the network had healed](revived-shard-never-stops.md)
+- [A revived shard that had made more moves than the true one went on serving](revived-shard-wins.md)
+- [A revocation whose first try failed could miss the archive for good](revocation-never-archived.md)
+- [A replaced store was never given the list of revoked tokens](revocations-not-copied.md)
+- [A revoked admin came back through a node that had been down](revoked-admin.md)
+- [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
+- [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
+- [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
+- [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
+- [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
+- [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
+- [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
+- [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
+- [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
+- [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
+- [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
+- [A flood of small HTTP batches was not recognised as a flood](small-http-batches.md)
+- [A snapshot never arrived if each of its pieces took over 500 ms](snapshot-floods-a-slow-link.md)
+- [A snapshot of a lost history replaced entries that were acked during its fetch](snapshot-over-later-entries.md)
+- [A snapshot and the state beside it overwrote each other's spool pages](snapshot-overwrites-pages.md)
+- [A snapshot could replace a released entry unnoticed, in an outage](snapshot-replaces-a-released-entry.md)
+- [A snapshot began again and again if a disk took over 5 s for one piece](snapshot-restarts-on-a-slow-disk.md)
+- [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
+- [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
+- [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
+- [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)
+- [A working archive counted as out, as it did just after a start](start-counts-as-an-outage.md)
+- [A move never ended among starved nodes](starved-move.md)
+- [On a busy core, the public port read only about twenty batches a second](starved-public-port.md)
+- [Queries that no follower could answer crowded out those that one could](statuses-crowded-out.md)
+- [Status queries for a dead shard held up a stream's other requests](statuses-fill-a-stream.md)
+- [The status of an acked payment was refused during an election, or as `overloaded`](statuses-refused.md)
+- [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
+- [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
+- [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
+- [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
+- [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
+- [Shards dropped their records into copies of the archive](trimming-into-copies.md)
+- [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
+- [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)
+- [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
+- [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
+- [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
+- [In a group of four, one old disk could give a term two leaders](two-of-four.md)
+- [Nothing bounded the number of splits](unbounded-splits.md)
+- [One zone could hold half of the archive's panel](uneven-panel.md)
+- [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
+- [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
+- [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
+- [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
+- [Thirteen guards could be deleted without failing a test](untested-guards.md)
+- [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
+- [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
+- [A view with 64 leaders that the directory had lost unnoticed could spread](view-with-64-lost-leaders.md)
+- [A node that knew of a move which the directory had lost never followed the directory again](view-with-a-lost-move.md)
+- [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
+- [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)

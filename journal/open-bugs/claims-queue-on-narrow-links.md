@@ -1,0 +1,58 @@
+# What ends a claim queued behind new work on narrow links
+
+- **Outcome:** Partly fixed.
+- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` is expected to fail.
+- **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
+- **Still open:** If a node dies or returns while clients ask for much more than the links between nodes can carry, a claim can still last over 10 s, and some payments are told `no_majority` for longer than that. No answer is wrong.
+
+## How it showed
+
+The independent checker sent over twice what links of 400 kB/s could carry. A claim lasted 55 s. After the surge, acks fell from 2,900 a second to 120 while clients went on resending.
+
+## The cause
+
+There were three queues, each in order of arrival, and none bounded in time.
+
+1. A link's outbox held up to 16 MiB. Acknowledgements waited in it behind requests and their copies, for up to 18 s in the simulator, so leaders lost their majority, and every election caused more copies.
+2. The kernel held another megabyte, as we saw on real nodes.
+3. A leader queued up to 4 MiB of writes, and a claim passes through such a queue up to three times. Every copy of an Abort was logged too.
+
+## The fix
+
+1. A congested link has a [fair queue](../../crates/core/flow/src/link_queue.rs) for each kind of traffic, and drops stale requests.
+2. The kernel may hold 32 KiB that it has not sent (`TCP_NOTSENT_LOWAT`).
+3. A leader refuses new payments while its queue [would take over a second to drain](../../crates/core/ledger/src/proposer/drain.rs), and parks the copies of a queued Abort.
+
+With the fix, the checker's run on quiet cores had one report of a claim over 10 s, of 10.2 s, where there had been 1,444. It came after the dead node had returned. 21 payments were told `no_majority` after 10 s, where there had been 12,730.
+The slowest five seconds had 2,100 acks, against 339. On a starved host a claim lasted 21 s, against 35 s without the fix. Leaders still lost their majority there.
+
+## Attempts that failed
+
+A shard's heartbeats share a queue with its own entries, and a message is never cut up, so one of 256 KiB can delay them for seconds. We let heartbeats pass, and dropped entries that were already queued. The simulator's test then failed, so we undid it.
+
+These are the longest claims of the test's eight seeds. All rows have the rule for Aborts.
+
+| fair queues | the leader's limit | longest claim, s |
+| --- | --- | --- |
+| no | none | 17 to 38 |
+| no | one second | 13 to 40 |
+| yes | none | 19 to 25 |
+| yes | two seconds | 8.7 to 9.5 |
+| **yes** | **one second** | 5.4 to 6.1 |
+
+## Changed tests
+
+The test has the same steps and limit, and its script can now also kill a leader for the new test. But the simulator's narrow links were one queue, as the mesh's were. They now have a buffer of 150 ms and then the mesh's own `LinkQueue`. Their rate is the same.
+
+## Review
+
+An independent reviewer read the change, also together with held answers, and found no way to a wrong answer.
+
+- **Order.** All messages between a group's replicas share one queue, which never goes stale, so they stay in order. A Release can now pass its Claim, and a Grant its Offer, but lanes already allow for any order.
+- **Bounds.** Every message that leaves advances the queues' clock, so no kind is passed over for ever. A link holds 16 MiB and one message, and 16 KiB more for each kind.
+- **Aborts.** A parked copy is judged again by the applied state, and its `Dead` is held until that is released. If it waits too long it is told `Busy`, which releases no claim.
+- **The leader's limit** counts writes until they are applied, so answers that wait for the archive do not trigger it. By our arithmetic, if every write takes longer than its window, the queue shrinks to 16 KiB, and further payments are told `overloaded`. We did not measure that.
+
+The simulator's changed links are a fair model of the mesh, and the test's rate, steps and limit are the same. But its buffer is an estimate, so only the mesh's own test shows the real link.
+
+The tests of the mesh and of Aborts each fail with their fix taken out.

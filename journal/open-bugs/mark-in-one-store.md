@@ -1,0 +1,49 @@
+# Voters that forget together are not noticed if the only store with the mark is then down
+
+- **Outcome:** Partly fixed. What remains is shown impossible.
+- **Test:** `a_restore_is_noticed_although_the_only_store_with_the_mark_is_down` on real nodes. On bare Raft groups, `disks_that_go_back_as_the_stores_swap_are_noticed`, the same `_although_they_are_vouched_for`,
+  `two_disks_that_go_back_beside_a_reverted_machine_as_the_stores_swap_are_noticed` and `machines_that_a_shard_has_left_release_no_rival_as_the_stores_swap`, which all failed without the fix.
+  `machines_that_are_reverted_as_the_stores_swap_release_no_rival` is expected to fail.
+- **Cost:** After a majority of its machines have rebooted, a shard [waits for every store](reboot-with-a-store-down.md), where any one used to do. No format has changed.
+- **Still open:** While one store is down, a payment that every voter has is acked with a mark in the other store alone. If all three voters forget it, at least two of them by being reverted with their memory, and they then reach only the store
+  without the mark, its coins can be spent again.
+
+## How it showed
+
+An independent reviewer read it in the code of [marks first](../fixed-bugs/shortcut-forgotten.md). The second store is down while a payment is acked. The voters go back to before it. When they start, the second store is back and the first is down or lost.
+The second store's marks are whole, though old, so the rejoin passed, and so did the round of a rival. Some store has worked at every moment, and the payment may be as old as the outage of the second store.
+
+## The cause
+
+A round in one store counts once every voter has the entry, and a rejoin was content with any one store. The two need not be the same store.
+
+## The fix
+
+A shard's replica that [needs the marks](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) to rejoin now needs those of every store. An ordinary vouch does not change that. One store still does for the directory, and for a disk whose run is proved.
+
+Such a proof can be [out of date](../fixed-bugs/stale-proof-of-a-run.md), if the shard has gone on with copies of the disks. So the first release after a rejoin that rested on the marks needs every store too. Whichever store the original machines reach then has a mark that they lack.
+
+A read of the marks used to give up on a store half a second after the first had answered, which would now stop a shard for good beside a slow store. It waits for twice as long as the slowest store last took, up to 10 s.
+
+An operator who replaces a lost store gives up the marks that only it had. The runbook says to do so only with every node on its newest disk.
+
+## What no fix can close
+
+Take two runs. In the first, the first store fails at time T, and nothing else happens. In the second, the second store fails at T and a payment is acked. Then the machines are reverted with their memory to T, and the stores swap.
+The voters and the second store hold the same bytes in both runs, and no process has restarted. We promise that payments go on in the first run, so they do in the second. If the third voter restarts on a disk from T, the first run has a reboot of one machine,
+which a shard bears too. Only the first store knows better, and it does not answer.
+
+## Changed tests
+
+In `a_shard_goes_on_after_twins_that_each_reached_one_store` and `a_mark_that_is_in_only_one_store_may_stand_for_an_answer`, a clone rejoined with one store, which is now refused. It now rejoins before that store fails.
+The rounds, the stores' contents and the checks are the same. `marks_never_fall_and_are_the_highest_of_the_stores_that_answer` now also checks that a reading says that it lacks a store.
+
+## Review
+
+An independent reviewer read the fix and the three changed tests, and found those as strict. In the two with a clone, each side still makes its rounds in one store alone. The way out for a lost store ran on real nodes.
+The quicker form of it, a copy of all of `epochs`, [made running nodes exit](../fixed-bugs/copied-store-stops-every-node.md), which is fixed.
+
+A cluster's first start rests on the marks too. So a shard whose store fails between that start and its first release, some tenths of a second after its nodes are ready, waits until the store is back.
+
+A second reviewer read the three changed tests, and finds each as strict as before. Both scripts with twins still fail unless each side commits its word and the side with one store releases nothing, and their closing checks are unchanged.
+The expected failure can come only from the last step. The test of the marks compares the same marks as before, and one more field.

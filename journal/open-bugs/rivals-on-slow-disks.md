@@ -1,0 +1,40 @@
+# Valid rivals have no winner for over 10 s on slow disks
+
+- **Outcome:** Tried and failed.
+- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too` in the simulator, both expected to fail.
+- **Cost:** None.
+- **Still open:** If every disk takes 400 ms or more to sync, or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. Syncs of 300 ms are enough if rounds in the archive take nearly half a second, even with every node up. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much. No answer is wrong.
+
+## How it showed
+
+The independent checker saw rivals keep a coin for 11.4 s with syncs of 400 ms. In the simulator, with one node dead, the longest contest of a run had a median of 4.5 s over 24 seeds
+at 250 ms, 7.5 s at 400 ms and 28 s at 700 ms. One seed passed 10 s at 400 ms, and all did at 700 ms.
+
+## On a full core
+
+In one run of the checker's schedule `overload` on 66a9a25f, one of 218,000 payments was told `input_held` 12.2 s after it was first let in. The record and the nodes' logs give these times.
+
+| from | for | what happened |
+| --- | --- | --- |
+| 52.7 s | 3.1 s | It had no rival yet, and was told `no_majority`. Its home's leader stepped down at 53.6 s, just after a killed voter had come back, and was itself elected again 2.4 s later. |
+| 55.8 s | 5.9 s | Its client tried every 3 s, and was told `overloaded` twice. |
+| 61.7 s | 3.2 s | It and its rival were let in together, and both were told `input_held` at their deadline. The rival's attempt went on, and had won 0.1 s later. |
+
+An ordinary payment then took 1.1 s at the median, so the contest took about as long as three in a row. That is the cause below, but it would not have passed the limit alone: the longest contest that any node reported in that run was 6.7 s.
+The simulator's two tests show only the long contests.
+
+## The cause
+
+Rivals learn of each other through the log. A junior one that has been granted some of its coins must log its Releases before the senior one can log its Claims, and each such step costs a
+commit. An attempt that runs out of time loses its seniority, and the next begins again. [withdrawn-claims.md](../decisions/withdrawn-claims.md) has the earlier work on this.
+
+## Attempts that failed
+
+Spreading a slow log's uncommitted entries over the time of a commit did not help in the simulator: one or two seeds of 24 still passed 10 s at 400 ms, and all did at 700 ms.
+
+An independent reviewer had rivals reserve their coins in the leaders' memory before they log Claims. That gave 7.8 s at 400 ms in the simulator. Combined with other fixes on real processes it
+gave 15 s against 11 s, so it has not been taken.
+
+## Review
+
+An independent reviewer ran the test. It fails for the stated reason, with a contest of 10.3 s.

@@ -1,0 +1,16 @@
+# A copy is not read if the other store is lost before the two have been compared
+
+- **Outcome:** Partly fixed.
+- **Test:** `a_complete_copy_answers_for_old_payments_if_the_other_store_is_lost_before_they_are_compared`, which is expected to fail.
+- **Cost:** None.
+- **Still open:** After you replace a store of the archive, a node reads it only once it has compared it with the other store. That begins within about 12 s if the whole panel is up, and no alarm is raised meanwhile. If the other store is lost first, the node is as in an outage of the whole archive, and answers `archive_unavailable` for old payments, until that store is back or [replaced too](../../docs/deployment.md#the-archive). No answer is false.
+
+## How it showed
+
+The check against the promises broke P4b in `store-lost`. There the node had also [waited for its regular comparison](../fixed-bugs/new-store-waits-for-a-round.md), which is fixed.
+
+## Why some wait must remain
+
+A store that has been replaced may be a fork, written by a cluster that was started from a backup. A node that read one could call an accepted payment expired. Only the comparison with a known store tells a fork from a true copy, so without that store the node refuses.
+
+The wait could be shorter. If a node of the panel has yet to open the new store, the others ask it again only at their next check, after 10 s. We have not changed that.
