@@ -107,6 +107,7 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
     let identity = Identity::new(&credentials)?;
+    identity.certificate().check_role(tollgate_pki::Role::Node)?;
     let api_listener = listen("api_listen", config.api_listen()).await?.into_std()?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
 

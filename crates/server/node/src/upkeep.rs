@@ -14,7 +14,6 @@ use crate::{DataDir, archive, confirmation, footprint::Footprint, node::Node, pe
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
-const READ_CERTIFICATE_EVERY: Duration = Duration::from_secs(1);
 const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
 
 pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
@@ -29,7 +28,7 @@ pub fn start(node: &Arc<Node>, credentials: Credentials) -> Result<()> {
         tokio::spawn(archive::record_revocations_of_views(node.clone()));
     }
     tokio::spawn(save_view(node.clone(), view));
-    tokio::spawn(follow_certificate(node.clone(), credentials));
+    tokio::spawn(node.identity.clone().follow(node.config.certificates.clone(), credentials));
     tokio::spawn(measure(node.clone()));
     tokio::spawn(sweep(node.clone()));
     tokio::spawn(count_traffic(node.clone()));
@@ -100,26 +99,6 @@ async fn save_view(node: Arc<Node>, mut saved: Arc<View>) {
             spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| process::die_of(it))).await;
         node.confirmation.note_saved(saved.version);
         sleep(SAVE_VIEW_EVERY).await;
-    }
-}
-
-async fn follow_certificate(node: Arc<Node>, in_use: Credentials) {
-    let mut last_read = Ok(in_use);
-    loop {
-        sleep(READ_CERTIFICATE_EVERY).await;
-        let folder = node.config.certificates.clone();
-        let load = move || Credentials::load(&folder).map_err(|error| error.to_string());
-        let Ok(read) = spawn_blocking(load).await else { continue };
-        if read != last_read {
-            match read.clone().and_then(|new| node.identity.replace(&new).map_err(|error| error.to_string()))
-            {
-                Ok(()) => {
-                    tracing::info!(serial = node.identity.certificate().serial, "using a new certificate")
-                }
-                Err(error) => tracing::warn!(error, "keeping the old certificate"),
-            }
-            last_read = read;
-        }
     }
 }
 

@@ -11,7 +11,7 @@ use rcgen::{
 };
 
 use crate::{
-    ANY_NODE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, credentials::Pair, files, pass,
+    AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, Identity, Role, credentials::Pair, files, pass,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -57,16 +57,39 @@ impl Authority {
     /// Makes the keys and certificates of the node called `name`, by which it can later be revoked.
     /// `hosts` are the host names and IP addresses at which clients reach its public API.
     pub fn issue(&self, name: &str, hosts: &[String], expires: SystemTime) -> Result<Credentials, Error> {
-        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-        // Without `ClientAuth` the API's key cannot dial a peer, and without `ANY_NODE` it cannot answer one.
-        let hosts = hosts.iter().filter(|host| !host.eq_ignore_ascii_case(ANY_NODE)).cloned().collect();
-        let mut node =
-            self.sign(params(name, vec![ANY_NODE.into()], expires)?, vec![ServerAuth, ClientAuth])?;
+        self.issue_as(Role::Node, name, hosts, expires)
+    }
+
+    /// The same for a witness, whose `hosts` serve its metrics and probes. No node takes these keys for a node's.
+    pub fn issue_witness(
+        &self,
+        name: &str,
+        hosts: &[String],
+        expires: SystemTime,
+    ) -> Result<Credentials, Error> {
+        self.issue_as(Role::Witness, name, hosts, expires)
+    }
+
+    /// An identity with which a command calls witnesses. It lasts a day, and is never saved.
+    pub fn operator(&self) -> Result<Identity, Error> {
+        Identity::new(&self.issue_as(Role::Operator, "operator", &[], SystemTime::now() + DAY)?)
+    }
+
+    fn issue_as(
+        &self,
+        role: Role,
+        name: &str,
+        hosts: &[String],
+        expires: SystemTime,
+    ) -> Result<Credentials, Error> {
+        // Without `ClientAuth` the API's key cannot dial a peer, and without a role's name it cannot answer one.
+        let hosts = hosts.iter().filter(|host| Role::of_host(host).is_none()).cloned().collect();
+        let mut node = self.sign(params(name, vec![role.host().into()], expires)?, role.key_uses())?;
         node.key_pem += &pass::section(self.issuer.key());
         Ok(Credentials {
             authority_pem: self.certificate_pem.clone(),
             node,
-            api: self.sign(params(name, hosts, expires)?, vec![ServerAuth])?,
+            api: self.sign(params(name, hosts, expires)?, vec![ExtendedKeyUsagePurpose::ServerAuth])?,
         })
     }
 

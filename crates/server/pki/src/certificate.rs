@@ -3,8 +3,9 @@
 use std::{path::Path, time::SystemTime};
 
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use x509_parser::extensions::GeneralName;
 
-use crate::{Error, NODE_FILE, files};
+use crate::{Error, NODE_FILE, Role, files};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Certificate {
@@ -13,12 +14,17 @@ pub struct Certificate {
     /// Unique to this certificate; 32 hex digits.
     pub serial: String,
     pub expires: SystemTime,
+    pub role: Role,
 }
 
 impl Certificate {
     /// The node's certificate in a node's folder, whatever the state of the other files there.
     pub fn load(folder: &Path) -> Result<Self, Error> {
         Self::from_pem(&files::read(&folder.join(NODE_FILE))?)
+    }
+
+    pub fn check_role(&self, needed: Role) -> Result<(), Error> {
+        if self.role == needed { Ok(()) } else { Err(Error::WrongRole { shown: self.role, needed }) }
     }
 
     pub(crate) fn from_pem(pem: &str) -> Result<Self, Error> {
@@ -29,7 +35,13 @@ impl Certificate {
     /// Reads DER, and checks no signature.
     pub(crate) fn parse(der: &[u8]) -> Option<Self> {
         let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+        let hosts = certificate.subject_alternative_name().ok()?;
+        let role = hosts.iter().flat_map(|it| &it.value.general_names).find_map(|host| match host {
+            GeneralName::DNSName(host) => Role::of_host(host),
+            _ => None,
+        });
         Some(Self {
+            role: role.unwrap_or(Role::Node),
             name: certificate.subject().iter_common_name().next()?.as_str().ok()?.to_owned(),
             serial: hex::encode(certificate.raw_serial()),
             expires: certificate.validity().not_after.to_datetime().into(),

@@ -4,6 +4,8 @@ use std::{io, path::PathBuf};
 
 use tollgate_topology::NodeId;
 
+use crate::Role;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use {}: {cause}", path.display())]
@@ -18,6 +20,8 @@ pub enum Error {
     Mismatch(&'static str, rustls::Error),
     #[error("this node is {old}, and the new certificate is that of {new}")]
     Renamed { old: String, new: String },
+    #[error("the certificate has the role {shown:?}, where {needed:?} is needed")]
+    WrongRole { shown: Role, needed: Role },
 }
 
 /// Why a peer that finished the TLS handshake is refused.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    path::PathBuf,
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -19,10 +20,11 @@ use tokio::sync::watch;
 use tollgate_topology::NodeId;
 
 use crate::leaf_only::LeafOnly;
-use crate::{Certificate, Credentials, Error, PeerRejection, certificate::expiry, pass, provider};
+use crate::{Certificate, Credentials, Error, PeerRejection, Role, certificate::expiry, pass, provider};
 
 /// Timers do not follow the wall clock, so a wait for a certificate's expiry reads the clock again this often.
 const CLOCK_CHECK: Duration = Duration::from_secs(600);
+const READ_CREDENTIALS_EVERY: Duration = Duration::from_secs(1);
 
 /// Clones share the credentials, and what is known of peers.
 #[derive(Clone)]
@@ -56,12 +58,31 @@ impl Identity {
     /// Shows these credentials in every later handshake, and leaves connections open. An error changes
     /// nothing, so it is safe to try files that are half replaced.
     pub fn replace(&self, credentials: &Credentials) -> Result<(), Error> {
-        let (old, new) = (self.certificate().name, Configs::new(credentials)?);
-        if old != new.certificate.name {
-            return Err(Error::Renamed { old, new: new.certificate.name });
+        let (old, new) = (self.certificate(), Configs::new(credentials)?);
+        if old.name != new.certificate.name {
+            return Err(Error::Renamed { old: old.name, new: new.certificate.name });
         }
+        new.certificate.check_role(old.role)?;
         self.current.send_replace(new);
         Ok(())
+    }
+
+    /// Takes up the credentials in `folder` whenever they change. It never returns.
+    pub async fn follow(self, folder: PathBuf, in_use: Credentials) {
+        let mut last_read = Ok(in_use);
+        loop {
+            tokio::time::sleep(READ_CREDENTIALS_EVERY).await;
+            let folder = folder.clone();
+            let load = move || Credentials::load(&folder).map_err(|error| error.to_string());
+            let Ok(read) = tokio::task::spawn_blocking(load).await else { continue };
+            if read != last_read {
+                match read.clone().and_then(|new| self.replace(&new).map_err(|error| error.to_string())) {
+                    Ok(()) => tracing::info!(serial = self.certificate().serial, "using a new certificate"),
+                    Err(error) => tracing::warn!(error, "keeping the old certificate"),
+                }
+                last_read = read;
+            }
+        }
     }
 
     /// Replaces the list of revoked certificates. An entry is one certificate's serial, or a name, which
@@ -104,7 +125,7 @@ impl Identity {
         self.current.borrow().peer_server.clone()
     }
 
-    /// The configuration for dialling one peer, under the name [`crate::ANY_NODE`]. Call [`Identity::admit`] after the
+    /// The configuration for dialling one peer, under a [`Role::server_name`]. Call [`Identity::admit`] after the
     /// handshake.
     pub fn peer_client_config(&self) -> Arc<ClientConfig> {
         self.current.borrow().peer_client.clone()
@@ -175,7 +196,16 @@ impl Configs {
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
             .build()
             .map_err(|_| Error::Malformed("authority's certificate"))?;
-        verifier.verify_client_cert(key.end_entity_cert()?, &[], UnixTime::now())?;
+        let server_verifier: Arc<dyn ServerCertVerifier> =
+            WebPkiServerVerifier::builder_with_provider(roots, provider())
+                .build()
+                .map_err(|_| Error::Malformed("authority's certificate"))?;
+        let (certificate, own, now) = (credentials.certificate()?, key.end_entity_cert()?, UnixTime::now());
+        if certificate.role == Role::Witness {
+            server_verifier.verify_server_cert(own, &[], &Role::Witness.server_name(), &[], now)?;
+        } else {
+            verifier.verify_client_cert(own, &[], now)?;
+        }
 
         // Sessions are never resumed, so that every link proves its certificate afresh.
         let shown = Arc::new(SingleCertAndKey::from(key));
@@ -184,19 +214,14 @@ impl Configs {
             .with_client_cert_verifier(Arc::new(LeafOnly(verifier)))
             .with_cert_resolver(shown.clone());
         server.send_tls13_tickets = 0;
-        let verifier: Arc<dyn ServerCertVerifier> =
-            WebPkiServerVerifier::builder_with_provider(roots, provider())
-                .build()
-                .map_err(|_| Error::Malformed("authority's certificate"))?;
         let mut client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(LeafOnly(verifier)))
+            .with_custom_certificate_verifier(Arc::new(LeafOnly(server_verifier)))
             .with_client_cert_resolver(shown);
         client.resumption = Resumption::disabled();
         client.alpn_protocols.extend(pass::read(&credentials.node.key_pem));
 
-        let certificate = credentials.certificate()?;
         let expires = certificate.expires.min(api_expires);
         Ok(Self {
             certificate,

@@ -1,7 +1,7 @@
 //! Certificates: who may reach the peer port, and how a client knows that it has reached a node.
 //!
-//! A cluster has one [`Authority`], which stays with the operator and signs nothing but nodes'
-//! [`Credentials`]. Clients and admins use tokens instead, so nothing of theirs can open the peer port.
+//! A cluster has one [`Authority`], which stays with the operator and signs nothing but
+//! [`Credentials`], each for one [`Role`]. Clients and admins use tokens instead, so nothing of theirs can open the peer port.
 //! The public API has a key of its own, which cannot open it either.
 //! A running node holds an [`Identity`]: TLS configurations whose certificate can be replaced, and a
 //! list of revoked certificates that can change, without closing a listener. It also knows which
@@ -15,6 +15,7 @@ mod files;
 mod identity;
 mod leaf_only;
 mod pass;
+mod role;
 
 use std::sync::Arc;
 
@@ -26,11 +27,8 @@ pub use files::{
     API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private,
 };
 pub use identity::Identity;
+pub use role::{ANY_NODE, Role};
 use rustls::crypto::{CryptoProvider, ring};
-
-/// The host name that is in every node's certificate, and in no certificate of the public API. Nodes verify this name
-/// instead of a real host name, since a peer may be reached through proxies and translated addresses.
-pub const ANY_NODE: &str = "node.tollgate.invalid";
 
 /// The cryptography behind every TLS connection.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only a C compiler")]

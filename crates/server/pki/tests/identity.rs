@@ -17,7 +17,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, Authority, Certificate,
-    Credentials, Identity, NODE_KEY_FILE, PeerRejection, provider,
+    Credentials, Identity, NODE_KEY_FILE, PeerRejection, Role, provider,
 };
 use tollgate_topology::NodeId;
 
@@ -159,4 +159,38 @@ fn the_nodes_of_one_authority_share_a_pass_that_is_in_no_public_file() {
         assert_eq!(identity.shows_pass(&bytes), file.file_name() == NODE_KEY_FILE, "{file:?}");
         assert!(!foreign.shows_pass(&bytes));
     }
+}
+
+#[tokio::test]
+async fn a_witness_cannot_speak_as_a_node_nor_a_node_as_a_witness() {
+    let (authority, expires) = (Authority::generate().unwrap(), SystemTime::now() + HOUR);
+    let hosts = [ANY_NODE.into(), Role::Witness.server_name().to_str().into()];
+    let witness_keys = authority.issue_witness("a", &hosts, expires).unwrap();
+    let node = Identity::new(&authority.issue("a", &hosts, expires).unwrap()).unwrap();
+    let (witness, operator) = (Identity::new(&witness_keys).unwrap(), authority.operator().unwrap());
+    let connects = async |dialler: &Identity, wanted: Role, listener: Arc<ServerConfig>| {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let mut dialler = ClientConfig::clone(&dialler.peer_client_config());
+        dialler.alpn_protocols.clear();
+        let (client, server) = tokio::join!(
+            TlsConnector::from(Arc::new(dialler)).connect(wanted.server_name(), near),
+            TlsAcceptor::from(listener).accept(far),
+        );
+        client.is_ok() && server.is_ok()
+    };
+    for dialler in [&node, &witness, &operator] {
+        for listener in [&node, &witness, &operator] {
+            for wanted in [Role::Node, Role::Witness] {
+                let (from, to) = (dialler.certificate().role, listener.certificate().role);
+                let connected = connects(dialler, wanted, listener.peer_server_config()).await;
+                assert_eq!(
+                    connected,
+                    from != Role::Witness && to == wanted,
+                    "{from:?} to {to:?} as {wanted:?}"
+                );
+                assert!(!connects(dialler, wanted, listener.api_server_config()).await);
+            }
+        }
+    }
+    assert!(node.replace(&witness_keys).is_err());
 }
