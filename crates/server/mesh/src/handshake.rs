@@ -12,7 +12,6 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream, lookup_host},
@@ -20,7 +19,7 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tollgate_payment::LedgerId;
-use tollgate_pki::{ANY_NODE, Certificate, Identity};
+use tollgate_pki::{Certificate, Identity, Role};
 use tollgate_topology::NodeId;
 
 use crate::handshake_thread;
@@ -82,7 +81,7 @@ impl CallSession {
     pub const KEPT_FOR: Duration = Duration::from_secs(5);
 
     pub async fn open(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
-        TlsSession::dial(identity, from, address).await.map(Self)
+        TlsSession::dial(identity, from, address, Role::Node).await.map(Self)
     }
 
     pub async fn call(&mut self, request: &[u8]) -> io::Result<Bytes> {
@@ -105,23 +104,25 @@ impl HandshakeReply {
 }
 
 impl TlsSession {
-    pub async fn dial(identity: &Identity, from: IpAddr, address: &str) -> io::Result<Self> {
+    pub async fn dial(identity: &Identity, from: IpAddr, address: &str, role: Role) -> io::Result<Self> {
         let mut session =
-            handshake_thread::run(Self::shake_hands(identity.clone(), from, address.into())).await?;
+            handshake_thread::run(Self::shake_hands(identity.clone(), from, address.into(), role)).await?;
         handshake_thread::take_over(session.stream.get_mut().0)?;
         Ok(session)
     }
 
-    async fn shake_hands(identity: Identity, from: IpAddr, address: String) -> io::Result<Self> {
+    async fn shake_hands(identity: Identity, from: IpAddr, address: String, role: Role) -> io::Result<Self> {
         let socket = connect(from, &address).await?;
         socket.set_nodelay(true)?;
-        let name = ServerName::try_from(ANY_NODE).expect("it is a host name");
-        let handshake = TlsConnector::from(identity.peer_client_config()).connect(name, socket);
+        let handshake = TlsConnector::from(identity.peer_client_config()).connect(role.server_name(), socket);
         let stream: TlsStream<_> = timeout(STEP_WITHIN, handshake).await??.into();
         Ok(Self { peer: identity.admit(stream.get_ref().1).map_err(invalid)?, stream })
     }
 
-    pub async fn accept(identity: &Identity, socket: TcpStream) -> io::Result<(Self, HandshakeRequest)> {
+    pub async fn accept<Opening: BorshDeserialize>(
+        identity: &Identity,
+        socket: TcpStream,
+    ) -> io::Result<(Self, Opening)> {
         socket.set_nodelay(true)?;
         let handshake = TlsAcceptor::from(identity.peer_server_config()).accept(socket);
         let mut stream: TlsStream<_> = timeout(STEP_WITHIN, handshake).await??.into();
@@ -140,11 +141,17 @@ impl TlsSession {
         }
     }
 
-    pub async fn greet(&mut self, hello: Hello) -> io::Result<()> {
-        match timeout(STEP_WITHIN, self.ask(HandshakeRequest::Link(hello))).await?? {
+    pub async fn greet(&mut self, opening: impl BorshSerialize + Sync) -> io::Result<()> {
+        match timeout(STEP_WITHIN, self.ask(opening)).await?? {
             HandshakeReply::Welcome => Ok(()),
             reply => Err(reply.into_error()),
         }
+    }
+
+    /// Answers a greeting. It fails if there is a `refusal`.
+    pub async fn welcome_unless(&mut self, refusal: Option<String>) -> io::Result<()> {
+        self.reply(refusal.clone().map_or(HandshakeReply::Welcome, HandshakeReply::Refused)).await?;
+        refusal.map_or(Ok(()), |reason| Err(invalid(reason)))
     }
 
     pub async fn reply(&mut self, reply: HandshakeReply) -> io::Result<()> {
@@ -159,7 +166,7 @@ impl TlsSession {
         }
     }
 
-    async fn ask(&mut self, opening: HandshakeRequest) -> io::Result<HandshakeReply> {
+    async fn ask(&mut self, opening: impl BorshSerialize + Sync) -> io::Result<HandshakeReply> {
         write(&mut self.stream, &opening).await?;
         read(&mut self.stream, MAX_REPLY_BYTES).await
     }

@@ -48,7 +48,7 @@ pub struct Hub {
     flushing: Mutex<Taken>,
     wake_flusher: Notify,
     runtime: Handle,
-    stopped: CancellationToken,
+    pub stopped: CancellationToken,
 }
 
 /// Copied when it changes, so that a batch reads it without a lock.

@@ -12,11 +12,15 @@
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
 //! repeat what still matters.
+//!
+//! A [`Channel`] is one such link by itself, with no pacer. Nodes reach witnesses over channels.
 
 mod adaptive_timeout;
 mod batch;
+mod channel;
 mod config;
 pub mod frame;
+mod gate;
 mod grid;
 mod handshake;
 mod handshake_thread;
@@ -38,6 +42,7 @@ use std::{io, pin::Pin, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
+pub use channel::{Channel, ChannelReader, Messages};
 pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;

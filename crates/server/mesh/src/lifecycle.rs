@@ -5,12 +5,13 @@ use std::{convert::Infallible, io, pin::pin, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout};
+use tollgate_pki::Role;
 use tollgate_topology::NodeId;
 
 use crate::{
     MeshConfig,
     adaptive_timeout::AdaptiveTimeout,
-    handshake::{Hello, STEP_WITHIN, TlsSession, invalid},
+    handshake::{HandshakeRequest, Hello, STEP_WITHIN, TlsSession, invalid},
     hub::Hub,
     keepalive::{KeepaliveVerdict, TICK},
     link::Link,
@@ -60,11 +61,10 @@ impl Hub {
     pub async fn dial(self: Arc<Self>, peer: Arc<Peer>, address: String) {
         let MeshConfig { ledger, node, .. } = self.config;
         let greeted = async {
-            let mut session = TlsSession::dial(&self.identity, self.own_ip, &address).await?;
+            let mut session = TlsSession::dial(&self.identity, self.own_ip, &address, Role::Node).await?;
             self.identity.check_id(&session.peer, peer.node).map_err(invalid)?;
-            session
-                .greet(Hello { ledger, from: node, to: peer.node, address: self.config.address.clone() })
-                .await?;
+            let hello = Hello { ledger, from: node, to: peer.node, address: self.config.address.clone() };
+            session.greet(HandshakeRequest::Link(hello)).await?;
             io::Result::Ok(session)
         };
         match self.dials.in_turn(&peer, greeted).await {
