@@ -36,6 +36,8 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   feed_rate            bytes of payments a second that the node reads for the feed [default: 64MiB]
   spool_memory         memory for each shard's payments that wait for the archive [default: 24MiB]
   disk_reserve         the free disk below which payments are refused [default: 1GiB and thrice the checkpoints]
+  witness.ledger, witness.epoch
+                       run as a witness of this cluster, and not as a node; `tollgate init` sets them
   mesh.routing         direct, grid (through one relay) or auto [default: auto]
   mesh.packets_per_s   the writes a second to other nodes that the node aims to stay under [default: 3000]";
 
