@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Release, Replay, StateMachine};
+use tollgate_multiraft::{Bounds, Release, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -82,6 +82,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
 
     fn release(&mut self, now: Now, progress: Release) {
         either!(self, machine => machine.release(now, progress))
+    }
+
+    fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
+        either!(self, machine => machine.bounds(unapplied))
     }
 
     fn has_proposal(&self) -> bool {

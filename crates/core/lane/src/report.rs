@@ -7,7 +7,7 @@ use tollgate_directory::{ReplicaReport, ReplicaState};
 use tollgate_flow::Refusals;
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
-use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus};
+use tollgate_multiraft::{MultiRaft, Phase, ReplicaStatus, WitnessContact};
 use tollgate_payment::Expiry;
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, Now, Route, Timestamp};
 
@@ -28,6 +28,8 @@ pub struct LaneStats {
     pub slow_handovers: u64,
     /// Whether the lane has had no update from the directory yet, or none for a while.
     pub is_directory_silent: bool,
+    /// The witnesses that this lane has lately asked.
+    pub witnesses: Vec<WitnessContact>,
     pub replicas: Vec<ReplicaStats>,
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
+use tollgate_witness_rules::Bounds;
 
 use crate::disk::{Author, Authors};
 
@@ -77,6 +78,12 @@ pub trait StateMachine: Sized {
 
     /// Called after each entry is applied, and at the end of each poll.
     fn release(&mut self, _now: Now, _progress: Release) {}
+
+    /// Upper bounds that will still hold once `unapplied`, the next of this machine's entries in the log, are applied. They may be
+    /// any leader's. A leader calls it for every mark, and so for nearly every entry once, whether or not it serves yet.
+    fn bounds(&self, _unapplied: &[Bytes]) -> Bounds {
+        Bounds::default()
+    }
 
     /// Whether [`StateMachine::take_proposal`] has anything to give.
     fn has_proposal(&self) -> bool;

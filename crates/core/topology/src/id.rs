@@ -27,7 +27,12 @@ name! {
 }
 
 name! {
-    /// Identifies one start of a node. It is random, because neither the disk nor the clock can be trusted to give a
+    /// One witness of the cluster, counted from 1. No ID is used twice.
+    pub struct WitnessId(pub u32);
+}
+
+name! {
+    /// Identifies one start of a node or a witness. It is random, because neither the disk nor the clock can be trusted to give a
     /// number that was never used.
     pub struct Incarnation(pub u64);
 }
@@ -171,6 +176,12 @@ impl From<IdRange> for FineRange {
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "n{}", self.0)
+    }
+}
+
+impl fmt::Display for WitnessId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "w{}", self.0)
     }
 }
 

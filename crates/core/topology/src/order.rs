@@ -1,8 +1,10 @@
 //! What the directory can ask of a group's leader.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{GroupId, IdRange, NodeId};
+use crate::{GroupId, IdRange, NodeId, WitnessId};
 
 /// An order is ignored unless the group still has this range and membership version, so a late copy does
 /// nothing.
@@ -27,4 +29,30 @@ pub enum ChangeKind {
     Lead(NodeId),
     /// Gives the IDs from this prefix on to a new shard with the same members.
     Split(u32),
+    /// Gives the group these witnesses, once each new one has answered. It is ignored unless the group's roster still has the
+    /// number `from`.
+    Witnesses { from: u64, to: WitnessSet },
+}
+
+/// Up to five witnesses.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WitnessSet([Option<WitnessId>; 5]);
+
+impl WitnessSet {
+    /// In ascending order.
+    pub fn iter(self) -> impl Iterator<Item = WitnessId> + Clone {
+        self.0.into_iter().flatten()
+    }
+}
+
+impl FromIterator<WitnessId> for WitnessSet {
+    /// # Panics
+    /// If there are more than five.
+    fn from_iter<I: IntoIterator<Item = WitnessId>>(ids: I) -> Self {
+        let mut set = Self::default();
+        for (place, id) in BTreeSet::from_iter(ids).into_iter().enumerate() {
+            set.0[place] = Some(id);
+        }
+        set
+    }
 }

@@ -106,6 +106,7 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
                 horizon: Default::default(),
                 authors: Default::default(),
                 pages: 0..0,
+                roster: None,
             };
             disk.submit(DiskJob::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {

@@ -10,7 +10,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs,
+    fs, io,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -30,13 +30,30 @@ use crate::{
     small_file,
 };
 
-#[derive(BorshSerialize, BorshDeserialize)]
 struct CheckpointSummary {
     group: GroupId,
     header: CheckpointHeader,
     pieces: Vec<Range<u64>>,
     history_edition: u64,
     page_set: PageSet,
+}
+
+/// The header's roster comes last, and takes no bytes if there is none.
+impl BorshSerialize for CheckpointSummary {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.group, &self.header, &self.pieces, self.history_edition, self.page_set).serialize(writer)?;
+        self.header.roster.iter().try_for_each(|roster| roster.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for CheckpointSummary {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (group, header, pieces, history_edition, page_set) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut rest = Vec::new();
+        let roster = (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest)).transpose()?;
+        Ok(Self { group, header: CheckpointHeader { roster, ..header }, pieces, history_edition, page_set })
+    }
 }
 
 pub struct CheckpointFile {

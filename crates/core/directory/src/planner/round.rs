@@ -87,7 +87,9 @@ impl<'a> PlanningRound<'a> {
                 self.busy[leader].sending < limit && self.busy[to].receiving < limit
             }
             ChangeKind::Split(_) if group.voters().any(|node| self.replicas[node] >= MAX_REPLICAS) => false,
-            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].pauses < PAUSES_PER_NODE,
+            ChangeKind::Lead(_) | ChangeKind::Split(_) | ChangeKind::Witnesses { .. } => {
+                self.busy[leader].pauses < PAUSES_PER_NODE
+            }
         };
         if has_room {
             let route = group.route;
@@ -113,7 +115,9 @@ impl<'a> PlanningRound<'a> {
                 self.busy[leader].sending += 1;
                 self.busy[to].receiving += 1;
             }
-            ChangeKind::Lead(_) | ChangeKind::Split(_) => self.busy[leader].pauses += 1,
+            ChangeKind::Lead(_) | ChangeKind::Split(_) | ChangeKind::Witnesses { .. } => {
+                self.busy[leader].pauses += 1
+            }
             ChangeKind::Drop(_) => {}
         }
     }

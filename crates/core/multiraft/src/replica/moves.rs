@@ -147,7 +147,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 reached("split: proposed");
                 self.propose_change(GroupEntry::Split { at, starts: self.starts.clone() })
             }
-            ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) => {}
+            ChangeKind::Move { .. }
+            | ChangeKind::Drop(_)
+            | ChangeKind::Split(_)
+            | ChangeKind::Witnesses { .. } => {}
         }
         true
     }

@@ -438,6 +438,7 @@ mod tests {
             horizon: Expiry(0),
             authors: Default::default(),
             pages: 0..0,
+            roster: None,
         };
         let (mut fetch, first) = (Fetch::new(sender, header, (), Author(0), 0, Now::ZERO), Cursor::State(0));
         fetch.asked.push(AskedPiece::new(first, Now::ZERO));

@@ -100,7 +100,9 @@ impl Process {
             ReplicaTuning::default(),
             snapshot.incarnation,
             disk.clone(),
-            (founding.into_iter().collect(), move |_, range| PayingWords::new(range, history.clone())),
+            (founding.into_iter().collect(), Default::default(), move |_, range| {
+                PayingWords::new(range, history.clone())
+            }),
             Replay::run_in_turn,
         );
         let past = Snapshot { inputs: Vec::new(), ..snapshot };

@@ -86,6 +86,7 @@ impl SimulatedShard {
                 work.handovers += 1;
                 work.short_handovers += u32::from(self.voters().len() < 3);
             }
+            ChangeKind::Witnesses { .. } => unreachable!("these shards have no witnesses"),
             ChangeKind::Split(at) => {
                 let (whole, (lower, upper)) =
                     (self.share(), self.route.range.split(at).expect("a cut inside"));

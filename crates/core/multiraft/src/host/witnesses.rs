@@ -1,0 +1,29 @@
+//! The host's doors to the witnesses.
+
+use tollgate_topology::Now;
+use tollgate_witness_rules::{Asker, MarkReply, MarkRequest, WitnessId};
+
+use super::MultiRaft;
+use crate::disk::Disk;
+use crate::witnessing::Contacts;
+use crate::{StateMachine, WitnessContact};
+
+impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
+    /// Call it after each poll. It gives at most one request for each witness.
+    pub fn take_mark_requests(&mut self, lane: u8) -> impl Iterator<Item = (WitnessId, MarkRequest)> {
+        let asker = Asker { node: self.io.node, lane, incarnation: self.io.incarnation };
+        let batches = self.io.witnesses.iter_mut().flat_map(Contacts::take_batches);
+        batches.map(move |(witness, slots)| (witness, MarkRequest { asker, slots }))
+    }
+
+    pub fn take_mark_reply(&mut self, now: Now, reply: MarkReply) {
+        self.io.now = now;
+        let is_ours = reply.asker.incarnation == self.io.incarnation;
+        let Some(contacts) = self.io.witnesses.as_mut().filter(|_| is_ours) else { return };
+        contacts.hear(reply.from, reply.standing);
+    }
+
+    pub fn witness_contacts(&self) -> Vec<WitnessContact> {
+        self.io.witnesses.iter().flat_map(|contacts| contacts.statuses(self.io.now)).collect()
+    }
+}

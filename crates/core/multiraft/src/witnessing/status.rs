@@ -1,0 +1,36 @@
+//! What an operator is shown of witnesses.
+
+use std::time::Duration;
+
+use tollgate_topology::Position;
+use tollgate_witness_rules::{Roster, Standing, WitnessId, WitnessStart};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WitnessingStatus {
+    /// The last one that this replica has applied.
+    pub roster: Roster,
+    /// This replica leads, and a quorum of that roster has one of its marks.
+    pub is_roster_marked: bool,
+    /// Set once the witnesses have for some time kept this replica from committing, or from standing for election.
+    pub wait: Option<WitnessWait>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum WitnessWait {
+    /// Those that answer are no quorum. If none is `silent`, too many have other disks, or have yet to read the archive.
+    NoQuorum { silent: Vec<WitnessId> },
+    /// They have marked this entry, and this log lacks it. The group needs a replica that has it, or a restore.
+    Lacks(Position),
+    /// A restore has ended this cluster.
+    Retired,
+}
+
+/// How one witness has been answering one lane.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WitnessContact {
+    pub id: WitnessId,
+    /// The sender of the last reply, if there has been one.
+    pub last: Option<(WitnessStart, Standing)>,
+    /// The time since the first request after that reply.
+    pub silent_for: Duration,
+}

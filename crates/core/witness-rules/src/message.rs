@@ -1,0 +1,50 @@
+//! The messages between a lane and a witness. Each may be lost, duplicated, reordered or very late.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_topology::{GroupId, Incarnation, NodeId};
+
+use crate::{Mark, WitnessStart};
+
+/// One lane of one start of a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Asker {
+    pub node: NodeId,
+    pub lane: u8,
+    pub incarnation: Incarnation,
+}
+
+/// One group's part of a request or of a reply.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Slot {
+    pub group: GroupId,
+    /// A reply repeats the request's.
+    pub token: u64,
+    /// In a request, the mark to take, or `None` only to read. In a reply, the mark that the witness has synced, if any.
+    pub mark: Option<Mark>,
+}
+
+/// All that a lane has for one witness at the end of a turn. The lane itself repeats what is not answered.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MarkRequest {
+    pub asker: Asker,
+    pub slots: Vec<Slot>,
+}
+
+/// Where a witness's replies count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub enum Standing {
+    /// It has yet to compare its disk with its copies in the archive, and counts only in rosters that name this start.
+    Unchecked,
+    Checked,
+    /// A restore has ended its cluster. It takes no mark and counts nowhere, for good.
+    Retired,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MarkReply {
+    pub asker: Asker,
+    pub from: WitnessStart,
+    pub standing: Standing,
+    pub slots: Vec<Slot>,
+}

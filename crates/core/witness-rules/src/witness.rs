@@ -1,0 +1,95 @@
+//! A witness, without its disk and its sockets.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::GroupId;
+
+use crate::{Mark, MarkReply, MarkRequest, Standing, WitnessStart};
+
+/// What a witness stores. Records may be replayed in any order, and more than once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Record {
+    Mark(GroupId, Mark),
+    Retired,
+}
+
+/// Keeps the mark with the highest number of each group, for ever.
+///
+/// **Nothing that it returns may leave the process until every record that [`Witness::take_unsynced`] has by then is synced.**
+/// That holds for a reply that changed nothing too, since it may show a mark that an earlier request brought.
+#[derive(Debug, Clone)]
+pub struct Witness {
+    start: WitnessStart,
+    standing: Standing,
+    marks: BTreeMap<GroupId, Mark>,
+    unsynced: Vec<Record>,
+}
+
+impl Witness {
+    /// The `stored` records must be synced, since the last process may have died between its write and its sync.
+    pub fn start(start: WitnessStart, stored: impl IntoIterator<Item = Record>) -> Self {
+        let mut witness =
+            Self { start, standing: Standing::Unchecked, marks: BTreeMap::new(), unsynced: Vec::new() };
+        stored.into_iter().for_each(|record| witness.take(record));
+        witness.unsynced.clear();
+        witness
+    }
+
+    /// Takes what this witness's own copies in the archive hold, which may be nothing, and so becomes [`Standing::Checked`].
+    pub fn take_archived(&mut self, archived: impl IntoIterator<Item = Record>) {
+        archived.into_iter().for_each(|record| self.take(record));
+        if self.standing == Standing::Unchecked {
+            self.standing = Standing::Checked;
+        }
+    }
+
+    pub fn answer(&mut self, MarkRequest { asker, mut slots }: MarkRequest) -> MarkReply {
+        for slot in &mut slots {
+            if let Some(mark) = slot.mark.take().filter(|_| self.standing != Standing::Retired) {
+                self.take(Record::Mark(slot.group, mark));
+            }
+            slot.mark = self.marks.get(&slot.group).cloned();
+        }
+        MarkReply { asker, from: self.start, standing: self.standing, slots }
+    }
+
+    /// Stops taking marks and confirming reads, for good.
+    pub fn retire(&mut self) {
+        self.take(Record::Retired);
+    }
+
+    /// The records made since the last call, to be added to those on the disk.
+    pub fn take_unsynced(&mut self) -> Vec<Record> {
+        std::mem::take(&mut self.unsynced)
+    }
+
+    /// Its whole state, which may replace all earlier records.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        let marks = self.marks().map(|(group, mark)| Record::Mark(group, mark.clone()));
+        marks.chain((self.standing == Standing::Retired).then_some(Record::Retired))
+    }
+
+    pub fn marks(&self) -> impl ExactSizeIterator<Item = (GroupId, &Mark)> {
+        self.marks.iter().map(|(&group, mark)| (group, mark))
+    }
+
+    pub fn identity(&self) -> WitnessStart {
+        self.start
+    }
+
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    fn take(&mut self, record: Record) {
+        match &record {
+            Record::Mark(group, mark) if self.marks.get(group).map(Mark::number) < Some(mark.number()) => {
+                self.marks.insert(*group, mark.clone());
+            }
+            Record::Retired if self.standing != Standing::Retired => self.standing = Standing::Retired,
+            Record::Mark(..) | Record::Retired => return,
+        }
+        self.unsynced.push(record);
+    }
+}

@@ -1,0 +1,77 @@
+use tollgate_topology::{GroupId, IdRange, Incarnation, LogHash, NodeId, Position};
+use tollgate_witness_rules::*;
+
+const GROUP: GroupId = GroupId::DIRECTORY;
+
+fn start(id: u32, disk: u64, incarnation: u64) -> WitnessStart {
+    WitnessStart { id: WitnessId(id), disk: DiskId(disk), incarnation: Incarnation(incarnation) }
+}
+
+fn roster(number: u64, size: u32) -> Roster {
+    Roster { number, seats: (1..=size).map(|id| start(id, 0, 0).into()).collect() }
+}
+
+fn mark(number: u64, count: u64, hash: u64) -> Mark {
+    Mark {
+        roster: roster(number, 3),
+        count,
+        rank: 0,
+        leader: Leader::default(),
+        position: Position::default(),
+        hash: LogHash(hash),
+        successor: None,
+        range: IdRange::ALL,
+        bounds: Bounds::default(),
+    }
+}
+
+fn ask(witness: &mut Witness, mark: Option<Mark>) -> Option<Mark> {
+    let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(0) };
+    let request = MarkRequest { asker, slots: vec![Slot { group: GROUP, token: 0, mark }] };
+    witness.answer(request).slots.remove(0).mark
+}
+
+#[test]
+fn a_witness_takes_only_higher_numbers() {
+    let mut witness = Witness::start(start(1, 0, 0), []);
+    assert_eq!(ask(&mut witness, None), None);
+    for offered in [mark(0, 5, 1), mark(0, 5, 2), mark(0, 4, 3)] {
+        assert_eq!(ask(&mut witness, Some(offered)), Some(mark(0, 5, 1)));
+    }
+    assert_eq!(ask(&mut witness, Some(mark(9, 1, 4))), Some(mark(9, 1, 4)));
+    let stored = witness.take_unsynced();
+    assert_eq!(stored, [mark(0, 5, 1), mark(9, 1, 4)].map(|it| Record::Mark(GROUP, it)));
+    let mut restarted = Witness::start(start(1, 0, 1), stored.into_iter().rev());
+    assert_eq!(ask(&mut restarted, None), Some(mark(9, 1, 4)));
+}
+
+#[test]
+fn retirement_outlasts_a_restart_and_an_empty_disk() {
+    let mut witness = Witness::start(start(1, 0, 0), [Record::Mark(GROUP, mark(0, 1, 1))]);
+    witness.retire();
+    assert_eq!(witness.take_unsynced(), [Record::Retired]);
+    let mut restarted = Witness::start(start(1, 0, 1), witness.records());
+    restarted.take_archived([]);
+    let mut emptied = Witness::start(start(1, 1, 2), []);
+    emptied.take_archived(witness.records());
+    for mut witness in [witness, restarted, emptied] {
+        assert_eq!(ask(&mut witness, Some(mark(0, 2, 2))), Some(mark(0, 1, 1)));
+        assert_eq!(witness.standing(), Standing::Retired);
+    }
+}
+
+#[test]
+fn a_quorum_is_a_majority_of_named_starts_or_everybody() {
+    let is_quorum = |size, starts: &[(u32, u64, u64)], standing| {
+        roster(1, size).is_quorum(starts.iter().map(|&(id, disk, run)| (start(id, disk, run), standing)))
+    };
+    assert!(is_quorum(3, &[(1, 0, 0), (3, 0, 0)], Standing::Unchecked));
+    assert!(!is_quorum(3, &[(1, 0, 0), (3, 0, 0)], Standing::Retired));
+    assert!(!is_quorum(3, &[(1, 0, 0), (1, 0, 0), (4, 0, 0)], Standing::Checked));
+    assert!(!is_quorum(3, &[(1, 0, 0), (3, 0, 1), (3, 0, 2)], Standing::Checked));
+    assert!(is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 1, 1)], Standing::Checked));
+    assert!(!is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 1, 1)], Standing::Unchecked));
+    assert!(!is_quorum(3, &[(1, 0, 0), (2, 1, 1), (3, 1, 1)], Standing::Checked));
+    assert!(!is_quorum(5, &[(1, 0, 0), (2, 0, 0), (3, 0, 1), (4, 0, 1)], Standing::Checked));
+    assert!(is_quorum(5, &[(1, 0, 0), (2, 0, 0), (5, 0, 0)], Standing::Checked));
+}
