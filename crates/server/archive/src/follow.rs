@@ -52,19 +52,10 @@ impl Archive {
         let groups = index.groups_from(&serial_key(first), max_bytes);
         let is_last = groups.end == index.groups.len();
         if first <= header.end.serial && !groups.is_empty() {
-            let range = index.groups[groups.start].range().start..index.groups[groups.end - 1].range().end;
-            let bytes =
-                self.store.get_range(&name, range.clone()).await?.ok_or_else(|| Error::missing(&name))?;
-            records = compute(move || {
-                let (mut records, mut rest) = (Vec::new(), bytes);
-                for group in &index.groups[groups] {
-                    let length = (group.range().end - group.range().start) as usize;
-                    let rows = group.decode::<Accepted>(&name, rest.split_to(length.min(rest.len())))?;
-                    records.extend(rows.into_iter().filter(|row| row.serial >= first).map(Record::Payment));
-                }
-                Ok::<_, Error>(records)
-            })
-            .await?;
+            let bytes = self.store.get_range(&name, index.bytes_of(&groups)).await?;
+            let bytes = bytes.ok_or_else(|| Error::missing(&name))?;
+            let rows = compute(move || index.decode::<Accepted>(&name, groups, bytes)).await?;
+            records.extend(rows.into_iter().filter(|row| row.serial >= first).map(Record::Payment));
         }
         records.extend(header.split.filter(|_| is_last).map(Record::Split));
         Ok((records, if is_last { header.watermark } else { 0 }))

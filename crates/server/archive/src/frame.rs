@@ -6,6 +6,8 @@ use tollgate_payment::LedgerId;
 use crate::{Error, Result};
 
 pub(crate) const FORMAT_VERSION: u32 = 4;
+/// Later versions differ from it only in the marks, which no build reads across an upgrade.
+const OLDEST_VERSION: u32 = 2;
 /// The length and the checksum of the rest.
 const PREFIX_BYTES: usize = 8;
 
@@ -32,7 +34,7 @@ pub(crate) fn decode<T: BorshDeserialize>(name: &str, ledger: LedgerId, bytes: &
 }
 
 pub(crate) fn check_identity(name: &str, version: u32, found: LedgerId, expected: LedgerId) -> Result<()> {
-    if version != FORMAT_VERSION {
+    if !(OLDEST_VERSION..=FORMAT_VERSION).contains(&version) {
         Err(Error::OtherVersion { name: name.into(), version })
     } else if found != expected {
         Err(Error::OtherLedger { name: name.into(), found, expected })

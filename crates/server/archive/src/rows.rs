@@ -1,20 +1,24 @@
-//! The columns of the two kinds of Parquet file: stream segments and sealed IDs.
+//! The columns of the three kinds of Parquet file: stream segments, sealed IDs and coins.
 
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use parquet::{
-    data_type::{ByteArrayType, Int32Type, Int64Type},
-    errors::Result,
+    data_type::{BoolType, ByteArrayType, Int32Type, Int64Type},
+    errors::{ParquetError, Result},
     schema::{parser::parse_message_type, types::SchemaDescriptor},
 };
 use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, SegmentHeader, names};
+use tollgate_payment::{Amount, PaymentId, PublicKey};
 
+use crate::exports::{CoinFileName, CoinRow};
 use crate::table::{GroupReader, GroupWriter, Key, Row};
 
 /// A row group is what one look-up reads. Smaller ones would enlarge the index and slow a scan.
 const PAYMENT_GROUP_BYTES: usize = 256 << 10;
 const ID_GROUP_ROWS: usize = 2048;
+/// A merge holds two groups of each run.
+const COIN_GROUP_ROWS: usize = 2048;
 
 static PAYMENTS: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
     schema(
@@ -33,6 +37,18 @@ static IDS: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
             required fixed_len_byte_array(32) id;
             required int64 serial (INTEGER(64, false));
             required int32 outputs (INTEGER(16, false));
+        }",
+    )
+});
+
+static COINS: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
+    schema(
+        "message coins {
+            required fixed_len_byte_array(32) payment;
+            required int32 output (INTEGER(16, false));
+            required fixed_len_byte_array(32) owner;
+            required int64 amount (INTEGER(64, false));
+            required boolean spent;
         }",
     )
 });
@@ -76,17 +92,17 @@ impl Row for Accepted {
     }
 
     fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {
-        group.ids(rows.iter().map(|row| row.id))?;
+        group.keys(rows.iter().map(|row| row.id.0))?;
         group.column::<Int64Type>(rows.iter().map(|row| row.serial as i64))?;
         group.column::<Int64Type>(rows.iter().map(|row| row.timestamp as i64))?;
         group.column::<ByteArrayType>(rows.iter().map(|row| row.signed.clone().into()))
     }
 
     fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
-        let (ids, serials) = (group.ids()?, group.column::<Int64Type>()?);
+        let (ids, serials) = (group.keys()?, group.column::<Int64Type>()?);
         let (timestamps, signed) = (group.column::<Int64Type>()?, group.column::<ByteArrayType>()?);
         let row = |n: usize| Self {
-            id: ids[n],
+            id: PaymentId(ids[n]),
             serial: serials[n] as u64,
             timestamp: timestamps[n] as u64,
             signed: Bytes::copy_from_slice(signed[n].data()),
@@ -119,15 +135,64 @@ impl Row for AcceptedId {
     }
 
     fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {
-        group.ids(rows.iter().map(|row| row.id))?;
+        group.keys(rows.iter().map(|row| row.id.0))?;
         group.column::<Int64Type>(rows.iter().map(|row| row.serial as i64))?;
         group.column::<Int32Type>(rows.iter().map(|row| row.outputs.into()))
     }
 
     fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
         let (ids, serials, outputs) =
-            (group.ids()?, group.column::<Int64Type>()?, group.column::<Int32Type>()?);
-        let row = |n: usize| Self { id: ids[n], serial: serials[n] as u64, outputs: outputs[n] as u16 };
+            (group.keys()?, group.column::<Int64Type>()?, group.column::<Int32Type>()?);
+        let row =
+            |n: usize| Self { id: PaymentId(ids[n]), serial: serials[n] as u64, outputs: outputs[n] as u16 };
         Ok((0..ids.len()).map(row).collect())
+    }
+}
+
+impl Row for CoinRow {
+    type Header = CoinFileName;
+
+    fn schema() -> &'static SchemaDescriptor {
+        &COINS
+    }
+
+    fn name(name: &CoinFileName) -> String {
+        name.to_string()
+    }
+
+    fn key(&self) -> Key {
+        self.payment.0
+    }
+
+    fn group_length(rows: &[Self]) -> usize {
+        rows.len().min(COIN_GROUP_ROWS)
+    }
+
+    fn bytes(&self) -> usize {
+        32 + 4 + 32 + 8 + 1
+    }
+
+    fn write(rows: &[Self], group: &mut GroupWriter) -> Result<()> {
+        group.keys(rows.iter().map(|row| row.payment.0))?;
+        group.column::<Int32Type>(rows.iter().map(|row| row.output.into()))?;
+        group.keys(rows.iter().map(|row| row.owner.0))?;
+        group.column::<Int64Type>(rows.iter().map(|row| row.amount.get() as i64))?;
+        group.column::<BoolType>(rows.iter().map(|row| row.spent))
+    }
+
+    fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
+        let (payments, outputs, owners) = (group.keys()?, group.column::<Int32Type>()?, group.keys()?);
+        let (amounts, spent) = (group.column::<Int64Type>()?, group.column::<BoolType>()?);
+        let row = |n: usize| {
+            Some(Self {
+                payment: PaymentId(payments[n]),
+                output: outputs[n] as u16,
+                spent: spent[n],
+                owner: PublicKey(owners[n]),
+                amount: Amount::new(amounts[n] as u64)?,
+            })
+        };
+        let rows: Option<_> = (0..payments.len()).map(row).collect();
+        rows.ok_or_else(|| ParquetError::General("an amount is zero".into()))
     }
 }

@@ -63,6 +63,13 @@ impl Archive {
         }
     }
 
+    /// Like [`Archive::segment_at`], but reads only the header.
+    pub async fn header_at(&self, cursor: &StreamCursor) -> Result<Option<SegmentHeader>> {
+        let name = names::segment(cursor);
+        let header = self.read_header(&name, Depth::Headers).await?;
+        header.map(|header| check_link(&name, &header, cursor).map(|()| header)).transpose()
+    }
+
     /// A stream's last watermark while idle. It counts only for a reader that has reached its cursor.
     pub async fn idle_mark(&self, shard: u32) -> Result<Option<IdleMark>> {
         self.idle_mark_in(self.epoch().number, shard).await

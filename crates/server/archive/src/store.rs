@@ -51,7 +51,7 @@ impl Objects {
 pub struct Store {
     objects: Objects,
     limit: Duration,
-    directory: Option<PathBuf>,
+    pub(crate) directory: Option<PathBuf>,
     /// Set for a directory, each of whose calls takes a blocking thread.
     threads: Option<Arc<Semaphore>>,
     pub(crate) discards_tables: bool,

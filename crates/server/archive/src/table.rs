@@ -20,7 +20,7 @@ use parquet::{
     },
     schema::types::SchemaDescriptor,
 };
-use tollgate_payment::{LedgerId, PaymentId};
+use tollgate_payment::LedgerId;
 
 use crate::{Error, Result, frame};
 
@@ -73,7 +73,28 @@ impl<H> Index<H> {
         self.groups[..self.groups.partition_point(|group| group.first_key <= *key)].last()
     }
 
-    /// The numbers of that group and of those that follow it, until they have `max_bytes`.
+    /// The numbers of the groups that can have keys from `first` to `last`, even if keys repeat.
+    pub fn groups_between(&self, first: &Key, last: &Key) -> Range<usize> {
+        let start = self.groups.partition_point(|group| group.first_key < *first).saturating_sub(1);
+        start..self.groups.partition_point(|group| group.first_key <= *last)
+    }
+
+    /// Where some groups lie in the file. There must be at least one.
+    pub fn bytes_of(&self, groups: &Range<usize>) -> Range<u64> {
+        self.groups[groups.start].range().start..self.groups[groups.end - 1].range().end
+    }
+
+    /// Decodes what was read from [`Self::bytes_of`] these groups.
+    pub fn decode<R: Row>(&self, name: &str, groups: Range<usize>, mut bytes: Bytes) -> Result<Vec<R>> {
+        let mut rows = Vec::new();
+        for group in &self.groups[groups] {
+            let length = (group.range().end - group.range().start) as usize;
+            rows.append(&mut group.decode(name, bytes.split_to(length.min(bytes.len())))?);
+        }
+        Ok(rows)
+    }
+
+    /// The numbers of the group for `key` and of those that follow it, until they have `max_bytes`.
     pub fn groups_from(&self, key: &Key, max_bytes: u64) -> Range<usize> {
         let first = self.groups.partition_point(|group| group.first_key <= *key).saturating_sub(1);
         let limit = self.groups.get(first).map_or(0, |group| group.offset + max_bytes.max(1));
@@ -189,9 +210,9 @@ impl GroupWriter<'_, '_> {
         self.0.close()
     }
 
-    pub fn ids(&mut self, ids: impl Iterator<Item = PaymentId>) -> ParquetResult<()> {
+    pub fn keys(&mut self, keys: impl Iterator<Item = Key>) -> ParquetResult<()> {
         // One allocation for all, since Parquet wants each value as `Bytes`.
-        let all = Bytes::from(ids.map(|id| id.0).collect::<Vec<_>>().into_flattened());
+        let all = Bytes::from(keys.collect::<Vec<_>>().into_flattened());
         let values = all.chunks(32).map(|id| ByteArray::from(all.slice_ref(id)).into());
         self.column::<FixedLenByteArrayType>(values)
     }
@@ -228,11 +249,8 @@ impl GroupReader<'_> {
         if values.len() == rows { Ok(values) } else { Err(short()) }
     }
 
-    pub fn ids(&mut self) -> ParquetResult<Vec<PaymentId>> {
-        let ids = self.column::<FixedLenByteArrayType>()?;
-        Ok(ids
-            .iter()
-            .map(|id| PaymentId(id.data().try_into().expect("the schema fixes the width")))
-            .collect())
+    pub fn keys(&mut self) -> ParquetResult<Vec<Key>> {
+        let keys = self.column::<FixedLenByteArrayType>()?;
+        Ok(keys.iter().map(|key| key.data().try_into().expect("the schema fixes the width")).collect())
     }
 }

@@ -1,0 +1,183 @@
+//! Turning the payments between two times into runs of changes.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tollgate_archive::exports::{CoinRow, Stage, Stamp};
+use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
+use tollgate_payment::{Backend, Ledger, PaymentKind, SignedPayment, Verifier};
+
+use crate::manifest::{Frontier, Manifest, Place, Run};
+use crate::run::{RunWriter, Sink};
+use crate::walk::Walk;
+use crate::{Error, Result, Source, Totals, Violation, spawn};
+
+/// In each share, so that one segment is checked while others are on their way.
+const STREAMS_AT_ONCE: usize = 3;
+
+/// The payments of one epoch that are later than `from`, and no later than `to`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Step {
+    pub from: Frontier,
+    pub to: u64,
+    /// Whether the epoch's cover belongs to it.
+    pub is_first: bool,
+}
+
+/// What some of a step's streams add to a manifest.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Changes {
+    pub streams: Vec<Place>,
+    pub totals: Totals,
+    pub runs: Vec<Run>,
+}
+
+impl Step {
+    pub fn stamp(&self) -> Stamp {
+        Stamp { epoch: self.from.epoch, time: self.to, stage: Stage::Changes }
+    }
+
+    /// Takes `manifest` from the start of the step to its end.
+    pub fn apply(&self, manifest: &mut Manifest, all_shares: Vec<Changes>) {
+        manifest.frontier = Frontier { epoch: self.from.epoch, time: self.to, streams: Vec::new() };
+        for share in all_shares {
+            manifest.frontier.streams.extend(share.streams);
+            manifest.totals += share.totals;
+            manifest.changes.extend(share.runs);
+        }
+        manifest.frontier.streams.sort_by_key(|place| place.cursor.shard());
+    }
+}
+
+/// Carries out a step.
+pub(crate) struct Sorter {
+    pub source: Source,
+    pub step: Step,
+    pub sink: Sink,
+    /// If it is given, signatures are checked too.
+    pub ledger: Option<Ledger>,
+}
+
+impl Sorter {
+    /// Sorts every `shares`th stream, beginning with number `share`, and those that split from them.
+    pub async fn sort(self: Arc<Self>, share: usize, shares: usize) -> Result<Changes> {
+        let (sender, batches) = mpsc::channel(1);
+        let mut changes = Changes::default();
+        if share == 0 && self.step.is_first {
+            let cover = self.source.cover(self.step.from.epoch);
+            changes.totals.coins_made = cover.len() as u64;
+            changes.totals.covered = cover.iter().map(|coin| u128::from(coin.amount.get())).sum();
+            sender
+                .try_send(cover.iter().map(|coin| CoinRow::new(*coin, false)).collect())
+                .expect("it has room");
+        }
+        let places = Vec::from_iter(self.step.from.streams.iter().copied().skip(share).step_by(shares));
+        let sorter = self.clone();
+        let read = move |place| spawn(sorter.clone().read(place, sender.clone()));
+        let reading =
+            stream::iter(places).map(read).buffer_unordered(STREAMS_AT_ONCE).try_collect::<Vec<_>>();
+        let (read, runs) = tokio::try_join!(spawn(reading), write_runs(batches, &self.sink))?;
+        for (streams, totals) in read {
+            changes.streams.extend(streams);
+            changes.totals += totals;
+        }
+        Ok(Changes { runs, ..changes })
+    }
+
+    /// Reads a stream and those that split from it. Returns where the next step begins in each.
+    async fn read(
+        self: Arc<Self>,
+        first: Place,
+        batches: mpsc::Sender<Vec<CoinRow>>,
+    ) -> Result<(Vec<Place>, Totals)> {
+        let (after, to, ledger) = (self.step.from.time, self.step.to, self.ledger);
+        let (mut waiting, mut next, mut totals) = (vec![first], Vec::new(), Totals::default());
+        while let Some(place) = waiting.pop() {
+            let mut walk = Walk::begin(&self.source.stores, &self.step.from, place).await?;
+            let mut first_unfinished = None;
+            while walk.place.watermark < to {
+                let start @ Place { cursor, watermark } = walk.place;
+                let incomplete = Error::Incomplete { epoch: cursor.epoch, shard: cursor.shard(), watermark };
+                let Segment { header, mut payments } =
+                    self.source.segment_at(&cursor).await?.ok_or(incomplete)?;
+                // The hash chain covers the rows' timestamps, but not the header's.
+                let earliest = payments.iter().map(|it| it.timestamp).min().unwrap_or(u64::MAX);
+                waiting.extend(walk.pass(&SegmentHeader { earliest, ..header })?);
+                if payments.iter().any(|it| it.timestamp > to) {
+                    first_unfinished.get_or_insert(start);
+                }
+                payments.retain(|it| after < it.timestamp && it.timestamp <= to);
+                let (rows, sums) = compute(move || rows_of(payments, ledger)).await?;
+                totals += sums;
+                // If the receiver has gone, its error ends the share.
+                _ = batches.send(rows).await;
+            }
+            next.push(first_unfinished.unwrap_or(walk.place));
+        }
+        Ok((next, totals))
+    }
+}
+
+fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinRow>, Totals), Violation> {
+    let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
+    let mut unverified = Vec::new();
+    for Accepted { id, signed, .. } in payments {
+        let signed =
+            SignedPayment::decode(signed).map_err(|why| Violation::Invalid { id, why: why.to_string() })?;
+        let payment = signed.payment();
+        if payment.id() != id {
+            return Err(Violation::Invalid { id, why: format!("its bytes are those of {}", payment.id()) });
+        }
+        rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
+        rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
+        totals.payments += 1;
+        totals.coins_spent += u64::from(payment.input_count());
+        totals.coins_made += u64::from(payment.output_count());
+        match payment.kind() {
+            PaymentKind::Transfer => {}
+            PaymentKind::Mint => totals.minted += u128::from(payment.output_sum()),
+            PaymentKind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
+        }
+        unverified.extend(ledger.map(|_| signed));
+    }
+    if let Some(ledger) = ledger {
+        let verdicts = Verifier::new(ledger, Backend::fastest(), rand::random()).verify(&unverified);
+        if let Some(forged) = verdicts.iter().position(Result::is_err) {
+            return Err(Violation::Forged(unverified[forged].id()));
+        }
+    }
+    Ok((rows, totals))
+}
+
+async fn write_runs(mut batches: mpsc::Receiver<Vec<CoinRow>>, sink: &Sink) -> Result<Vec<Run>> {
+    let capacity = (sink.limits.buffer_bytes / size_of::<CoinRow>()).max(1);
+    let (mut buffer, mut runs) = (Vec::with_capacity(capacity), Vec::new());
+    while let Some(batch) = batches.recv().await {
+        let mut rest = &batch[..];
+        while let Some(fitting) = rest.split_off(..capacity - buffer.len()) {
+            buffer.extend_from_slice(fitting);
+            runs.push(write_run(&mut buffer, sink).await?);
+        }
+        buffer.extend_from_slice(rest);
+    }
+    if !buffer.is_empty() {
+        runs.push(write_run(&mut buffer, sink).await?);
+    }
+    Ok(runs)
+}
+
+/// Empties `buffer`.
+async fn write_run(buffer: &mut Vec<CoinRow>, sink: &Sink) -> Result<Run> {
+    let mut rows = std::mem::take(buffer);
+    *buffer = compute(move || {
+        rows.sort_unstable();
+        rows
+    })
+    .await;
+    let mut writer = RunWriter::new(sink);
+    writer.push(buffer).await?;
+    buffer.clear();
+    writer.finish().await
+}

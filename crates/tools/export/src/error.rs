@@ -1,0 +1,43 @@
+//! Why the unspent coins could not be computed.
+
+use tollgate_payment::{CoinId, PaymentId};
+
+use crate::{Tally, show_time};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Archive(#[from] tollgate_archive::Error),
+    #[error(transparent)]
+    Violation(#[from] Violation),
+    #[error("stream {shard:08x} of epoch {epoch} is complete only up to {}", show_time(*watermark))]
+    Incomplete { epoch: u32, shard: u32, watermark: u64 },
+    /// A file of an export. Whoever needed it starts again from an earlier manifest.
+    #[error("no store has a sound copy of {name}")]
+    Lost { name: String },
+    #[error("epoch {0} was not begun with a cut by time")]
+    CutBySerials(u32),
+    #[error("cannot make a scratch folder: {0}")]
+    Scratch(std::io::Error),
+}
+
+/// Something in the archive that no sound ledger has.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("coin {0} is spent twice")]
+    SpentTwice(CoinId),
+    #[error("coin {0} is made twice, so its payment was accepted twice")]
+    MadeTwice(CoinId),
+    #[error("coin {0} is spent, but was never made or was spent before")]
+    NoCoin(CoinId),
+    #[error("coin {0} is spent with another owner or amount than it was made with")]
+    Misstated(CoinId),
+    #[error("payment {id} is not valid: {why}")]
+    Invalid { id: PaymentId, why: String },
+    #[error("payment {0} has a wrong signature")]
+    Forged(PaymentId),
+    #[error("the unspent coins are {found}, but the payments add up to {expected}")]
+    Unbalanced { found: Tally, expected: Tally },
+}

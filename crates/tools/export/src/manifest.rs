@@ -1,0 +1,123 @@
+//! A manifest: the ledger at one time, as an export and the changes since.
+
+use std::{fmt, ops::AddAssign};
+
+use serde::{Deserialize, Serialize};
+use tollgate_archive::StreamCursor;
+use tollgate_archive::exports::{Stage, Stamp};
+use tollgate_payment::{Amount, PaymentId};
+use tollgate_topology::IdRange;
+
+use crate::Violation;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub frontier: Frontier,
+    pub totals: Totals,
+    pub export: Run,
+    pub changes: Vec<Run>,
+}
+
+impl Manifest {
+    pub fn stamp(&self) -> Stamp {
+        let stage = if self.changes.is_empty() { Stage::Export } else { Stage::Changes };
+        Stamp { epoch: self.frontier.epoch, time: self.frontier.time, stage }
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        [&self.export].into_iter().chain(&self.changes)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &CoinFile> {
+        self.runs().flatten()
+    }
+}
+
+/// Files whose rows ascend from the first to the last.
+pub(crate) type Run = Vec<CoinFile>;
+
+pub(crate) fn rows_in<'a>(files: impl IntoIterator<Item = &'a CoinFile>) -> u64 {
+    files.into_iter().map(|file| file.rows).sum()
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct CoinFile {
+    pub name: String,
+    pub rows: u64,
+    pub first: PaymentId,
+    pub last: PaymentId,
+}
+
+/// Where to go on reading an epoch's streams, for all payments later than `time`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Frontier {
+    pub epoch: u32,
+    pub time: u64,
+    pub streams: Vec<Place>,
+}
+
+/// The start of a segment, which may have yet to be written.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Place {
+    #[serde(with = "Cursor")]
+    pub cursor: StreamCursor,
+    pub watermark: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "StreamCursor")]
+struct Cursor {
+    epoch: u32,
+    range: IdRange,
+    position: u64,
+    serial: u64,
+    #[serde(with = "hex")]
+    hash: [u8; 32],
+}
+
+/// Sums over payments.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct Totals {
+    pub payments: u64,
+    pub coins_made: u64,
+    pub coins_spent: u64,
+    pub minted: u128,
+    pub redeemed: u128,
+    /// The coins that restores have made in place of lost ones.
+    pub covered: u128,
+}
+
+impl Totals {
+    pub fn coins(&self) -> u64 {
+        self.coins_made.saturating_sub(self.coins_spent)
+    }
+
+    pub fn unspent(&self) -> u128 {
+        (self.minted + self.covered).saturating_sub(self.redeemed)
+    }
+
+    /// Checks the sum of the tallies of all ranges.
+    pub fn check(&self, found: Tally) -> Result<(), Violation> {
+        let expected = Tally { coins: self.coins(), amount: self.unspent() };
+        if found == expected { Ok(()) } else { Err(Violation::Unbalanced { found, expected }) }
+    }
+}
+
+/// The count and sum of some coins.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, derive_more::AddAssign)]
+pub struct Tally {
+    pub coins: u64,
+    pub amount: u128,
+}
+
+impl AddAssign<Amount> for Tally {
+    fn add_assign(&mut self, coin: Amount) {
+        *self += Self { coins: 1, amount: coin.get().into() };
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} in {} coins", self.amount, self.coins)
+    }
+}

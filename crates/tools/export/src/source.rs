@@ -1,0 +1,157 @@
+//! An archive as one history: an epoch, and what it keeps of those before it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tollgate_archive::exports::Stamp;
+use tollgate_archive::{
+    Archive, Epoch, EpochCut, Error as ArchiveError, Segment, Store, StreamCursor, names,
+};
+use tollgate_payment::{Input, LedgerId};
+
+use crate::manifest::{Frontier, Manifest, Place};
+use crate::stores::{Stores, any_of};
+use crate::{Error, Result, walk};
+
+/// Any file is read from any store that has it. Cloning is cheap.
+#[derive(Clone)]
+pub struct Source {
+    pub(crate) stores: Stores,
+    /// Oldest first, each with the time at which the next one cuts it.
+    lineage: Arc<[(Epoch, Option<u64>)]>,
+}
+
+/// What is left of one epoch.
+pub(crate) struct Leg {
+    pub from: Frontier,
+    /// Nothing of the epoch has been counted yet, not even its cover.
+    pub is_first: bool,
+    pub cut: Option<u64>,
+}
+
+impl Source {
+    /// Opens `epoch`, or else the latest. It writes nothing, and needs only one of the stores to answer.
+    pub async fn open(stores: Vec<Store>, epoch: Option<u32>) -> Result<Self> {
+        let described = any_of(join_all(stores.iter().map(Archive::describe)).await)?;
+        let missing = || ArchiveError::Missing { name: names::MANIFEST.into() };
+        let expected = described.first().ok_or_else(missing)?.0.ledger;
+        if let Some(found) = described.iter().map(|it| it.0.ledger).find(|ledger| *ledger != expected) {
+            return Err(ArchiveError::OtherLedger { name: names::MANIFEST.into(), found, expected }.into());
+        }
+        let epochs = Vec::from_iter(described.into_iter().flat_map(|(_, epochs)| epochs));
+        Self::of(Stores::new(expected, stores), &epochs, epoch)
+    }
+
+    fn of(stores: Stores, epochs: &[Epoch], last: Option<u32>) -> Result<Self> {
+        let last = last.or(epochs.iter().map(|epoch| epoch.number).max()).unwrap_or(0);
+        let (mut lineage, mut next) = (Vec::new(), Some((last, None)));
+        while let Some((number, cut)) = next {
+            let epoch = epochs.iter().find(|epoch| epoch.number == number);
+            let epoch = epoch.ok_or_else(|| ArchiveError::Missing { name: names::epoch(number) })?;
+            epoch.check(1).map_err(ArchiveError::from)?;
+            next = match epoch.predecessor.as_ref().map(|it| (it.epoch, &it.cut)) {
+                None => None,
+                Some((earlier, EpochCut::Time(time))) => Some((earlier, Some(*time))),
+                Some(_) => return Err(Error::CutBySerials(number)),
+            };
+            lineage.insert(0, (epoch.clone(), cut));
+        }
+        Ok(Self { stores, lineage: lineage.into() })
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.stores.ledger()
+    }
+
+    pub fn epoch(&self) -> &Epoch {
+        &self.lineage.last().expect("there is an epoch").0
+    }
+
+    /// Like [`Archive::segment_at`].
+    pub async fn segment_at(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {
+        Ok(self.stores.find(|archive| archive.segment_at(cursor)).await?)
+    }
+
+    /// The time up to which the archive has every payment of the epoch. It reads the headers since the last manifest.
+    pub async fn lowest_watermark(&self) -> Result<u64> {
+        let latest = self.latest_manifest(u64::MAX, &BTreeSet::new()).await?.map(|it| it.frontier);
+        let from =
+            latest.filter(|it| it.epoch == self.epoch().number).unwrap_or_else(|| self.roots(self.epoch()));
+        walk::reach(&self.stores, &from, u64::MAX, 0).await
+    }
+
+    /// Where the history goes on after `reached`, or where it begins.
+    pub(crate) fn leg_after(&self, reached: Option<&Frontier>) -> Leg {
+        let is_left = |(epoch, cut): &&(Epoch, Option<u64>)| {
+            reached.is_none_or(|it| {
+                epoch.number > it.epoch || (epoch.number == it.epoch && *cut != Some(it.time))
+            })
+        };
+        let (epoch, cut) = self.lineage.iter().find(is_left).expect("the last epoch has no cut");
+        let within = reached.filter(|it| it.epoch == epoch.number).cloned();
+        Leg { is_first: within.is_none(), from: within.unwrap_or_else(|| self.roots(epoch)), cut: *cut }
+    }
+
+    fn roots(&self, epoch: &Epoch) -> Frontier {
+        let origins = epoch
+            .roots
+            .iter()
+            .map(|it| StreamCursor::origin(self.ledger(), epoch.number, it.range, it.serial));
+        let streams = origins.map(|cursor| Place { cursor, watermark: 0 }).collect();
+        Frontier { epoch: epoch.number, time: 0, streams }
+    }
+
+    /// The coins that an epoch of the lineage begins with, beyond those of its predecessor.
+    pub(crate) fn cover(&self, epoch: u32) -> &[Input] {
+        self.lineage.iter().find(|it| it.0.number == epoch).map_or(&[], |(epoch, _)| cover(epoch))
+    }
+
+    /// Whether the history, as far as `time`, goes through the ledger that has this stamp.
+    pub(crate) fn passes(&self, stamp: Stamp, time: u64) -> bool {
+        self.lineage
+            .iter()
+            .any(|(epoch, cut)| epoch.number == stamp.epoch && stamp.time <= cut.unwrap_or(time))
+    }
+
+    /// The manifests that the history goes through as far as `time`, oldest first.
+    pub(crate) async fn manifests(&self, time: u64) -> Result<BTreeSet<Stamp>> {
+        let listed = self.stores.on_each(|archive| archive.exports().manifests()).await?;
+        Ok(listed.into_iter().flatten().filter(|stamp| self.passes(*stamp, time)).collect())
+    }
+
+    /// The last of those that can be read, and names no file that is `lost`.
+    pub(crate) async fn latest_manifest(
+        &self,
+        time: u64,
+        lost: &BTreeSet<String>,
+    ) -> Result<Option<Manifest>> {
+        for stamp in self.manifests(time).await?.into_iter().rev() {
+            if let Some(manifest) = self.manifest(stamp).await?
+                && !manifest.files().any(|file| lost.contains(&file.name))
+            {
+                return Ok(Some(manifest));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn manifest(&self, stamp: Stamp) -> Result<Option<Manifest>> {
+        Ok(self.read_json::<Manifest>(&stamp.manifest()).await?.filter(|it| it.stamp() == stamp))
+    }
+
+    /// A damaged file counts as absent, since it can be made again.
+    pub(crate) async fn read_json<T: serde::de::DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        match self.stores.find(|archive| archive.exports().read_json(name)).await {
+            Err(error @ ArchiveError::Damaged { .. }) => {
+                tracing::warn!("{error}");
+                Ok(None)
+            }
+            read => Ok(read?),
+        }
+    }
+}
+
+fn cover(_epoch: &Epoch) -> &[Input] {
+    &[]
+}

@@ -1,0 +1,112 @@
+//! Several stores as one. Work goes on while any of them answers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use tollgate_archive::exports::Encoded;
+use tollgate_archive::{Archive, ArchiveLimits, Error, Result, Store};
+use tollgate_payment::LedgerId;
+
+/// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
+const REST: Duration = Duration::from_secs(120);
+const READS_AT_ONCE: usize = 64;
+
+#[derive(Clone)]
+pub(crate) struct Stores {
+    ledger: LedgerId,
+    members: Arc<[Member]>,
+    reads: Arc<Semaphore>,
+}
+
+struct Member {
+    number: usize,
+    store: Store,
+    archive: OnceCell<Archive>,
+    failed: Mutex<Option<Instant>>,
+}
+
+impl Stores {
+    pub fn new(ledger: LedgerId, stores: Vec<Store>) -> Self {
+        assert!(!stores.is_empty());
+        let member =
+            |(store, number)| Member { number, store, archive: OnceCell::new(), failed: None.into() };
+        let members = stores.into_iter().zip(1..).map(member).collect();
+        Self { ledger, members, reads: Semaphore::new(READS_AT_ONCE).into() }
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.ledger
+    }
+
+    /// The first sound copy. If there is none, damage counts for more than absence, and absence for more than an outage.
+    pub async fn find<'a, T, F>(&'a self, read: impl Fn(&'a Archive) -> F) -> Result<Option<T>>
+    where
+        F: Future<Output = Result<Option<T>>>,
+    {
+        let _turn = self.reads.acquire().await;
+        let mut outcomes = Vec::new();
+        for member in self.working() {
+            match self.call(member, &read).await {
+                Ok(Some(found)) => return Ok(Some(found)),
+                Ok(None) => outcomes.push((1, Ok(None))),
+                Err(error) => outcomes.push((if is_outage(&error) { 0 } else { 2 }, Err(error))),
+            }
+        }
+        outcomes.into_iter().max_by_key(|(rank, _)| *rank).expect("there is a store").1
+    }
+
+    /// What each store answered. It fails only if none did.
+    pub async fn on_each<'a, T, F>(&'a self, call: impl Fn(&'a Archive) -> F) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let mut calls = Vec::new();
+        for member in self.working() {
+            calls.push(self.call(member, &call));
+        }
+        any_of(join_all(calls).await)
+    }
+
+    pub async fn write(&self, file: &Encoded) -> Result<()> {
+        self.on_each(|archive| archive.exports().write(file)).await.map(drop)
+    }
+
+    fn working(&self) -> Vec<&Member> {
+        let is_rested = |member: &&Member| member.failed.lock().is_none_or(|at| at.elapsed() > REST);
+        let rested = Vec::from_iter(self.members.iter().filter(is_rested));
+        if rested.is_empty() { self.members.iter().collect() } else { rested }
+    }
+
+    async fn call<'a, T, F>(&self, member: &'a Member, call: &impl Fn(&'a Archive) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        // Every call names its epoch, so the first will do.
+        let open = || Box::pin(Archive::open(member.store.clone(), self.ledger, 0, ArchiveLimits::default()));
+        let result = match member.archive.get_or_try_init(open).await {
+            Ok(archive) => call(archive).await,
+            Err(error) => Err(error),
+        };
+        if let Err(error) = &result
+            && self.members.len() > 1
+        {
+            tracing::warn!("store {} of {}: {error}", member.number, self.members.len());
+        }
+        *member.failed.lock() = result.as_ref().is_err_and(is_outage).then(Instant::now);
+        result
+    }
+}
+
+/// A file that is absent is no error, so only the archive itself can be missing.
+fn is_outage(error: &Error) -> bool {
+    error.is_transient() || matches!(error, Error::Missing { .. })
+}
+
+/// The successes, or the first error if there are none.
+pub(crate) fn any_of<T>(results: Vec<Result<T>>) -> Result<Vec<T>> {
+    let has_success = results.iter().any(Result::is_ok);
+    results.into_iter().filter(|result| result.is_ok() || !has_success).collect()
+}

@@ -1,0 +1,4 @@
+//! Exports of made-up ledgers, compared with a plain model.
+
+mod support;
+mod unspent;
