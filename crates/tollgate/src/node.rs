@@ -1,12 +1,10 @@
 //! `tollgate node`: runs a node, and has the subcommands that add, drain and remove one.
 
-use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use tollgate_node::DataDir;
-use tollgate_node::config::{LogFormat, NodeConfig};
-use tracing_subscriber::EnvFilter;
+use tollgate_node::config::NodeConfig;
 
 use crate::operate::{self, DrainArgs, NodeArgs, RemoveArgs};
 use crate::{
@@ -81,7 +79,7 @@ fn move_disk(MoveDiskArgs { data_dir }: MoveDiskArgs) -> Result<()> {
 fn serve(args: Args) -> Result<()> {
     let path = args.config.as_deref().or(Some(Path::new("node.toml")).filter(|path| path.exists()));
     let config = NodeConfig::load(path, args.settings.into_table()?)?;
-    start_logging(&config)?;
+    tollgate_process::start_logging(config.log_format, &config.log_level)?;
     let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
     if args.supervised {
         #[cfg(target_os = "linux")]
@@ -92,18 +90,4 @@ fn serve(args: Args) -> Result<()> {
         });
     }
     tollgate_node::run(config, move || _ = ready_file.map(std::fs::File::create))
-}
-
-fn start_logging(config: &NodeConfig) -> Result<()> {
-    // `raft-engine` logs every file that it opens, and warns that the unwritten end of the last one is
-    // corrupt. `h2`, `hyper` and `rustls` log what any stranger can send, as often as it likes.
-    let filter = format!("raft_engine=error,h2=off,hyper=off,rustls=off,{}", config.log_level);
-    let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    let logs = logs.log_internal_errors(false);
-    match config.log_format {
-        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().flatten_event(true).init(),
-    }
-    Ok(())
 }

@@ -1,65 +1,149 @@
 //! Deciding when a node that has started may serve clients, and when it is ready.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
+use parking_lot::RwLock;
+use tokio::sync::watch;
 use tokio::time::sleep;
+use tollgate_directory::View;
 use tollgate_lane::{LaneStats, Phase, ReplicaStatus};
-use tollgate_topology::GroupId;
+use tollgate_operator::{AdminLanes, CLOSE_BEHIND, Readiness, awaited};
+use tollgate_topology::{GroupId, NodeId};
 
-use crate::confirmation;
-use crate::node::{Node, NodeStage};
+use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A replica that lags by fewer entries than this counts as caught up.
-pub const CLOSE_BEHIND: u64 = 64;
 /// If no replica has had a backlog for this long, the node serves clients even though it is not ready.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
 /// The first pass covers the node's absence, and each later one what was logged during the pass before it. A lane applies
 /// many times faster than a log grows, so what is left after these is not a backlog, but the time of the node's syncs.
 const PASSES: u8 = 3;
 
-/// Moves the node through its stages, and returns once it is ready.
-pub async fn catch_up(node: &Node) {
-    let mut stats = node.lanes.stats().await;
-    *node.stage.write() = NodeStage::CatchingUp;
-    let (mut backlogs, mut last_busy) = (BTreeMap::<GroupId, Backlog>::new(), Instant::now());
-    loop {
-        let mut is_ready = !node.is_being_rebuilt() && !is_out_of_touch(node, &stats);
-        for ReplicaStatus { group, phase, route, applied, lag, is_in_doubt, .. } in
-            stats.replicas.iter().map(|it| &it.status)
-        {
-            is_ready &= match phase {
-                Phase::Leading => true,
-                Phase::Following if route.as_ref().is_some_and(|it| it.leader.is_some()) => {
-                    let remains = backlogs.entry(*group).or_default().remains(*applied, *lag);
-                    if remains {
-                        last_busy = Instant::now();
-                    }
-                    // A short backlog may still hold what an old disk had forgotten.
-                    !remains && !is_in_doubt
-                }
-                // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
-                Phase::Receiving { .. } => route.is_none(),
-                Phase::Following | Phase::Rejoining { .. } => false,
-            };
-        }
-        if is_ready {
-            break;
-        } else if last_busy.elapsed() >= WAITING_AFTER {
-            *node.stage.write() = NodeStage::Waiting;
-        }
-        sleep(POLL_INTERVAL).await;
-        stats = node.lanes.stats().await;
-    }
-    *node.stage.write() = NodeStage::Ready;
-    tracing::info!(api = node.config.api_address(), replicas = stats.replicas.len(), "ready");
+/// The stage of a node's life cycle. It only moves forward.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default)]
+pub enum NodeStage {
+    /// Its lanes are reading their replicas from disk.
+    #[default]
+    Loading,
+    /// Its lanes are applying what they missed, and a payment would wait behind that at every step.
+    CatchingUp,
+    /// It validates payments, but some of its replicas wait for other nodes.
+    Waiting,
+    /// All of its replicas have caught up. It then stays ready whatever happens to other nodes. Otherwise one
+    /// failing shard would make a load balancer remove every node.
+    Ready,
+    Stopping,
 }
 
-/// Whether the node's view may be old, for all that it knows. It does not wait for a directory that is down, since a load
-/// balancer would then remove every node that restarts.
-pub fn is_out_of_touch(node: &Node, stats: &LaneStats) -> bool {
-    stats.is_directory_silent && node.has_compared_views.get().is_none() || !confirmation::has_tried(node)
+/// The node's stage, and what decides it.
+pub struct Progress {
+    pub id: NodeId,
+    pub name: String,
+    pub replication: u8,
+    pub view: watch::Receiver<Arc<View>>,
+    pub lanes: Lanes,
+    pub access: Arc<Access>,
+    pub search: Arc<DirectorySearch>,
+    pub stage: RwLock<NodeStage>,
+}
+
+impl Progress {
+    pub fn stage(&self) -> NodeStage {
+        *self.stage.read()
+    }
+
+    pub fn begin_to_stop(&self) {
+        *self.stage.write() = NodeStage::Stopping;
+    }
+
+    /// Moves the node through its stages, and returns once it is ready. `api` is its address, for the log.
+    pub async fn catch_up(&self, api: &str) {
+        let mut stats = self.lanes.stats().await;
+        *self.stage.write() = NodeStage::CatchingUp;
+        let (mut backlogs, mut last_busy) = (BTreeMap::<GroupId, Backlog>::new(), Instant::now());
+        loop {
+            let mut is_ready = !self.is_being_rebuilt() && !self.is_out_of_touch(&stats);
+            for ReplicaStatus { group, phase, route, applied, lag, is_in_doubt, .. } in
+                stats.replicas.iter().map(|it| &it.status)
+            {
+                is_ready &= match phase {
+                    Phase::Leading => true,
+                    Phase::Following if route.as_ref().is_some_and(|it| it.leader.is_some()) => {
+                        let remains = backlogs.entry(*group).or_default().remains(*applied, *lag);
+                        if remains {
+                            last_busy = Instant::now();
+                        }
+                        // A short backlog may still hold what an old disk had forgotten.
+                        !remains && !is_in_doubt
+                    }
+                    // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
+                    Phase::Receiving { .. } => route.is_none(),
+                    Phase::Following | Phase::Rejoining { .. } => false,
+                };
+            }
+            if is_ready {
+                break;
+            } else if last_busy.elapsed() >= WAITING_AFTER {
+                *self.stage.write() = NodeStage::Waiting;
+            }
+            sleep(POLL_INTERVAL).await;
+            stats = self.lanes.stats().await;
+        }
+        *self.stage.write() = NodeStage::Ready;
+        tracing::info!(api, replicas = stats.replicas.len(), "ready");
+    }
+
+    /// Whether the node's view may be old, for all that it knows. It does not wait for a directory that is down, since a load
+    /// balancer would then remove every node that restarts.
+    fn is_out_of_touch(&self, stats: &LaneStats) -> bool {
+        stats.is_directory_silent && !self.search.has_compared_views()
+            || !self.access.confirmation.has_tried()
+    }
+
+    /// Whether it has joined in the place of a lost disk, and some group has yet to make up for that.
+    fn is_being_rebuilt(&self) -> bool {
+        let view = self.view.borrow().clone();
+        let is_lost = |id| id != self.id && view.node(id).is_some_and(|it| it.profile.name == self.name);
+        let is_short =
+            |voters: Vec<NodeId>| voters.len() < self.replication.into() || voters.into_iter().any(is_lost);
+        view.nodes.iter().any(|it| is_lost(it.id))
+            && view.routes().any(|route| is_short(route.membership.voters().map(|it| it.node).collect()))
+    }
+
+    async fn explain_wait(&self) -> String {
+        let stats = self.lanes.stats_if_loaded().await;
+        let view = self.view.borrow().clone();
+        match awaited(&view, &stats.replicas) {
+            Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
+            None if self.is_being_rebuilt() => {
+                "the replicas of the node's earlier disk have yet to be rebuilt".into()
+            }
+            None if self.is_out_of_touch(&stats) => {
+                "the node has yet to hear from the directory, or from a node that knows where it is".into()
+            }
+            None => "some of the node's replicas have yet to catch up".into(),
+        }
+    }
+}
+
+impl Readiness for Progress {
+    fn is_ready(&self) -> bool {
+        self.stage() == NodeStage::Ready
+    }
+
+    fn why_not_ready(&self) -> BoxFuture<'_, Option<String>> {
+        Box::pin(async {
+            match self.stage() {
+                NodeStage::Ready => None,
+                NodeStage::Loading => Some("the node is reading its replicas from disk".into()),
+                NodeStage::CatchingUp | NodeStage::Waiting => Some(self.explain_wait().await),
+                NodeStage::Stopping => Some("the node is stopping".into()),
+            }
+        })
+    }
 }
 
 /// Follows one replica's catching up. Its lag alone will not do: under load, a slow disk trails by many entries for good.

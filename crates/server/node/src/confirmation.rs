@@ -31,17 +31,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tollgate_directory::View;
+use tollgate_operator::Certainty;
 use tollgate_topology::{Incarnation, NodeId};
 
-use crate::archive::{read_revocations, record_revocation};
-use crate::node::Node;
-use crate::peer_views::{self, Wanted};
-
-const ASK_EVERY: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(250);
-const TICK: Duration = Duration::from_millis(250);
+/// How often the node must [note that it is awake](Confirmation::tick).
+pub const TICK: Duration = Duration::from_millis(250);
 /// For how long an answer counts, from when it was asked for.
 const LEASE: Duration = Duration::from_secs(5);
 /// After its start or a pause, a node tries for this long before it goes by what it has. That is time to ask the voters,
@@ -54,7 +51,18 @@ const READ_WITHIN: Duration = Duration::from_secs(8);
 /// A voter hears of a revocation, saves it and is asked about it within a second each.
 const SAVED_WITHIN: Duration = Duration::from_secs(8);
 
-pub struct Confirmation(watch::Sender<State>);
+/// The settings `secure` and `trust_saved_credentials`.
+pub struct TokenPolicy {
+    pub requires_tokens: bool,
+    pub trusts_saved: bool,
+}
+
+pub struct Confirmation {
+    me: NodeId,
+    pub policy: TokenPolicy,
+    view: watch::Receiver<Arc<View>>,
+    state: watch::Sender<State>,
+}
 
 struct State {
     /// The last answer of each voter that had nothing newer.
@@ -68,14 +76,28 @@ struct State {
     last_tick: Instant,
 }
 
-struct Answer {
-    asked_at: Instant,
-    saved_version: u64,
+pub struct Answer {
+    pub asked_at: Instant,
+    pub saved_version: u64,
     /// The start that gave it, and when that start's first answer arrived.
-    start: (Incarnation, Instant),
+    pub start: (Incarnation, Instant),
 }
 
 impl State {
+    fn new(saved_version: u64) -> Self {
+        let (answers, now) = (BTreeMap::new(), Instant::now());
+        Self { answers, saved_version, started: now, archive_read_at: None, awake_since: now, last_tick: now }
+    }
+
+    /// A voter's last confirmation lasts for its lease, unless the voter `disputes` this node's tokens.
+    fn note_answer(&mut self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
+        if let Some(answer) = confirming {
+            self.answers.insert(voter, answer);
+        } else if disputes {
+            self.answers.remove(&voter);
+        }
+    }
+
     /// Whether the archive, or every voter but this one, has been asked since this one started.
     fn has_checked(&self, me: NodeId, voters: &[NodeId], (voter, started): (NodeId, Instant)) -> bool {
         let has_answered = |other| self.answers.get(other).is_some_and(|it| it.asked_at >= started);
@@ -92,180 +114,130 @@ impl State {
 }
 
 impl Confirmation {
-    /// `saved_version` is that of the view on the node's disk.
-    pub fn new(saved_version: u64) -> Self {
-        let (answers, now) = (BTreeMap::new(), Instant::now());
-        Self(watch::Sender::new(State {
-            answers,
-            saved_version,
-            started: now,
-            archive_read_at: None,
-            awake_since: now,
-            last_tick: now,
-        }))
+    /// `view` must still be the one on the node's disk.
+    pub fn new(me: NodeId, policy: TokenPolicy, view: watch::Receiver<Arc<View>>) -> Self {
+        let state = watch::Sender::new(State::new(view.borrow().version));
+        Self { me, policy, view, state }
     }
 
     pub fn saved_version(&self) -> u64 {
-        self.0.borrow().saved_version
+        self.state.borrow().saved_version
     }
 
     /// The node's disk now has the credentials of this version of the view.
     pub fn note_saved(&self, version: u64) {
-        self.0.send_modify(|state| state.saved_version = version);
+        self.state.send_modify(|state| state.saved_version = version);
     }
 
-    /// A voter's last confirmation lasts for its lease, unless the voter `disputes` this node's tokens.
-    fn note_answer(&self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
-        if let Some(answer) = confirming {
-            self.0.send_modify(|state| _ = state.answers.insert(voter, answer));
-        } else if disputes {
-            self.0.send_modify(|state| _ = state.answers.remove(&voter));
-        }
+    pub fn note_answer(&self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
+        self.state.send_modify(|state| state.note_answer(voter, confirming, disputes));
     }
-}
 
-/// Whether a majority of the directory's voters have lately had no newer credentials.
-pub fn is_confirmed(node: &Node) -> bool {
-    is_confirmed_by_voters(node) || is_excused(node)
-}
-
-/// The same, whatever `trust_saved_credentials` says.
-pub fn is_confirmed_by_voters(node: &Node) -> bool {
-    has_majority(node, |answer| answer.asked_at.elapsed() < LEASE)
-}
-
-/// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.
-pub fn has_tried(node: &Node) -> bool {
-    node.config.secure && has_had_time(node) || is_confirmed(node)
-}
-
-fn has_had_time(node: &Node) -> bool {
-    let state = node.confirmation.0.borrow();
-    state.last_tick.elapsed() < LEASE && state.last_tick >= state.awake_since + TRY_FOR
-}
-
-fn is_excused(node: &Node) -> bool {
-    node.config.trust_saved_credentials && has_had_time(node)
-}
-
-/// Whether a majority of the voters have had no newer credentials when asked at or after this time.
-pub fn is_confirmed_since(node: &Node, time: Instant) -> bool {
-    has_majority(node, |answer| answer.asked_at >= time) || is_excused(node)
-}
-
-/// Waits a few seconds for one of the conditions above, and returns whether it holds.
-pub async fn wait_until(node: &Node, holds: impl Fn(&Node) -> bool) -> bool {
-    wait(node, WAIT_FOR, holds).await
-}
-
-/// Waits until the node has read the archive's revocations since its start, and returns whether it has.
-pub async fn wait_for_archive(node: &Node) -> bool {
-    let has_read = |node: &Node| node.confirmation.0.borrow().archive_read_at.is_some();
-    !node.config.secure || node.config.trust_saved_credentials || wait(node, READ_WITHIN, has_read).await
-}
-
-/// Waits until the revocation of this version is saved by every voter, or by a majority and the archive. Returns whether it is.
-pub async fn save_revocation(node: &Node, version: u64, token_sha256: [u8; 32]) -> bool {
-    if !node.config.secure {
-        return true;
-    }
-    let has_saved = |voter, since: Option<Instant>| {
-        let state = node.confirmation.0.borrow();
-        let answer = state.answers.get(&voter).filter(|answer| Some(answer.asked_at) >= since);
-        let answered = answer.map(|answer| answer.saved_version);
-        Some(version) <= if voter == node.id { Some(state.saved_version) } else { answered }
-    };
-    let members = || node.view.borrow().directory.membership.clone();
-    let recording = record_revocation(node, token_sha256);
-    let by_most = async {
-        let is_archived = timeout(SAVED_WITHIN, recording).await.is_ok_and(|ended| ended.is_ok());
-        // A voter that answered earlier may have restarted on an old disk, and been checked against a list that lacked the hash.
-        let since = Some(Instant::now());
-        is_archived
-            && wait(node, SAVED_WITHIN, |_| members().has_quorum(|voter| has_saved(voter, since))).await
-    };
-    let by_all = wait(node, SAVED_WITHIN, |_| members().voters().all(|voter| has_saved(voter.node, None)));
-    tokio::select! {
-        true = by_most => true,
-        is_saved = by_all => is_saved,
-    }
-}
-
-async fn wait(node: &Node, limit: Duration, holds: impl Fn(&Node) -> bool) -> bool {
-    let mut changes = node.confirmation.0.subscribe();
-    let until = async { while !holds(node) && changes.changed().await.is_ok() {} };
-    timeout(limit, until).await.is_ok()
-}
-
-fn has_majority(node: &Node, counts: impl Fn(&Answer) -> bool) -> bool {
-    if !node.config.secure {
-        return true;
-    }
-    let (view, state) = (node.view.borrow().clone(), node.confirmation.0.borrow());
-    let members = &view.directory.membership;
-    let voters = Vec::from_iter(members.voters().map(|voter| voter.node));
-    members.has_quorum(|voter| {
-        let answered = state.answers.get(&voter).filter(|answer| counts(answer)).map(|answer| answer.start.1);
-        let started = if voter == node.id { Some(state.started) } else { answered };
-        started.is_some_and(|started| state.has_checked(node.id, &voters, (voter, started)))
-    })
-}
-
-/// Keeps one task asking each of the directory's other voters.
-pub async fn follow_voters(node: Arc<Node>) {
-    if node.config.trust_saved_credentials {
-        tracing::warn!("`trust_saved_credentials` is set, so a revoked admin may be able to vouch here");
-    }
-    let mut tasks = BTreeMap::<NodeId, AbortHandle>::new();
-    loop {
-        let view = node.view.borrow().clone();
-        let voters =
-            Vec::from_iter(view.directory.membership.voters().map(|it| it.node).filter(|id| *id != node.id));
-        tasks.extract_if(.., |id, _| !voters.contains(id)).for_each(|(_, task)| task.abort());
-        for voter in voters.iter().filter_map(|id| view.node(*id)) {
-            let ask = || keep_asking(node.clone(), voter.id, voter.profile.peer_address.clone());
-            tasks.entry(voter.id).or_insert_with(|| tokio::spawn(ask()).abort_handle());
-        }
-        node.confirmation.0.send_modify(|state| {
+    /// Notes that the process is running, and forgets the answers of all but these voters.
+    pub fn tick(&self, voters: &[NodeId]) {
+        self.state.send_modify(|state| {
             let now = Instant::now();
             if now >= std::mem::replace(&mut state.last_tick, now) + LEASE {
                 state.awake_since = now;
             }
             state.answers.retain(|id, _| voters.contains(id));
         });
-        sleep(TICK).await;
     }
-}
 
-/// Reads the archive's revocations at this node's start, and whenever a voter turns out to have started.
-pub async fn check_new_starts(node: Arc<Node>) {
-    let mut changes = node.confirmation.0.subscribe();
-    while changes.wait_for(State::has_unchecked_start).await.is_ok() {
-        let began = Instant::now();
-        if !read_revocations(&node).await {
-            sleep(RETRY_AFTER).await;
-            continue;
+    /// Waits until this node or a voter has started since the archive was last read.
+    pub async fn unchecked_start(&self) {
+        _ = self.state.subscribe().wait_for(State::has_unchecked_start).await;
+    }
+
+    pub fn note_archive_read(&self, began: Instant) {
+        self.state.send_modify(|state| state.archive_read_at = Some(began));
+    }
+
+    /// Whether a majority of the directory's voters have lately had no newer credentials.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed_by_voters() || self.is_excused()
+    }
+
+    /// The same, whatever `trust_saved_credentials` says.
+    pub fn is_confirmed_by_voters(&self) -> bool {
+        self.has_majority(|answer| answer.asked_at.elapsed() < LEASE)
+    }
+
+    /// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.
+    pub fn has_tried(&self) -> bool {
+        self.policy.requires_tokens && self.has_had_time() || self.is_confirmed()
+    }
+
+    fn has_had_time(&self) -> bool {
+        let state = self.state.borrow();
+        state.last_tick.elapsed() < LEASE && state.last_tick >= state.awake_since + TRY_FOR
+    }
+
+    fn is_excused(&self) -> bool {
+        self.policy.trusts_saved && self.has_had_time()
+    }
+
+    /// Whether a majority of the voters have had no newer credentials when asked at or after this time.
+    fn is_confirmed_since(&self, time: Instant) -> bool {
+        self.has_majority(|answer| answer.asked_at >= time) || self.is_excused()
+    }
+
+    /// Waits a few seconds, and returns whether the node is that sure.
+    pub async fn wait_until(&self, certainty: Certainty) -> bool {
+        match certainty {
+            Certainty::Tried => self.wait(WAIT_FOR, || self.has_tried()).await,
+            Certainty::Confirmed => self.wait(WAIT_FOR, || self.is_confirmed()).await,
+            Certainty::ConfirmedSince(time) => self.wait(WAIT_FOR, || self.is_confirmed_since(time)).await,
+            Certainty::ArchiveRead if !self.policy.requires_tokens || self.policy.trusts_saved => true,
+            Certainty::ArchiveRead => {
+                self.wait(READ_WITHIN, || self.state.borrow().archive_read_at.is_some()).await
+            }
         }
-        node.confirmation.0.send_modify(|state| state.archive_read_at = Some(began));
     }
-}
 
-async fn keep_asking(node: Arc<Node>, voter: NodeId, address: String) {
-    let (mut session, mut is_behind, mut start) = (None, true, None);
-    loop {
-        // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
-        let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
-        let asked_at = Instant::now();
-        let answer = peer_views::ask(&node, &mut session, &address, wants).await;
-        is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
-        let confirming = answer.as_ref().filter(|answer| answer.node == voter && !is_behind).map(|answer| {
-            let first = start.filter(|&(known, _)| known == answer.incarnation);
-            let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
-            Answer { asked_at, saved_version: answer.saved_version, start }
-        });
-        let disputes = answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some());
-        node.confirmation.note_answer(voter, confirming, disputes);
-        sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
+    /// Waits until the revocation of this version is saved by every voter, or by a majority and the archive. Returns whether it is.
+    /// `recording` ends once the archive has it.
+    pub async fn save_revocation(&self, version: u64, recording: JoinHandle<()>) -> bool {
+        let has_saved = |voter, since: Option<Instant>| {
+            let state = self.state.borrow();
+            let answer = state.answers.get(&voter).filter(|answer| Some(answer.asked_at) >= since);
+            let answered = answer.map(|answer| answer.saved_version);
+            Some(version) <= if voter == self.me { Some(state.saved_version) } else { answered }
+        };
+        let members = || self.view.borrow().directory.membership.clone();
+        let by_most = async {
+            let is_archived = timeout(SAVED_WITHIN, recording).await.is_ok_and(|ended| ended.is_ok());
+            // A voter that answered earlier may have restarted on an old disk, and been checked against a list that lacked the hash.
+            let since = Some(Instant::now());
+            is_archived
+                && self.wait(SAVED_WITHIN, || members().has_quorum(|voter| has_saved(voter, since))).await
+        };
+        let by_all = self.wait(SAVED_WITHIN, || members().voters().all(|voter| has_saved(voter.node, None)));
+        tokio::select! {
+            true = by_most => true,
+            is_saved = by_all => is_saved,
+        }
+    }
+
+    async fn wait(&self, limit: Duration, holds: impl Fn() -> bool) -> bool {
+        let mut changes = self.state.subscribe();
+        let until = async { while !holds() && changes.changed().await.is_ok() {} };
+        timeout(limit, until).await.is_ok()
+    }
+
+    fn has_majority(&self, counts: impl Fn(&Answer) -> bool) -> bool {
+        if !self.policy.requires_tokens {
+            return true;
+        }
+        let (view, state) = (self.view.borrow().clone(), self.state.borrow());
+        let members = &view.directory.membership;
+        let voters = Vec::from_iter(members.voters().map(|voter| voter.node));
+        members.has_quorum(|voter| {
+            let answered =
+                state.answers.get(&voter).filter(|answer| counts(answer)).map(|answer| answer.start.1);
+            let started = if voter == self.me { Some(state.started) } else { answered };
+            started.is_some_and(|started| state.has_checked(self.me, &voters, (voter, started)))
+        })
     }
 }
 
@@ -278,16 +250,12 @@ mod tests {
     fn voters_do_not_outrun_the_first_read_of_the_archive() {
         let voters = [1, 2, 3].map(NodeId);
         let has_checked = |running_for, has_read: bool| {
-            let confirmation = Confirmation::new(0);
-            confirmation.0.send_modify(|state| {
-                let started = state.started;
-                let answer =
-                    || Answer { asked_at: started, saved_version: 0, start: (Incarnation(1), started) };
-                state.answers.extend(voters[1..].iter().map(|&voter| (voter, answer())));
-                state.last_tick = started + running_for;
-                state.archive_read_at = has_read.then_some(started);
-            });
-            let state = confirmation.0.borrow();
+            let mut state = State::new(0);
+            let started = state.started;
+            let answer = || Answer { asked_at: started, saved_version: 0, start: (Incarnation(1), started) };
+            state.answers.extend(voters[1..].iter().map(|&voter| (voter, answer())));
+            state.last_tick = started + running_for;
+            state.archive_read_at = has_read.then_some(started);
             voters.map(|voter| state.has_checked(voters[0], &voters, (voter, state.started)))
         };
         assert_eq!(has_checked(TICK, false), [false; 3]);
@@ -297,10 +265,10 @@ mod tests {
 
     #[test]
     fn a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does() {
-        let (confirmation, voter, now) = (Confirmation::new(0), NodeId(1), Instant::now());
-        let counts_after = |confirming, disputes| {
-            confirmation.note_answer(voter, confirming, disputes);
-            confirmation.0.borrow().answers.contains_key(&voter)
+        let (mut state, voter, now) = (State::new(0), NodeId(1), Instant::now());
+        let mut counts_after = |confirming, disputes| {
+            state.note_answer(voter, confirming, disputes);
+            state.answers.contains_key(&voter)
         };
         let answer = Answer { asked_at: now, saved_version: 0, start: (Incarnation(1), now) };
         assert!(counts_after(Some(answer), false));

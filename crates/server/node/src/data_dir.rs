@@ -6,16 +6,14 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{JoinInfo, NodeProfile, View};
+use tollgate_process::die;
 use tollgate_storage::{
     Failure, FailureKind, Storage, has_been_opened,
     small_file::{self, Pair},
 };
 use tollgate_topology::NodeId;
 
-use crate::{config::NodeConfig, place::Place, process};
-
-/// The data directory that `tollgate init` creates in a founding node's folder.
-pub const FOUNDING_DATA: &str = "data";
+use crate::{config::NodeConfig, place::Place};
 
 const VERSION: u32 = 11;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
@@ -108,7 +106,7 @@ impl DataDir {
         let lock = self.lock()?;
         [IDENTITY, PLACE].into_iter().try_for_each(|name| self.pair(name).mend(VERSION).map(drop))?;
         drop(lock);
-        Storage::open(&self.0, config.storage_options(), |failure| process::die_of(failure))
+        Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))
     }
 
     /// Lets a stopped node keep data that has moved here. The caller answers for there being no other copy in use.
@@ -190,6 +188,15 @@ impl DataDir {
 
     pub fn save_view(&self, view: &View) -> Result<(), Failure> {
         [SPARE_VIEW, VIEW].iter().try_for_each(|name| save(&self.0.join(name), view))
+    }
+}
+
+pub fn die_of(failure: Failure) -> ! {
+    match failure.kind {
+        FailureKind::Corrupt => die(format_args!(
+            "{failure}. At its next start it sets aside what is damaged, and has it copied anew"
+        )),
+        _ => die(failure),
     }
 }
 

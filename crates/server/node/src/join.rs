@@ -4,27 +4,20 @@ use std::{net::IpAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use backon::{BackoffBuilder, ExponentialBuilder};
-use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_directory::{
-    CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo, NodeProfile,
-};
+use tollgate_directory::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
+use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
-use tollgate_topology::NodeId;
 
-use crate::{lanes::Lanes, node::PeerCall, starting::Starting};
+use crate::{
+    lanes::Lanes,
+    peer_call::{JoinRequest, PeerCall},
+    starting::Starting,
+};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(200);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// Longer than the seed keeps retrying a command to the directory.
 const SEED_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// The fields of [`DirectoryCommand::Join`].
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct JoinRequest {
-    pub profile: NodeProfile,
-    pub token: u64,
-    pub discards: Option<NodeId>,
-}
 
 /// Tries the seeds in turn until the cluster accepts or refuses this node. `reason` says why it has to join.
 pub async fn join(

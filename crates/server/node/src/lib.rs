@@ -12,46 +12,36 @@
 //!
 //! The API and the mesh each have a tokio runtime of their own, so that no client can delay a message between replicas.
 //!
+//! Admission, the archiver and the operator's routes are crates of their own. `assembly` builds every part, and gives each
+//! handles on only those that it needs.
+//!
 //! A node does not try to recover from its own faults. A failed disk or a panic ends the process, and the
 //! other replicas carry on.
 
-mod access;
-mod admission;
-mod alarms;
-mod archive;
-mod audit;
-mod backpressure;
+mod assembly;
 mod catching_up;
-mod chart;
-mod coalesce;
 pub mod config;
 mod confirmation;
-mod console;
 mod data_dir;
-mod feed;
 mod footprint;
-mod guards;
 mod join;
 mod lanes;
 mod life;
-mod meters;
-mod metrics;
-mod node;
-mod party_queues;
+mod peer_call;
+mod peer_handler;
 mod peer_views;
 mod place;
-mod process;
-mod rate_limit;
-mod restartable;
-mod routes;
-mod signatures;
+mod service;
 mod slowness;
-mod spent;
 mod starting;
-mod traces;
+mod tokens;
 mod upkeep;
+mod view;
+mod voters;
+mod watch;
 
-pub use access::{check_name, new_token};
-pub use archive::ArchiveLocation;
-pub use data_dir::{DataDir, FOUNDING_DATA};
+pub use config::FOUNDING_DATA;
+pub use data_dir::DataDir;
 pub use life::run;
+pub use tollgate_admission::{check_name, new_token};
+pub use tollgate_archiver::ArchiveLocation;

@@ -1,40 +1,24 @@
 //! A node's life: starting, catching up, serving and stopping.
 
-use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use tollgate_api::{ApiServer, Limits};
-use tollgate_directory::JoinInfo;
+use tollgate_archiver::ARCHIVE_THREAD;
 use tollgate_lane::Phase;
-use tollgate_mesh::Mesh;
+use tollgate_mesh::HANDSHAKE_THREAD;
 use tollgate_pki::{Credentials, Identity};
-use tollgate_topology::Incarnation;
+use tollgate_process as process;
 
-use crate::archive::{self, NodeArchive};
-use crate::catching_up::catch_up;
-use crate::config::NodeConfig;
-use crate::confirmation::Confirmation;
-use crate::data_dir::Found;
-use crate::feed::NodeFeed;
-use crate::node::{Node, NodeStage, PeerHandler};
-use crate::{
-    DataDir,
-    admission::Admission,
-    join::{JoinRequest, join},
-    meters::Meters,
-    starting::Starting,
-};
-use crate::{lanes, lanes::Lanes, process, routes, signatures, slowness, traces, upkeep};
+use crate::assembly::{Member, Running, assemble};
+use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig};
+use crate::data_dir::{DataDir, Found};
+use crate::{join::join, lanes::Lanes, peer_call::JoinRequest, starting::Starting};
 
-/// The memory for unanswered requests, in units of `admission::cost`: about 25,000 payments for each core.
-const ROOM_PER_CORE: u64 = 16 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
@@ -44,18 +28,18 @@ const LINGER: Duration = Duration::from_millis(200);
 /// Runs a node until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
     config.check_exposure()?;
-    process::die_with_any_task();
+    process::die_with_any_task(&[NETWORK_THREAD, HANDSHAKE_THREAD, API_THREAD, ARCHIVE_THREAD]);
     process::allow_many_files();
     let threads = config.threads();
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)
-        .thread_name(process::NETWORK_THREAD)
+        .thread_name(NETWORK_THREAD)
         .enable_all()
         .build()?;
     // Whatever arrives at the public port is handled here, and waits when replication needs the processors.
     let api_runtime = Builder::new_multi_thread()
         .worker_threads(threads.api)
-        .thread_name(process::API_THREAD)
+        .thread_name(API_THREAD)
         .on_thread_start(process::yield_to_other_threads)
         .enable_all()
         .build()?;
@@ -72,30 +56,29 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
 
-    let (node, api_listener) = tokio::select! {
-        started = start(config, api_runtime) => started?,
+    let (Running { server, progress, lanes }, api_listener) = tokio::select! {
+        started = start(&config, api_runtime) => started?,
         () = told_to_stop() => return Ok(()),
     };
-    traces::start_export(&node, api_runtime.handle())?;
     let (close_api, api_closing) = oneshot::channel::<()>();
     // A socket is polled by the runtime that registers it, so the listener is moved to the API's runtime.
     let api_listener = {
         let _api_context = api_runtime.enter();
         TcpListener::from_std(api_listener)?
     };
-    let api = api_runtime.spawn(server(&node).serve(api_listener, async { _ = api_closing.await }));
+    let api = api_runtime.spawn(server.serve(api_listener, async { _ = api_closing.await }));
     let serve = async {
-        catch_up(&node).await;
+        progress.catch_up(&config.api_address()).await;
         on_ready();
         std::future::pending::<()>().await;
     };
     tokio::select! { () = serve => {}, () = told_to_stop() => {} }
 
     tracing::info!("stopping: handing over leaderships and finishing the work in flight");
-    *node.stage.write() = NodeStage::Stopping;
+    progress.begin_to_stop();
     drop(close_api);
     let finish = async {
-        _ = tokio::join!(api, timeout(HAND_OVER_WITHIN, hand_over(&node)));
+        _ = tokio::join!(api, timeout(HAND_OVER_WITHIN, hand_over(&lanes)));
         sleep(LINGER).await;
     };
     tokio::select! { () = finish => {}, () = told_to_stop() => {} }
@@ -103,7 +86,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     Ok(())
 }
 
-async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, std::net::TcpListener)> {
+async fn start(config: &NodeConfig, api_runtime: &Runtime) -> Result<(Running, std::net::TcpListener)> {
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
     let identity = Identity::new(&credentials)?;
@@ -112,7 +95,7 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
 
     let data_dir = DataDir(config.data_dir.clone());
-    let (JoinInfo { node: id, genesis, view }, storage) = match data_dir.reopen(&config)? {
+    let (join_info, storage) = match data_dir.reopen(config)? {
         Found::Own(join_info, storage) => (*join_info, storage),
         found => {
             let (mut reason, mut discards) = ("has an empty data directory".to_owned(), None);
@@ -127,7 +110,7 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
             let mut lock = data_dir.lock()?;
             let is_unchanged = data_dir.load()?.map(|it| it.node) == discards;
             ensure!(is_unchanged, "another process has just used {}", data_dir.0.display());
-            let starting = Starting::serve(&config, &identity, &api_listener, api_runtime.handle())?;
+            let starting = Starting::serve(config, &identity, &api_listener, api_runtime.handle())?;
             let profile = config.profile(&identity.certificate().name);
             let from = peer_listener.local_addr()?.ip();
             let request = JoinRequest { token: data_dir.join_token(&profile)?, profile, discards };
@@ -142,91 +125,21 @@ async fn start(config: NodeConfig, api_runtime: &Runtime) -> Result<(Arc<Node>, 
             }
             data_dir.stamp(&join_info)?;
             drop(lock);
-            (join_info, data_dir.open(&config)?)
+            (join_info, data_dir.open(config)?)
         }
     };
 
-    let threads = config.threads();
-    let (lanes, meters) = (Lanes::new(threads.lanes), Arc::new(Meters::default()));
-    let (ledger, address, tuning) = (genesis.ledger, config.peer_address(), config.mesh);
-    let mesh = tollgate_mesh::MeshConfig { ledger: ledger.id, node: id, address, tuning };
-    let archive = NodeArchive::new(&config, &genesis).await?;
-    let handler =
-        Arc::new(PeerHandler { lanes: lanes.clone(), archive: archive.clone(), node: OnceLock::new() });
-    upkeep::trust(&identity, &view);
-    let node = Arc::new(Node {
-        id,
-        incarnation: Incarnation(rand::random()),
-        ledger,
-        replication: genesis.replication,
-        started: Instant::now(),
-        memory_limit_bytes: config.memory_limit_bytes(),
-        stage: RwLock::new(NodeStage::Loading),
-        keyring: RwLock::default(),
-        confirmation: Confirmation::new(view.version),
-        has_compared_views: OnceLock::new(),
-        hears_directory: false.into(),
-        hinted_addresses: RwLock::default(),
-        view: watch::Sender::new(Arc::new(view)),
-        admission: Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone()),
-        spent: RwLock::default(),
-        spans: Default::default(),
-        responses: Default::default(),
-        backpressure: RwLock::default(),
-        mesh: Mesh::start(mesh, peer_listener, identity.clone(), handler.clone())?,
-        identity,
-        lanes,
-        storage,
-        archive,
-        feed: NodeFeed::new(genesis.epoch, config.feed_rate.as_u64()),
-        meters,
-        config,
-    });
-    handler.node.get_or_init(|| node.clone());
-    upkeep::start(&node, credentials)?;
-    tracing::info!(name = node.identity.certificate().name, %id, ledger = %ledger.id, ?threads, "starting");
-
-    let genesis = Arc::new(genesis);
-    for index in 0..threads.lanes {
-        let (node, genesis) = (node.clone(), genesis.clone());
-        process::spawn(format!("lane-{index}"), move || lanes::serve(&node, index, &genesis));
-    }
-    for index in 0..threads.signatures {
-        let node = node.clone();
-        process::spawn(format!("signatures-{index}"), move || signatures::serve(&node));
-    }
-    let measured = node.clone();
-    process::spawn("slowness".into(), move || slowness::measure(&measured));
-    archive::start(&node, genesis);
-    Ok((node, api_listener))
+    let member = Member { join_info, identity, credentials, storage };
+    Ok((assemble(config, member, peer_listener, api_runtime.handle()).await?, api_listener))
 }
 
 async fn listen(key: &str, address: String) -> Result<TcpListener> {
     TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address} (`{key}`)"))
 }
 
-fn server(node: &Arc<Node>) -> ApiServer {
-    let server = ApiServer::new(node.clone()).routes(routes::router(node.clone()));
-    let usual = Limits::for_memory(node.memory_limit_bytes);
-    if node.config.secure {
-        return server.limits(usual).tls(node.identity.api_server_config());
-    }
-    // Without credentials all callers are one client, so the limits for each client are lifted.
-    server.limits(Limits {
-        connections_per_client: usual.connections,
-        requests_per_client: usize::MAX,
-        streams_per_client: usual.connections,
-        feeds_per_client: usual.feeds,
-        stream_buffer_bytes_per_client: usize::MAX,
-        body_bytes_per_client: usize::MAX,
-        response_bytes_per_client: usize::MAX,
-        ..usual
-    })
-}
-
-async fn hand_over(node: &Node) {
-    node.lanes.hand_over();
-    while node.lanes.stats().await.replicas.iter().any(|replica| replica.status.phase == Phase::Leading) {
+async fn hand_over(lanes: &Lanes) {
+    lanes.hand_over();
+    while lanes.stats().await.replicas.iter().any(|replica| replica.status.phase == Phase::Leading) {
         sleep(POLL_INTERVAL).await;
     }
 }

@@ -3,41 +3,59 @@
 //! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
-use tollgate_directory::{Revision, TokenPrefix, View, ViewLabel, token_prefix};
-use tollgate_mesh::CallSession;
+use tollgate_directory::{Revision, TokenPrefix, View, token_prefix};
+use tollgate_mesh::{CallSession, Mesh};
 use tollgate_payment::LedgerId;
-use tollgate_topology::{Incarnation, Membership, NodeId, Route};
+use tollgate_pki::Identity;
+use tollgate_topology::{Incarnation, NodeId, Route};
 
-use crate::confirmation;
-use crate::node::{Node, PeerCall};
+use crate::peer_call::{PeerCall, ViewQuery, Wanted};
+use crate::{lanes::Lanes, tokens::Access, view::SharedView};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct ViewQuery {
-    ledger: LedgerId,
-    label: ViewLabel,
-    /// With `directory`, all that decides whose tokens the asker takes.
-    credentials_digest: [u8; 32],
-    directory: Membership,
-    revoked_digest: [u8; 32],
-    wants: Wanted,
+pub struct PeerViews {
+    pub id: NodeId,
+    pub incarnation: Incarnation,
+    pub ledger: LedgerId,
+    pub identity: Identity,
+    /// The address from which the node calls others.
+    pub peer_ip: IpAddr,
+    pub view: SharedView,
+    pub access: Arc<Access>,
+    pub lanes: Lanes,
+    pub search: Arc<DirectorySearch>,
 }
 
-/// When the answer should hold the view itself, which may be large.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub enum Wanted {
-    Never,
-    IfAccessHasChanged,
-    IfNewer,
+/// What the [search for the directory](search_for_directory) has found.
+#[derive(Default)]
+pub struct DirectorySearch {
+    has_compared_views: AtomicBool,
+    /// Whether the directory was answering every lane when the search last looked.
+    hears_directory: AtomicBool,
+    hinted_addresses: RwLock<BTreeMap<NodeId, String>>,
+}
+
+impl DirectorySearch {
+    /// Whether another node has answered.
+    pub fn has_compared_views(&self) -> bool {
+        self.has_compared_views.load(Ordering::Acquire)
+    }
+
+    /// Addresses from peers whose views this node cannot take. They count for nodes that its own lacks, until the directory answers.
+    pub fn hinted_addresses(&self) -> BTreeMap<NodeId, String> {
+        self.hinted_addresses.read().clone()
+    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -52,7 +70,7 @@ pub struct ViewAnswer {
     view: Option<View>,
     /// In place of a view that is not sent. Whichever history is the true one, these tokens are revoked.
     revoked: BTreeSet<[u8; 32]>,
-    /// The node's tokens, if they differ from the asker's and its view [disputes](ViewLabel::disputes) the asker's, or is
+    /// The node's tokens, if they differ from the asker's and its view [disputes](tollgate_directory::ViewLabel::disputes) the asker's, or is
     /// of another history that the voters confirm.
     pub rival_tokens: Option<Vec<TokenPrefix>>,
     /// For an asker that searches for the directory and cannot take the view.
@@ -73,28 +91,30 @@ impl Directions {
         Self { directory: view.directory.clone(), addresses }
     }
 
-    fn follow(self, node: &Node) {
+    fn follow(self, peers: &PeerViews) {
         // Otherwise the lanes find the leader by themselves, and the route may be that of a lost history.
-        let needs_route = self.directory.membership.nodes().any(|id| node.view.borrow().node(id).is_none());
+        let needs_route = self.directory.membership.nodes().any(|id| peers.view.current().node(id).is_none());
         let mut has_news = false;
         for (id, address) in self.addresses {
-            let is_unknown = node.view.borrow().node(id).is_none();
-            has_news |=
-                is_unknown && node.hinted_addresses.write().insert(id, address.clone()) != Some(address);
+            let is_unknown = peers.view.current().node(id).is_none();
+            has_news |= is_unknown
+                && peers.search.hinted_addresses.write().insert(id, address.clone()) != Some(address);
         }
         // The task that follows the view also writes the address book.
-        node.view.send_if_modified(|_| has_news);
+        if has_news {
+            peers.view.touch();
+        }
         if needs_route {
-            node.lanes.redirect(&self.directory);
+            peers.lanes.redirect(&self.directory);
         }
     }
 }
 
 /// `None` for a node of another ledger.
-pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
+pub fn answer(peers: &PeerViews, query: &ViewQuery) -> Option<ViewAnswer> {
     // Read first, so that the view is no older than what is said to be saved.
-    let saved_version = node.confirmation.saved_version();
-    let view = node.view.borrow().clone();
+    let saved_version = peers.access.confirmation.saved_version();
+    let view = peers.view.current();
     let label = view.label();
     let has_other_tokens = credentials_digest(&view) != query.credentials_digest;
     let has_access_changed =
@@ -105,7 +125,7 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         Wanted::IfNewer => true,
     };
     // The asker's view may have retired the directory's members, or have other nodes under their IDs. No directions help then.
-    let has_given_it_up = || label.is_ahead_by_an_era(&query.label) && is_served(node);
+    let has_given_it_up = || label.is_ahead_by_an_era(&query.label) && is_served(peers);
     let sends_view = is_wanted && (label.supersedes(&query.label) || has_given_it_up());
     let revoked = if sends_view || digest(&view.revoked) == query.revoked_digest {
         BTreeSet::new()
@@ -121,13 +141,13 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
         disputes
             || (!query.label.contains(&label)
                 && !label.supersedes(&query.label)
-                && confirmation::is_confirmed_by_voters(node))
+                && peers.access.confirmation.is_confirmed_by_voters())
     };
     let sends_directions =
         query.wants == Wanted::IfNewer && disputes && label.provenance.may_replace(&query.label.provenance);
-    (query.ledger == node.ledger.id).then_some(ViewAnswer {
-        node: node.id,
-        incarnation: node.incarnation,
+    (query.ledger == peers.ledger).then_some(ViewAnswer {
+        node: peers.id,
+        incarnation: peers.incarnation,
         has_access_changed,
         saved_version,
         revision: label.revision(),
@@ -141,8 +161,8 @@ pub fn answer(node: &Node, query: &ViewQuery) -> Option<ViewAnswer> {
 
 /// Whether a running directory serves this node, which none does if it has lost the node's era. Unlike the lanes' count of
 /// unanswered reports, the voters' confirmation also runs out during a pause.
-fn is_served(node: &Node) -> bool {
-    node.hears_directory.load(Ordering::Relaxed) && confirmation::is_confirmed_by_voters(node)
+fn is_served(peers: &PeerViews) -> bool {
+    peers.search.hears_directory.load(Ordering::Relaxed) && peers.access.confirmation.is_confirmed_by_voters()
 }
 
 /// A token's credential never changes.
@@ -157,15 +177,15 @@ fn digest<'a>(hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> [u8; 32] {
 
 /// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.
 pub async fn ask(
-    node: &Node,
+    peers: &PeerViews,
     session: &mut Option<CallSession>,
     address: &str,
     wants: Wanted,
 ) -> Option<ViewAnswer> {
-    let ours = node.view.borrow().clone();
+    let ours = peers.view.current();
     let label = ours.label();
     let query = ViewQuery {
-        ledger: node.ledger.id,
+        ledger: peers.ledger,
         label: label.in_brief(),
         credentials_digest: credentials_digest(&ours),
         directory: ours.directory.membership.clone(),
@@ -175,7 +195,7 @@ pub async fn ask(
     let call = async {
         let mut open = match session.take() {
             Some(open) => open,
-            None => CallSession::open(&node.identity, node.config.peer_ip(), address).await?,
+            None => CallSession::open(&peers.identity, peers.peer_ip, address).await?,
         };
         let reply = open.call(&borsh::to_vec(&PeerCall::View(query))?).await?;
         let answer: Option<ViewAnswer> = borsh::from_slice(&reply)?;
@@ -183,56 +203,58 @@ pub async fn ask(
         Result::<_>::Ok(answer)
     };
     let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
-    node.publish_revocations(&answer.revoked);
+    peers.view.publish_revocations(&answer.revoked);
     // The peer has merely been away for longer than the query could show.
     if label.has_had(answer.revision) {
         answer.rival_tokens = None;
     }
     if let Some(view) = answer.view.take() {
-        node.publish_view(&view);
-        node.lanes.redirect(&view.directory);
-        node.lanes.set_view_version(view.version);
-        answer.has_access_changed = !node.view.borrow().label().contains(&view.label());
+        peers.view.publish(&view);
+        peers.lanes.redirect(&view.directory);
+        peers.lanes.set_view_version(view.version);
+        answer.has_access_changed = !peers.view.current().label().contains(&view.label());
     }
     if let Some(directions) = answer.directions.take() {
-        directions.follow(node);
+        directions.follow(peers);
     }
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
-    let newest = node.view.borrow().clone();
-    node.update_keyring(&newest);
-    node.keyring.write().note_dispute(answer.node, ours.version, answer.rival_tokens.as_deref());
+    let newest = peers.view.current();
+    peers.access.update_keyring(&newest);
+    peers.access.note_dispute(answer.node, ours.version, answer.rival_tokens.as_deref());
     Some(answer)
 }
 
 /// Finds the directory for lanes that do not hear from it. Addresses come from the directory, so a node that has missed a
 /// join has none for a newcomer that leads it. This asks the members that it knows of, the seeds, and any newcomers that
 /// have dialled it, in turn.
-pub async fn search_for_directory(node: Arc<Node>) {
-    for turn in node.id.0 as usize.. {
+pub async fn search_for_directory(peers: Arc<PeerViews>, seeds: Vec<String>, mesh: Arc<Mesh>) {
+    for turn in peers.id.0 as usize.. {
         sleep(SEARCH_EVERY).await;
-        let is_silent = node.lanes.stats().await.is_directory_silent;
-        node.hears_directory.store(!is_silent, Ordering::Relaxed);
+        let is_silent = peers.lanes.stats().await.is_directory_silent;
+        peers.search.hears_directory.store(!is_silent, Ordering::Relaxed);
         if !is_silent {
-            let hints = std::mem::take(&mut *node.hinted_addresses.write());
-            node.view.send_if_modified(|_| !hints.is_empty());
+            let hints = std::mem::take(&mut *peers.search.hinted_addresses.write());
+            if !hints.is_empty() {
+                peers.view.touch();
+            }
             continue;
         }
-        let view = node.view.borrow().clone();
-        let others = view.nodes.iter().filter(|it| it.id != node.id && !it.lifecycle.is_retired());
+        let view = peers.view.current();
+        let others = view.nodes.iter().filter(|it| it.id != peers.id && !it.lifecycle.is_retired());
         let members = Vec::from_iter(others.map(|it| it.profile.peer_address.clone()));
         // One of each, since most members of an old view may be gone.
-        let kinds = [&members, &node.config.seeds, &node.mesh.newcomers()];
+        let kinds = [&members, &seeds, &mesh.newcomers()];
         for address in kinds.iter().filter_map(|all| Some(&all[turn.checked_rem(all.len())?])) {
             // One that hangs must not hold up the next turn.
-            tokio::spawn(ask_the_way(node.clone(), address.clone()));
+            tokio::spawn(ask_the_way(peers.clone(), address.clone()));
         }
     }
 }
 
-async fn ask_the_way(node: Arc<Node>, address: String) {
-    if ask(&node, &mut None, &address, Wanted::IfNewer).await.is_some_and(|answer| answer.node != node.id) {
-        node.has_compared_views.get_or_init(|| ());
-        let directory = node.view.borrow().directory.clone();
-        node.lanes.redirect(&directory);
+async fn ask_the_way(peers: Arc<PeerViews>, address: String) {
+    if ask(&peers, &mut None, &address, Wanted::IfNewer).await.is_some_and(|answer| answer.node != peers.id) {
+        peers.search.has_compared_views.store(true, Ordering::Release);
+        let directory = peers.view.current().directory.clone();
+        peers.lanes.redirect(&directory);
     }
 }

@@ -15,11 +15,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use procfs::process::{Process, Task};
-use tollgate_storage::StorageStats;
+use tollgate_admission::Meters;
+use tollgate_mesh::Mesh;
+use tollgate_process::die;
+use tollgate_storage::{Storage, StorageStats};
 use tollgate_topology::Slowness;
 
-use crate::node::Node;
-use crate::process::{NETWORK_THREAD, die};
+use crate::{config::NETWORK_THREAD, lanes::Lanes};
 
 const WAKE_EVERY: Duration = Duration::from_millis(10);
 const WINDOW: Duration = Duration::from_millis(250);
@@ -35,15 +37,15 @@ const LONGEST_SYNC: Duration = Duration::from_secs(30);
 const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
 
 /// Runs on a thread of its own until the process ends. It ends the process if the log hangs.
-pub fn measure(node: &Node) {
+pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
     // Each thread sets its own name, and some were only just started.
     std::thread::sleep(WINDOW);
-    let (mut stages, mut before) = (STAGES.map(StageThreads::named), node.storage.totals());
+    let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let (mut stated, mut hung_for) = (Duration::ZERO, Duration::ZERO);
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
-        let after = node.storage.totals();
+        let after = storage.totals();
         // A window with no sync says nothing of the disk, so an idle node does not seem to have recovered.
         sync_time(&before, &after, Instant::now()).into_iter().for_each(|time| syncs.add(time));
         let is_hung = after.log_sync_began.is_some() && after.log_sync_began == before.log_sync_began;
@@ -61,9 +63,9 @@ pub fn measure(node: &Node) {
 
         stated = fade(stated).max(lateness.median() + syncs.median());
         let slowness = Slowness::from(stated);
-        node.meters.slowness_us.store(slowness.0, Relaxed);
-        node.mesh.set_slowness(slowness);
-        node.lanes.set_slowness(slowness);
+        meters.slowness_us.store(slowness.0, Relaxed);
+        mesh.set_slowness(slowness);
+        lanes.set_slowness(slowness);
     }
 }
 

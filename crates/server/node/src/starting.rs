@@ -6,11 +6,12 @@ use anyhow::Result;
 use axum::{Router, http::StatusCode, routing::get};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::oneshot};
+use tollgate_admission::TaggedRequest;
 use tollgate_api::{ApiError, ApiServer, Caller, Denied, Limits, Replier, Service};
 use tollgate_payment::Ledger;
 use tollgate_pki::Identity;
 
-use crate::{admission::TaggedRequest, config::NodeConfig};
+use crate::config::NodeConfig;
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 

@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
+use tollgate_admission::CheckedBatch;
 
-use super::{CheckedBatch, LaneInput};
+use super::input::LaneInput;
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
 /// node.
 const MAX_WAITING_REQUESTS: usize = 128;
-/// The lane signals [backpressure](crate::backpressure) if it blocks a signature thread for this long.
+/// The lane signals backpressure if it blocks a signature thread for this long.
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
 /// It also does so if a blocked request that is not from a flood has been at the node for this long.
 const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
@@ -28,6 +29,7 @@ pub struct Mailbox {
 
 #[derive(Default)]
 struct Mail {
+    is_open: bool,
     inputs: Vec<LaneInput>,
     has_replication: bool,
     requests: usize,
@@ -36,6 +38,15 @@ struct Mail {
 }
 
 impl Mailbox {
+    /// The lane has loaded its replicas, and takes its input from now on.
+    pub fn open(&self) {
+        self.mail.lock().is_open = true;
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.mail.lock().is_open
+    }
+
     pub fn post(&self, inputs: impl IntoIterator<Item = LaneInput>) {
         let (mut mail, mut has_replication) = (self.mail.lock(), false);
         mail.inputs.extend(inputs.into_iter().inspect(|input| has_replication |= input.is_replication()));

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use hashbrown::HashMap;
 use slab::Slab;
+use tollgate_admission::AdmittedStream;
 use tollgate_api::Tag;
 use tollgate_payment::{ClientResponse, Verdict};
 use tollgate_topology::Now;
 
-use crate::{admission::AdmittedStream, node::Node};
+use super::shared::LaneShared;
 
 #[derive(Default)]
 pub struct OpenRequests {
@@ -49,12 +50,12 @@ impl OpenRequests {
     }
 
     /// Hands the responses to the node, which sends each stream those of all lanes at once.
-    pub fn answer(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, node: &Node) {
+    pub fn answer(&mut self, now: Now, responses: &mut Vec<(u64, ClientResponse)>, shared: &LaneShared) {
         if responses.is_empty() {
             return;
         }
         let usual = responses.len().div_ceil(self.streams.len());
-        let (mut times, mut accepted) = (node.meters.ledger.lock(), node.meters.accepted.lock());
+        let (mut times, mut accepted) = (shared.meters.ledger.lock(), shared.meters.accepted.lock());
         for (key, answer) in responses.drain(..) {
             let asked = self.requests.remove(key as usize);
             times.record(now - asked.at, 1);
@@ -75,7 +76,7 @@ impl OpenRequests {
             let mut waiting = self.streams.remove(&number).expect("it was just answered");
             waiting.requests -= waiting.responses.len();
             let cost = std::mem::take(&mut waiting.answered_cost);
-            node.responses.add(node.started + now, &waiting.stream, &mut waiting.responses, cost);
+            shared.responses.add(shared.started + now, &waiting.stream, &mut waiting.responses, cost);
             if waiting.requests > 0 {
                 self.streams.insert(number, waiting);
             }

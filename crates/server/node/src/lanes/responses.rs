@@ -9,10 +9,9 @@ use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use tollgate_admission::AdmittedStream;
 use tollgate_api::Tag;
 use tollgate_payment::ClientResponse;
-
-use crate::admission::AdmittedStream;
 
 /// What a write to one stream costs of the budget.
 const WRITE_COST: Duration = Duration::from_millis(2);

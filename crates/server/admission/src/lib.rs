@@ -1,0 +1,24 @@
+//! Which client requests a node works on, up to the moment that a lane has them.
+//!
+//! ```text
+//!  API ─► Keyring ─► rate limit ─► Admission ─► Screen ─► signatures ─► LaneQueues
+//! ```
+//!
+//! Each step is cheaper than the next, so a request that will be refused costs little.
+
+mod access;
+mod backpressure;
+mod meters;
+mod queues;
+mod rate_limit;
+mod screen;
+mod signatures;
+mod spent;
+mod stream;
+
+pub use access::{ANYONE, Keyring, check_name, new_dated_token, new_token, refusal_of_unknown};
+pub use meters::{Meters, RequestLabel};
+pub use queues::{Admission, TaggedRequest};
+pub use screen::Screen;
+pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker};
+pub use stream::AdmittedStream;

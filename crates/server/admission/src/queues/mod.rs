@@ -1,0 +1,294 @@
+//! Admission control: which client requests the node works on, and in what order.
+//!
+//! All of this happens before a payment is decoded, so that refusing one costs almost nothing. The rules of the queues
+//! are in `tollgate-flow`. This module adds the lock, the clock, and the bound on memory: every unanswered request counts,
+//! here or in a lane, and a client or stream may hold only a multiple of what is still free. So payments that stay parked
+//! cannot fill the node.
+//!
+//! The signature threads pull batches from here, and they block when a lane falls behind. So nothing here
+//! needs to know the node's capacity. Overloaded lanes of other nodes are protected by
+//! [`backpressure`](crate::backpressure).
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use tollgate_api::{JointStreams, Replier, Tag};
+use tollgate_flow::{Cause, Demand, FairQueue, Served, StreamQueue};
+pub use tollgate_flow::{TaggedRequest, cost};
+use tollgate_payment::{ClientResponse, Retry, RetryReason};
+use tollgate_topology::ClientId;
+
+use crate::access::ANYONE;
+use crate::meters::Meters;
+use crate::stream::{AdmittedStream, MemoryAccount};
+
+/// The answer when a shard is the cause, so that no other endpoint would do better.
+pub const OVERLOADED: Retry = Retry::new(RetryReason::Overloaded, 100);
+/// The answer when this node's own queue or memory is the cause.
+const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
+/// A full batch: about a hundred ordinary payments.
+const BATCH_COST: u64 = 64 << 10;
+/// A smaller batch than this waits until [`BATCH_GAP`] after the last one, whichever thread took that. Every batch costs
+/// wake-ups, and as much arithmetic as two more signatures. The lanes would not send it on before their next round anyway.
+const WORTHWHILE_COST: u64 = BATCH_COST / 4;
+const BATCH_GAP: Duration = Duration::from_micros(1_500);
+/// A client may hold this many times the free memory. A single stream may hold only as much as is free.
+const CLIENT_SHARE: u64 = 4;
+/// The signatures of a stream that is suspected of forgery are checked one by one, at up to this many times the cost.
+const SUSPECT_SURCHARGE: u64 = 4;
+/// What is known about a stream is kept for this long after its last request.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(1);
+
+/// One stream's share of a batch.
+pub struct StreamBatch {
+    pub stream: Arc<AdmittedStream>,
+    /// True if the stream is being refused for sending too much.
+    pub is_flood: bool,
+    /// True if the stream is a flood and has had its minimum share, so its payments are refused if they need
+    /// a shard that signals [backpressure](crate::backpressure).
+    pub is_sheddable: bool,
+    pub arrived: Instant,
+    pub requests: Vec<TaggedRequest>,
+}
+
+pub struct Admission {
+    state: Mutex<AdmissionState>,
+    has_work: Condvar,
+    /// The zero of the queues' clock.
+    began: Instant,
+    room: u64,
+    account: Arc<MemoryAccount>,
+    meters: Arc<Meters>,
+}
+
+#[derive(Default)]
+struct AdmissionState {
+    clients: FairQueue<ClientId, ClientQueues>,
+    /// The total cost of the queued requests.
+    queued: u64,
+    /// When a batch may be taken however small it is.
+    gap_ends: Duration,
+    /// Whether a thread will wake by itself when the gap ends.
+    is_gap_timed: bool,
+    demand: Demand,
+    streams_opened: u64,
+}
+
+#[derive(Default)]
+struct ClientQueues {
+    streams: FairQueue<Replier, QueuedStream>,
+    joint_streams: JointStreams,
+    account: Arc<MemoryAccount>,
+}
+
+struct QueuedStream {
+    stream: Arc<AdmittedStream>,
+    queue: StreamQueue,
+    last_arrival: Duration,
+}
+
+impl Admission {
+    pub fn new(room: u64, meters: Arc<Meters>) -> Self {
+        let (state, has_work, account) = Default::default();
+        Self { state, has_work, began: Instant::now(), room, account, meters }
+    }
+
+    /// Queues the requests for which there is memory, and tells the client to retry the rest.
+    pub fn offer(
+        &self,
+        now: Instant,
+        client_id: ClientId,
+        mut requests: Vec<TaggedRequest>,
+        replier: &Replier,
+    ) {
+        let mut guard = self.state.lock();
+        let (now, offered, state) = (now - self.began, requests.len(), &mut *guard);
+        let client = state.clients.enter(&client_id, ClientQueues::default);
+        let replier = &client.joint_streams.join(replier, &mut requests);
+        let queued = client.streams.enter(replier, || {
+            state.streams_opened += 1;
+            let stream = Arc::new(self.open(state.streams_opened, client_id, &client.account, replier));
+            QueuedStream { stream, queue: StreamQueue::default(), last_arrival: now }
+        });
+        let (cost, excess) = self.fit(&queued.stream, &mut requests);
+        if !excess.is_empty() {
+            self.meters.refusals.lock().count(Cause::Memory, excess.len());
+            self.refuse(excess, OVERLOADED_HERE, replier);
+        }
+        queued.last_arrival = now;
+        queued.stream.hold(cost);
+        queued.queue.note_refused_later(now, queued.stream.refused_after_queue.swap(0, Relaxed));
+        queued.queue.push(now, offered, requests);
+        state.demand.offer(now, offered);
+        let becomes_worthwhile = state.queued < WORTHWHILE_COST && state.queued + cost >= WORTHWHILE_COST;
+        let must_wake = state.queued == 0 && !state.is_gap_timed || becomes_worthwhile;
+        state.queued += cost;
+        state.queued -= queued.shed(now);
+        self.unlock_and_wake(guard, must_wake);
+    }
+
+    /// The order matters. A thread that is notified while the lock is held may be handed the lock before it runs. The
+    /// public port's thread would then wait for it at its next offer, and on a busy core lose its turn after every one.
+    fn unlock_and_wake(&self, state: MutexGuard<AdmissionState>, must_wake: bool) {
+        drop(state);
+        if must_wake {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// Tells the client to retry requests that were not admitted.
+    pub fn refuse(&self, requests: Vec<TaggedRequest>, retry: Retry, replier: &Replier) {
+        if !requests.is_empty() {
+            let responses = defer(requests, retry);
+            self.meters.count(&responses);
+            replier.send(responses);
+        }
+    }
+
+    /// Waits for requests, and takes as many as have gathered, up to a full batch.
+    pub fn next_batch(&self) -> Vec<StreamBatch> {
+        let mut state = self.state.lock();
+        while state.queued < WORTHWHILE_COST {
+            let gap_left = state.gap_ends.saturating_sub(self.began.elapsed());
+            if gap_left.is_zero() && state.queued > 0 {
+                break;
+            } else if gap_left.is_zero() || state.is_gap_timed {
+                self.has_work.wait(&mut state);
+            } else {
+                state.is_gap_timed = true;
+                self.has_work.wait_for(&mut state, gap_left);
+                state.is_gap_timed = false;
+            }
+        }
+        let now = Instant::now();
+        let batch = self.take_batch(&mut state, now);
+        state.gap_ends = now - self.began + BATCH_GAP;
+        let has_more = state.queued > 0;
+        self.unlock_and_wake(state, has_more);
+        batch
+    }
+
+    /// Sheds expired requests from all queues, even while no batch is taken, and removes unused queues.
+    pub fn sweep(&self, now: Instant) {
+        let (AdmissionState { clients, queued, .. }, now) = (&mut *self.state.lock(), now - self.began);
+        clients.retain(|client| {
+            client.streams.retain(|it| {
+                *queued -= it.shed(now);
+                it.stream.own.held() > 0 || now < it.last_arrival + FORGOTTEN_AFTER
+            });
+            !client.streams.is_empty()
+        });
+    }
+
+    pub fn meters(&self) -> &Meters {
+        &self.meters
+    }
+
+    /// The total cost of the queued requests.
+    pub fn queued(&self) -> u64 {
+        self.state.lock().queued
+    }
+
+    /// The total cost of the admitted requests that are not yet answered.
+    pub fn held(&self) -> u64 {
+        self.account.held()
+    }
+
+    fn open(
+        &self,
+        number: u64,
+        client: ClientId,
+        account: &Arc<MemoryAccount>,
+        replier: &Replier,
+    ) -> AdmittedStream {
+        let stream = AdmittedStream {
+            number,
+            party: if client == ANYONE { ClientId(rand::random()) } else { client },
+            replier: replier.clone(),
+            own: MemoryAccount::default(),
+            refused_after_queue: 0.into(),
+            client: account.clone(),
+            node: self.account.clone(),
+            meters: self.meters.clone(),
+        };
+        stream.inherit_suspicion();
+        stream
+    }
+
+    /// Takes out the requests for which there is no memory. Returns the cost of the others, and those.
+    fn fit(&self, stream: &AdmittedStream, requests: &mut Vec<TaggedRequest>) -> (u64, Vec<TaggedRequest>) {
+        let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
+        let (mut total, mut excess) = (0, Vec::new());
+        // Look-ups go first, may use a quarter more room, and are bounded only by the client's share. So payments are
+        // refused long before they are.
+        for is_look_up in [true, false] {
+            excess.extend(requests.extract_if(.., |(_, request)| {
+                if request.is_look_up() != is_look_up {
+                    return false;
+                }
+                let room = if is_look_up { self.room + self.room / 4 } else { self.room };
+                let free = room.saturating_sub(all + total);
+                let fits = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
+                total += if fits { cost(request) } else { 0 };
+                !fits
+            }));
+        }
+        (total, excess)
+    }
+
+    fn take_batch(&self, state: &mut AdmissionState, now: Instant) -> Vec<StreamBatch> {
+        let (AdmissionState { clients, queued, demand, .. }, now) = (state, now - self.began);
+        let (mut parts, mut taken, client_count) = (Vec::<StreamBatch>::new(), 0, clients.len());
+        while taken < BATCH_COST {
+            let serve_client = |ClientQueues { streams, .. }: &mut ClientQueues| {
+                let minimum_share = demand.minimum_share(client_count * streams.len());
+                streams.turn(|it| {
+                    *queued -= it.shed(now);
+                    let Served { request, arrived, charge } = it.queue.pop()?;
+                    taken += cost(&request.1);
+                    if parts.last().is_none_or(|part| part.stream.number != it.stream.number) {
+                        parts.push(StreamBatch {
+                            stream: it.stream.clone(),
+                            is_flood: it.queue.is_flood(now),
+                            is_sheddable: it.queue.is_sheddable(now, arrived, minimum_share),
+                            arrived: self.began + arrived,
+                            requests: Vec::with_capacity(32),
+                        });
+                    }
+                    let part = parts.last_mut().expect("it was just made");
+                    part.arrived = part.arrived.min(self.began + arrived);
+                    part.requests.push(request);
+                    Some(if it.stream.is_suspect() { charge * SUSPECT_SURCHARGE } else { charge })
+                })
+            };
+            if clients.turn(serve_client).is_none() {
+                break;
+            }
+        }
+        demand.serve(parts.iter().map(|part| part.requests.len()).sum());
+        *queued -= taken;
+        parts
+    }
+}
+
+impl QueuedStream {
+    /// Refuses the payments that have waited too long, and returns their cost.
+    fn shed(&mut self, now: Duration) -> u64 {
+        let mut total = 0;
+        while let Some((cause, requests)) = self.queue.shed(now) {
+            let cost = requests.as_slice().iter().map(|(_, request)| cost(request)).sum();
+            self.stream.meters.refusals.lock().count(cause, requests.len());
+            self.stream.dismiss(defer(requests, OVERLOADED_HERE), cost);
+            total += cost;
+        }
+        total
+    }
+}
+
+fn defer(requests: impl IntoIterator<Item = TaggedRequest>, retry: Retry) -> Vec<(Tag, ClientResponse)> {
+    requests.into_iter().map(|(tag, client_request)| (tag, client_request.deferred(retry))).collect()
+}

@@ -1,0 +1,32 @@
+//! What the lanes tell the signature threads, so that those check no payment that is bound to fail.
+
+use std::time::Instant;
+
+use parking_lot::RwLock;
+use tollgate_payment::{CoinId, PaymentId, Retry};
+use tollgate_topology::{GroupId, IdRange};
+
+use crate::{backpressure::Backpressure, spent::SpentCoins};
+
+#[derive(Default)]
+pub struct Screen {
+    pub(crate) spent: RwLock<SpentCoins>,
+    pub(crate) backpressure: RwLock<Backpressure>,
+}
+
+impl Screen {
+    /// Takes contested coins, each with the payment that has spent it.
+    pub fn note_spent(&self, heard: Instant, coins: impl Iterator<Item = (CoinId, PaymentId)>) {
+        let mut spent = self.spent.write();
+        coins.for_each(|(coin, spender)| spent.remember(heard, coin, spender));
+    }
+
+    pub fn note_backpressure(&self, now: Instant, shard: GroupId) {
+        self.backpressure.write().hear(now, shard);
+    }
+
+    /// Replaces the ranges for which this lane refuses every payment.
+    pub fn close(&self, lane: usize, ranges: Vec<(IdRange, Retry)>) {
+        self.backpressure.write().close(lane, ranges);
+    }
+}

@@ -1,0 +1,243 @@
+//! The signature threads. Each takes a batch from admission, decodes and verifies it, and distributes it to
+//! the lanes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+use tollgate_api::Tag;
+use tollgate_directory::View;
+use tollgate_flow::{Cause, Refusals};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Payment, PaymentId, Rejection, Retry, RetryReason, SignedPayment, Verdict,
+    Verifier,
+};
+use tollgate_topology::RangeMap;
+
+use crate::queues::{Admission, OVERLOADED, StreamBatch, cost};
+use crate::{screen::Screen, spent::SpentCoins, stream::AdmittedStream};
+
+/// The lanes, as the signature threads see them.
+pub trait LaneQueues: Send {
+    fn count(&self) -> usize;
+
+    /// The lane that holds the replicas with this key.
+    fn index_of(&self, lane_key: u8) -> usize;
+
+    /// Blocks while the lane is behind.
+    fn ask(&self, lane: usize, requests: Vec<CheckedBatch>);
+}
+
+/// What one signature thread works with.
+pub struct SignatureChecker {
+    pub admission: Arc<Admission>,
+    pub screen: Arc<Screen>,
+    pub view: watch::Receiver<Arc<View>>,
+    pub lanes: Box<dyn LaneQueues>,
+}
+
+/// Requests of one stream, with their signatures checked.
+pub struct CheckedBatch {
+    pub stream: Arc<AdmittedStream>,
+    pub is_flood: bool,
+    /// When the first of them reached the node.
+    pub arrived: Instant,
+    /// When they left the admission queue.
+    pub started: Instant,
+    pub requests: Vec<CheckedRequest>,
+}
+
+pub struct CheckedRequest {
+    pub tag: Tag,
+    pub cost: u64,
+    pub client_request: ClientRequest<Payment>,
+}
+
+/// A [`StreamBatch`] on its way through the checks.
+struct Checking {
+    stream: Arc<AdmittedStream>,
+    arrived: Instant,
+    is_suspect: bool,
+    is_flood: bool,
+    is_sheddable: bool,
+    passed: Vec<(Tag, u64, ClientRequest<SignedPayment>)>,
+    refused: Vec<(Tag, ClientResponse)>,
+    refused_cost: u64,
+}
+
+impl SignatureChecker {
+    /// Runs until the process ends.
+    pub fn serve(&self, mut verifier: Verifier) {
+        // These threads start new payments, so they get a lower priority than the lanes, which finish them.
+        tollgate_process::yield_to_other_threads();
+        loop {
+            let parts = self.admission.next_batch();
+            let started = Instant::now();
+            let mut waits = self.admission.meters().queue.lock();
+            parts.iter().for_each(|part| waits.record(started - part.arrived, part.requests.len()));
+            drop(waits);
+
+            let spent = self.screen.spent.read();
+            let mut batch: Vec<Checking> =
+                parts.into_iter().map(|part| Checking::decode(part, started, &spent)).collect();
+            drop(spent);
+            batch.iter_mut().for_each(|part| spare_overloaded_shards(self, started, part));
+            verify(&mut verifier, &mut batch);
+            distribute(self, batch, started);
+        }
+    }
+}
+
+/// Refuses the payments that need a closed shard, and a flood's payments that need a shard which signals backpressure.
+fn spare_overloaded_shards(checker: &SignatureChecker, now: Instant, part: &mut Checking) {
+    let (is_sheddable, backpressure) = (part.is_sheddable, checker.screen.backpressure.read());
+    if !is_sheddable && !backpressure.has_closed_any() {
+        return;
+    }
+    let (view, mut refusals) = (checker.view.borrow().clone(), Refusals::default());
+    part.turn_away(|request| {
+        let ClientRequest::Submit(payment) = request else { return None };
+        let lane = lane_for(checker, &view.shards, payment.id());
+        if let Some(retry) = backpressure.refusal_by(lane, view.shards.prefixes_needed_by(request)) {
+            refusals.count(Cause::SlowShard, usize::from(retry.reason == RetryReason::Overloaded));
+            return Some(retry);
+        }
+        let is_shed = is_sheddable && backpressure.is_needed_by(now, &view.shards, request);
+        refusals.count(Cause::Pressure, is_shed.into());
+        is_shed.then_some(OVERLOADED)
+    });
+    *checker.admission.meters().refusals.lock() += refusals;
+}
+
+/// One forged signature makes the verification of its whole batch several times slower, so the payments of a
+/// suspected stream are verified one by one.
+fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
+    let trusted = batch.iter().filter(|part| !part.is_suspect).flat_map(Checking::payments);
+    let mut results = verifier.verify(trusted).into_iter();
+    for part in batch {
+        if part.is_suspect {
+            part.drop_forgeries(|payment| verifier.verify([payment])[0]);
+        } else {
+            part.drop_forgeries(|_| results.next().expect("there is a result for each payment"));
+        }
+    }
+}
+
+/// All requests with the same home shard go to the same lane. So each lane builds batches for only some
+/// shards, and a chain of payments stays in order. The lane is the one after that which holds the shard's
+/// replica, so that a hot shard's work is spread over two threads.
+fn lane_for(checker: &SignatureChecker, shards: &RangeMap, home: PaymentId) -> usize {
+    (checker.lanes.index_of(shards.route(home.prefix()).group.lane_key()) + 1) % checker.lanes.count()
+}
+
+fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant) {
+    let view = checker.view.borrow().clone();
+    let mut by_lane: Vec<Vec<CheckedBatch>> = (0..checker.lanes.count()).map(|_| Vec::new()).collect();
+    for Checking { stream, arrived, is_flood, passed, refused, refused_cost, .. } in batch {
+        stream.answer(refused, refused_cost);
+        let expected = passed.len().div_ceil(by_lane.len());
+        for (tag, cost, client_request) in passed {
+            let (home, client_request) = match client_request {
+                ClientRequest::Submit(signed) => (signed.id(), ClientRequest::Submit(signed.into_payment())),
+                ClientRequest::Status(id) => (id, ClientRequest::Status(id)),
+                ClientRequest::Coin(coin) => (coin.coin.payment, ClientRequest::Coin(coin)),
+            };
+            let lane_batches = &mut by_lane[lane_for(checker, &view.shards, home)];
+            if lane_batches.last().is_none_or(|last| last.stream.number != stream.number) {
+                lane_batches.push(CheckedBatch {
+                    stream: stream.clone(),
+                    is_flood,
+                    arrived,
+                    started,
+                    requests: Vec::with_capacity(expected),
+                });
+            }
+            lane_batches.last_mut().expect("it was just made").requests.push(CheckedRequest {
+                tag,
+                cost,
+                client_request,
+            });
+        }
+    }
+    by_lane.into_iter().enumerate().for_each(|(lane, lane_batches)| checker.lanes.ask(lane, lane_batches));
+}
+
+impl Checking {
+    fn decode(
+        StreamBatch { stream, is_flood, is_sheddable, arrived, requests }: StreamBatch,
+        now: Instant,
+        spent: &SpentCoins,
+    ) -> Self {
+        let (is_suspect, passed) = (stream.is_suspect(), Vec::with_capacity(requests.len()));
+        let mut part = Self {
+            stream,
+            arrived,
+            is_suspect,
+            is_flood,
+            is_sheddable,
+            passed,
+            refused: Vec::new(),
+            refused_cost: 0,
+        };
+        for (tag, client_request) in requests {
+            let cost = cost(&client_request);
+            match decode(client_request, now, spent) {
+                Ok(client_request) => part.passed.push((tag, cost, client_request)),
+                Err(rejection) => {
+                    part.refused.push((tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
+                    part.refused_cost += cost;
+                }
+            }
+        }
+        part
+    }
+
+    fn turn_away(&mut self, mut refusal: impl FnMut(&ClientRequest<SignedPayment>) -> Option<Retry>) {
+        self.passed.retain(|(tag, cost, client_request)| {
+            let Some(retry) = refusal(client_request) else { return true };
+            self.refused.push((*tag, client_request.deferred(retry)));
+            self.refused_cost += cost;
+            false
+        });
+    }
+
+    fn payments(&self) -> impl Iterator<Item = &SignedPayment> {
+        self.passed.iter().filter_map(|(_, _, client_request)| match client_request {
+            ClientRequest::Submit(payment) => Some(payment),
+            ClientRequest::Status(_) | ClientRequest::Coin(_) => None,
+        })
+    }
+
+    fn drop_forgeries(&mut self, mut check: impl FnMut(&SignedPayment) -> Result<(), Rejection>) {
+        let (mut genuine, mut forged) = (0, 0);
+        self.passed.retain(|(tag, cost, client_request)| {
+            let ClientRequest::Submit(payment) = client_request else { return true };
+            let Err(rejection) = check(payment) else {
+                genuine += 1;
+                return true;
+            };
+            forged += 1;
+            self.refused.push((*tag, ClientResponse::Submit(Verdict::Rejected(rejection))));
+            self.refused_cost += cost;
+            false
+        });
+        self.stream.judge(genuine, forged);
+    }
+}
+
+fn decode(
+    client_request: ClientRequest<Bytes>,
+    now: Instant,
+    spent: &SpentCoins,
+) -> Result<ClientRequest<SignedPayment>, Rejection> {
+    Ok(match client_request {
+        ClientRequest::Submit(bytes) => {
+            let signed = SignedPayment::decode(bytes)?;
+            spent.screen(now, signed.payment())?;
+            ClientRequest::Submit(signed)
+        }
+        ClientRequest::Status(id) => ClientRequest::Status(id),
+        ClientRequest::Coin(coin) => ClientRequest::Coin(coin),
+    })
+}

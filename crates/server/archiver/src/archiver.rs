@@ -1,0 +1,104 @@
+//! The state that the archiver's tasks share.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::task::JoinHandle;
+use tollgate_archive::Lookup;
+use tollgate_directory::{Alarm, View};
+use tollgate_lane::ReplicaStats;
+use tollgate_payment::PaymentId;
+use tollgate_storage::Storage;
+use tollgate_topology::{ClientId, Marks, NodeId};
+
+use crate::health::ArchiveFigures;
+use crate::ration::{ReadRation, SharedReads};
+use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
+
+/// Each upload holds its records and their encoding, a few tens of megabytes at most.
+const UPLOADS_AT_ONCE: usize = 4;
+/// Reads of other shards' streams. They have their own bound, since they wait for uploads and must not hold those up.
+const REPLAY_READS_AT_ONCE: usize = 4;
+/// Each reads an index of 16 KiB at a time.
+const WITNESSING_AT_ONCE: usize = 64;
+/// This makes 2,000 reads a second at most.
+const READS_AT_ONCE: usize = 16;
+/// Each may read a page from disk, on the thread that writes checkpoints.
+const SPOOL_READS_AT_ONCE: usize = 2;
+/// The pace of the checks that run for ever: five files a second, or five pages of a listing, each of a thousand names.
+pub(crate) const PAUSE_PER_REQUEST: Duration = Duration::from_millis(200);
+
+pub struct Archiver {
+    pub(crate) settings: ArchiverSettings,
+    pub(crate) archive: Arc<NodeArchive>,
+    pub(crate) view: watch::Receiver<Arc<View>>,
+    pub(crate) lanes: Box<dyn ArchivingLanes>,
+    pub(crate) peers: Peers,
+    /// Only for reading the pages of spools.
+    pub(crate) storage: Storage,
+    /// For each store, what it has been given of this node's marks.
+    pub(crate) marks: Vec<Mutex<OwnMarks>>,
+    pub(crate) uploads: Semaphore,
+    pub(crate) replay_reads: Semaphore,
+    pub(crate) witnessing: Semaphore,
+    pub(crate) reads: ReadRation<ClientId>,
+    pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
+    /// For other nodes too, whose own rations would add up.
+    pub(crate) spool_reads: ReadRation<NodeId>,
+}
+
+#[derive(Default)]
+pub(crate) struct OwnMarks {
+    pub marks: Marks,
+    pub written: Marks,
+    /// The store has the marks of this moment.
+    pub as_of: Option<Instant>,
+}
+
+impl Archiver {
+    pub fn new(
+        settings: ArchiverSettings,
+        archive: Arc<NodeArchive>,
+        view: watch::Receiver<Arc<View>>,
+        lanes: Box<dyn ArchivingLanes>,
+        peers: Peers,
+        storage: Storage,
+    ) -> Self {
+        let count = archive.stores.stores().len();
+        Self {
+            settings,
+            archive,
+            view,
+            lanes,
+            peers,
+            storage,
+            marks: (0..count).map(|_| Mutex::default()).collect(),
+            uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            replay_reads: Semaphore::new(REPLAY_READS_AT_ONCE),
+            witnessing: Semaphore::new(WITNESSING_AT_ONCE),
+            reads: ReadRation::new(READS_AT_ONCE),
+            look_ups: SharedReads::new(),
+            spool_reads: ReadRation::new(SPOOL_READS_AT_ONCE),
+        }
+    }
+
+    /// Has the node check again that it reaches the stores which the others use.
+    pub fn doubt(&self) {
+        self.archive.stores.doubt();
+    }
+
+    pub fn figures(&self) -> ArchiveFigures {
+        self.archive.health.figures()
+    }
+
+    /// `me` is the node's name.
+    pub fn alarms(&self, me: &str, replicas: &[ReplicaStats]) -> Vec<Alarm> {
+        self.archive.health.alarms(me, &self.settings, replicas)
+    }
+
+    /// Runs a task on the archive's runtime, where it delays no payment.
+    pub fn spawn<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
+        self.archive.spawn(task)
+    }
+}

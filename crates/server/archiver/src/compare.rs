@@ -1,0 +1,96 @@
+//! Comparing the stores' listings for ever, so that a file which one has lost is restored before another loses it too.
+//!
+//! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
+//! the first shard compare them all, and the revocations and the marks.
+//!
+//! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
+//! file that a known store lacks or contradicts, and once it has been given every node's marks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tollgate_archive::{Error, names};
+use tollgate_topology::GroupId;
+
+use crate::archiver::{Archiver, PAUSE_PER_REQUEST};
+use crate::health::FileCheck;
+
+const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
+
+pub(super) async fn run(archiver: Arc<Archiver>) {
+    loop {
+        sleep(BETWEEN_ROUNDS).await;
+        // An outage has its own alarm.
+        if let Ok(fault) = round(&archiver).await {
+            archiver.archive.health.set_lost_file(FileCheck::Listings, fault);
+        }
+    }
+}
+
+/// This does not wait for the regular comparison, whose pauses last for minutes in a large cluster. Until a new store is
+/// believed, the loss of the other leaves the node without an archive.
+pub(super) async fn keep_vetting(archiver: Arc<Archiver>) {
+    loop {
+        sleep(BETWEEN_ROUNDS).await;
+        if let Ok(fault) = vet_new_stores(&archiver).await {
+            archiver.archive.health.set_lost_file(FileCheck::NewStores, fault.map(|error| error.to_string()));
+        }
+    }
+}
+
+/// Returns what the operator must put right, if anything.
+async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
+    let (stores, health) = (&archiver.archive.stores, &archiver.archive.health);
+    health.set_loss_accepted(stores.is_loss_accepted().await?);
+    if stores.stores().len() == 1 {
+        return Ok(None);
+    }
+    let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
+    let mut fault = None;
+    health.note_restored(stores.restore_suspects().await);
+    for replica in archiver.lanes.replicas().await {
+        let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
+        let mut folders = vec![names::stream(epoch, route.range.first)];
+        if route.range.first == 0 {
+            folders.push(names::ids(epoch));
+            let revocations = stores.restore_revocations().await?;
+            health.note_restored(revocations.restored);
+            sleep(PAUSE_PER_REQUEST * revocations.requests as u32).await;
+            sleep(PAUSE_PER_REQUEST * stores.restore_marks().await? as u32).await;
+            match stores.restore(&names::epoch(epoch)).await {
+                Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => fault = Some(error),
+            }
+        }
+        for folder in folders {
+            let comparison = stores.compare(&folder).await?;
+            health.note_restored(comparison.restored);
+            fault = fault.or(comparison.fault);
+            sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
+        }
+    }
+    Ok(fault.map(|error| error.to_string()))
+}
+
+/// Returns why they cannot be believed, if there is a reason.
+async fn vet_new_stores(archiver: &Archiver) -> Result<Option<Error>, Error> {
+    let (stores, known) = (&archiver.archive.stores, &archiver.archive.known);
+    let candidates = known.candidates();
+    if candidates.is_empty() {
+        return Ok(None);
+    }
+    let (comparison, is_clean) = stores.vet_new_stores().await?;
+    archiver.archive.health.note_restored(comparison.restored);
+    if is_clean && known.candidates() == candidates {
+        for (store, identity) in candidates {
+            tracing::info!("store {store} of the archive was replaced, and has passed its comparison");
+            known.set_identity(store, identity);
+        }
+        stores.doubt();
+    } else {
+        sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
+    }
+    Ok(comparison.fault)
+}

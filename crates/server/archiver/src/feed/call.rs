@@ -1,0 +1,103 @@
+//! One call of the feed, which follows every place of its cursor through the epochs.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::{BoxStream, FuturesUnordered};
+use tokio::sync::{Semaphore, mpsc};
+use tollgate_archive::{Archive, Epoch};
+use tollgate_feed::{FeedBatch, FeedCursor, FeedError, FeedRequest};
+use tollgate_topology::ClientId;
+
+use super::pace::READS_AT_ONCE;
+use super::shared::Feed;
+use super::stream::{ServedFeedCall, StreamReader};
+
+/// The task ends when the stream is dropped.
+pub fn start_call(
+    feed: Arc<Feed>,
+    client: ClientId,
+    request: FeedRequest,
+) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    feed.archiver.clone().spawn(async move {
+        tokio::select! {
+            () = sender.closed() => {}
+            ending = serve(&feed, client, request, &sender) => if let Err(error) = ending {
+                _ = sender.send(Err(error)).await;
+            }
+        }
+    });
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context)).boxed()
+}
+
+/// Returns `Ok` only if the cursor is a part of the reader's, and has reached the end of a past epoch.
+async fn serve(
+    feed: &Feed,
+    client: ClientId,
+    request: FeedRequest,
+    sender: &mpsc::Sender<Result<FeedBatch, FeedError>>,
+) -> Result<(), FeedError> {
+    let (filter, opening_filter, mut cursor) = (&request.filter(), &request.opening_filter(), request.cursor);
+    if cursor.ledger().is_some_and(|ledger| ledger != feed.ledger) {
+        return Err(FeedError::Invalid("the cursor is another ledger's".into()));
+    }
+    loop {
+        let next_epoch = next_epoch(feed, &cursor)?;
+        let cut = next_epoch.and_then(|epoch| Some(&epoch.predecessor.as_ref()?.cut));
+        if let Some(cut) = cut {
+            cursor.places().try_for_each(|place| place.check_kept(cut))?;
+        }
+        let call = ServedFeedCall {
+            feed,
+            client,
+            filter,
+            opening_filter,
+            cut,
+            reads: Semaphore::new(READS_AT_ONCE),
+        };
+        let open = cursor.places().filter(|place| !place.is_ended);
+        let mut streams: FuturesUnordered<_> =
+            open.map(|place| StreamReader::new(&call, *place).next()).collect();
+        while let Some(read) = streams.next().await {
+            let (reader, batch) = read?;
+            cursor.apply(&batch)?;
+            streams.extend(reader.successors(&batch).into_iter().map(StreamReader::next));
+            _ = sender.send(Ok(batch)).await;
+        }
+        let batch = match next_epoch {
+            Some(epoch) if cursor.awaits_epoch() => cursor.begin_epoch(feed.ledger, epoch),
+            Some(_) => return Ok(()),
+            None => {
+                return Err(FeedError::Unavailable(
+                    "the cursor has ended an epoch that this node is still in".into(),
+                ));
+            }
+        };
+        cursor.apply(&batch)?;
+        _ = sender.send(Ok(batch)).await;
+    }
+}
+
+/// The epoch that follows the cursor's on the way to this node's. A cursor in the present one needs no archive.
+fn next_epoch<'a>(feed: &'a Feed, cursor: &FeedCursor) -> Result<Option<&'a Epoch>, FeedError> {
+    match cursor.epoch() {
+        Some(epoch) if epoch == feed.epoch => Ok(None),
+        // Perhaps this node has outlived its cluster, and another endpoint will do.
+        Some(epoch) if epoch > feed.epoch => {
+            Err(FeedError::Unavailable(format!("this node is in epoch {}, before the cursor's", feed.epoch)))
+        }
+        epoch => {
+            let follows =
+                |next: &&Epoch| next.predecessor.as_ref().map(|predecessor| predecessor.epoch) == epoch;
+            let next = any_store(feed)?.lineage().iter().find(follows);
+            next.map(Some)
+                .ok_or_else(|| FeedError::RolledBack("a restore has gone back to before its epoch".into()))
+        }
+    }
+}
+
+fn any_store(feed: &Feed) -> Result<&Archive, FeedError> {
+    let unavailable = || FeedError::Unavailable("this node has not reached the archive yet".into());
+    feed.archiver.archive.stores.any().ok_or_else(unavailable)
+}

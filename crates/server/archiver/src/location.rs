@@ -1,0 +1,102 @@
+//! Where the archive is, as the settings give it, and founding it there.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use tollgate_archive::{Archive, ArchiveManifest, Creates, Store};
+use tollgate_directory::Genesis;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ArchiveLocation {
+    Directory(PathBuf),
+    S3 { url: String, options: BTreeMap<String, String> },
+}
+
+impl ArchiveLocation {
+    /// Settings are copied to every machine and into the operator's folder, so they may hold no credentials.
+    pub fn parse(archive: &str, options: &BTreeMap<String, String>) -> Result<Self> {
+        let advice =
+            "give each node AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in its environment, or a role";
+        for key in options.keys().map(|key| key.to_lowercase()) {
+            let is_secret = ["access_key", "secret", "customer_key"].iter().any(|word| key.contains(word));
+            ensure!(
+                !is_secret && !key.ends_with("token"),
+                "bad setting `archive_options.{key}`: credentials do not belong in the settings; {advice}"
+            );
+        }
+        if !archive.contains("://") {
+            ensure!(!archive.is_empty(), "bad setting `archive`: it is empty");
+            return Ok(Self::Directory(archive.into()));
+        }
+        ensure!(
+            archive.starts_with("s3://"),
+            "bad setting `archive`: it is neither s3://BUCKET/PREFIX nor a directory"
+        );
+        ensure!(
+            !archive.contains('@'),
+            "bad setting `archive`: credentials do not belong in the URL; {advice}"
+        );
+        Ok(Self::S3 { url: archive.into(), options: options.clone() })
+    }
+
+    /// Whether one of the two lies within the other, as far as their names show.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let (one, other) = match (self, other) {
+            (Self::Directory(one), Self::Directory(other)) => (one.as_path(), other.as_path()),
+            (Self::S3 { url: one, options }, Self::S3 { url: other, options: others })
+                if options == others =>
+            {
+                (Path::new(one), Path::new(other))
+            }
+            _ => return false,
+        };
+        one.starts_with(other) || other.starts_with(one)
+    }
+
+    /// It may block, if the directory is on a file server that does not answer.
+    pub fn store(&self) -> tollgate_archive::Result<Store> {
+        match self {
+            Self::Directory(path) => Store::directory(path),
+            Self::S3 { url, options } => {
+                Store::s3(url, options.iter().map(|(key, value)| (&**key, &**value)))
+            }
+        }
+    }
+
+    /// Creates the archive of a new ledger. Nodes never do, so one that finds none knows that something is wrong.
+    pub async fn found(&self, genesis: &Genesis) -> Result<()> {
+        if let Self::Directory(path) = self {
+            tollgate_durable::create_folder(path).with_context(|| format!("cannot create {self}"))?;
+        }
+        let founding = async {
+            let store = self.store()?;
+            found(&store, genesis).await?;
+            Archive::test_store(&store).await
+        };
+        let creates = founding
+            .await
+            .map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))?;
+        if creates == Creates::MayRace {
+            eprintln!(
+                "Note: {self} lets two racing creates of one object both succeed. No payment can be lost by that, \
+                 since nodes that race for a name write the same records."
+            );
+        }
+        Ok(())
+    }
+}
+
+pub(super) async fn found(store: &Store, genesis: &Genesis) -> tollgate_archive::Result<()> {
+    let manifest = ArchiveManifest { ledger: genesis.ledger.id, period_seconds: genesis.seal_period_s };
+    Archive::create(store, manifest, &Vec::from_iter(genesis.shards.iter().map(|shard| shard.range))).await
+}
+
+impl std::fmt::Display for ArchiveLocation {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Directory(path) => path.display().fmt(f),
+            Self::S3 { url, .. } => url.fmt(f),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The node's connection to the archive: its stores, what is known of each, and the runtime on which they are used.
+
+use std::future::Future;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store};
+use tollgate_directory::Genesis;
+
+use crate::awaited_stores::AwaitedStores;
+use crate::health::ArchiveHealth;
+use crate::known_stores::KnownStores;
+use crate::location::{self, ArchiveLocation};
+
+/// The name of the runtime's threads.
+pub const ARCHIVE_THREAD: &str = "archive";
+
+/// Looks for other nodes' probes in one store.
+const LOOKS_AT_ONCE: usize = 64;
+/// Each thread keeps a heap, and tokio gives work to the idle ones in turn, so with its usual 10 s the threads of one
+/// burst never end.
+const IDLE_THREAD_LIFE: Duration = Duration::from_millis(20);
+/// A first start waits this long to learn that the archive is wrong, and then goes on as through any outage.
+const FIRST_LOOK: Duration = Duration::from_secs(5);
+
+pub struct NodeArchive {
+    /// Empty if the cluster discards its payments.
+    pub(crate) locations: Vec<ArchiveLocation>,
+    pub(crate) known: KnownStores,
+    pub(crate) awaited: AwaitedStores,
+    runtime: Handle,
+    /// One store for each location, or else one that discards.
+    pub(crate) stores: Mirrors,
+    /// One attempt at a time for each store, since an attempt on a mount that hangs keeps its thread.
+    opening: Vec<Arc<Semaphore>>,
+    /// For each store, the looks for other nodes' probes.
+    pub(crate) looks: Vec<Semaphore>,
+    pub(crate) health: ArchiveHealth,
+}
+
+impl NodeArchive {
+    /// Refuses an archive that is plainly wrong, unless this node has used it before: then it is an outage, and the
+    /// node must still come back.
+    pub async fn new(
+        locations: Vec<ArchiveLocation>,
+        data_dir: &Path,
+        genesis: &Genesis,
+    ) -> Result<Arc<Self>> {
+        let archive = Self::at(locations, KnownStores::load(data_dir))?;
+        if archive.discards() {
+            tracing::warn!("this cluster is for measurements only: it keeps no record of its payments");
+        }
+        let locations = archive.locations.iter().enumerate();
+        let unknown = locations.filter(|(_, location)| !archive.known.has_location(location));
+        let looks = unknown.map(|(number, location)| {
+            let (looker, genesis) = (archive.clone(), genesis.clone());
+            let look = archive.spawn(async move { looker.open(number, &genesis).await.map(drop) });
+            async move { (location, timeout(FIRST_LOOK, look).await) }
+        });
+        for (location, look) in join_all(looks).await {
+            if let Ok(Ok(Err(error))) = look
+                && !error.is_transient()
+            {
+                bail!(
+                    "cannot use the archive at {location}: {error}. Every node needs the one archive that \
+                     `tollgate init` created, so a directory must be shared between all machines"
+                );
+            }
+        }
+        Ok(archive)
+    }
+
+    pub(crate) fn at(locations: Vec<ArchiveLocation>, known: KnownStores) -> Result<Arc<Self>> {
+        let count = locations.len().max(1);
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name(ARCHIVE_THREAD)
+            .thread_keep_alive(IDLE_THREAD_LIFE)
+            .enable_all()
+            .build()?;
+        let archive = Arc::new(Self {
+            locations,
+            known,
+            awaited: AwaitedStores::new(count),
+            runtime: runtime.handle().clone(),
+            stores: Mirrors::new(count),
+            opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
+            looks: (0..count).map(|_| Semaphore::new(LOOKS_AT_ONCE)).collect(),
+            health: ArchiveHealth::default(),
+        });
+        // It serves until the process ends.
+        std::mem::forget(runtime);
+        Ok(archive)
+    }
+
+    pub(crate) fn discards(&self) -> bool {
+        self.locations.is_empty()
+    }
+
+    /// Whether some store seems to work, and only has to be confirmed.
+    pub(crate) fn awaits_a_store(&self) -> bool {
+        let (mut stores, now) = (self.stores.stores().iter().enumerate(), Instant::now());
+        stores.any(|(number, store)| store.needs_confirming() && self.awaited.is_awaited(number, now))
+    }
+
+    /// Runs a task on the archive's runtime, where every call to the archive belongs.
+    pub(crate) fn spawn<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> tokio::task::JoinHandle<T> {
+        self.runtime.spawn(task)
+    }
+
+    pub(crate) async fn open(&self, number: usize, genesis: &Genesis) -> Result<&Archive, Error> {
+        let mirror = &self.stores.stores()[number];
+        if let Some(archive) = mirror.opened() {
+            return Ok(archive);
+        }
+        let store = match self.locations.get(number).cloned() {
+            Some(location) => {
+                let turn = self.opening[number].clone().acquire_owned().await.expect("it is never closed");
+                spawn_blocking(move || (location.store(), turn)).await.expect("it does not panic").0?
+            }
+            None => {
+                let store = Store::discarding();
+                location::found(&store, genesis).await.map(|()| store)?
+            }
+        };
+        let archive =
+            Archive::open(store, genesis.ledger.id, genesis.epoch, ArchiveLimits::default()).await?;
+        Ok(mirror.set_opened(archive))
+    }
+}

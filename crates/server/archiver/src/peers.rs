@@ -1,0 +1,32 @@
+//! What one node's archiver asks of another's.
+
+use std::net::IpAddr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive::Probe;
+use tollgate_feed::{FeedFilter, FeedPlace};
+use tollgate_pki::Identity;
+use tollgate_topology::ClientId;
+
+pub enum ArchiveCall {
+    /// The number of a store, and what the caller has left in it. [`crate::NodeArchive::sees`] answers.
+    CheckProbe(u32, Option<Probe>),
+    /// [`crate::feed::answer_peer`] answers.
+    ReadSpool(SpoolQuery),
+}
+
+/// What one node asks of another that has a replica.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SpoolQuery {
+    pub(crate) client: ClientId,
+    pub(crate) place: FeedPlace,
+    pub(crate) filter: FeedFilter,
+}
+
+/// How to call other nodes.
+pub struct Peers {
+    pub identity: Identity,
+    pub from: IpAddr,
+    /// The node defines the bytes of a call, since its other parts share the port.
+    pub encode: fn(ArchiveCall) -> Vec<u8>,
+}

@@ -1,0 +1,150 @@
+//! Rationing the reads that clients cause.
+//!
+//! Anybody with a credential can invent old IDs, and each costs a read and a checksum of some 100 kB. So reads are
+//! rationed, and take a bounded share of one core however many are asked for. Clients take turns, so one that asks for
+//! too many delays only its own. They are delayed and not refused, unless the archive has stopped answering.
+
+use std::hash::Hash;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::{sleep, timeout};
+
+use crate::party_queues::PartyQueues;
+
+/// The longest that a read may take once it has its turn.
+pub const READ_WITHIN: Duration = Duration::from_millis(2500);
+/// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
+const STALLED_AFTER: Duration = READ_WITHIN;
+/// A read keeps its turn for at least this long.
+pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
+/// For each party. It only bounds memory, since admission control and the lanes allow fewer.
+const MAX_WAITING_READS: usize = 1 << 17;
+
+/// Runs a few reads at a time. The parties that want some take turns.
+pub struct ReadRation<P> {
+    turns: Arc<Semaphore>,
+    queues: PartyQueues<P>,
+    successes: AtomicU64,
+}
+
+impl<P: Eq + Hash> ReadRation<P> {
+    /// Allows 125 reads a second for each one `at_once`.
+    pub fn new(at_once: usize) -> Self {
+        Self {
+            turns: Arc::new(Semaphore::new(at_once)),
+            queues: PartyQueues::new(),
+            successes: AtomicU64::new(0),
+        }
+    }
+
+    /// `None` if there is no room, or the read fails or takes too long.
+    pub async fn run<T, F: Future<Output = Option<T>>>(
+        &self,
+        party: P,
+        read: impl FnOnce() -> F,
+    ) -> Option<T> {
+        let queue = Some(self.queues.of(party)).filter(|it| Arc::strong_count(it) <= MAX_WAITING_READS)?;
+        let mut wait_for_turn = pin!(async {
+            let _first = queue.lock().await;
+            self.turns.clone().acquire_owned().await.expect("it is never closed")
+        });
+        let turn = loop {
+            let successes = self.successes.load(Relaxed);
+            match timeout(STALLED_AFTER, &mut wait_for_turn).await {
+                Ok(turn) => break Arc::new(turn),
+                Err(_) if self.successes.load(Relaxed) == successes => return None,
+                Err(_) => {}
+            }
+        };
+        let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
+        tokio::spawn(async move {
+            shortest.await;
+            drop(kept);
+        });
+        // It is made only now, and boxed, so that a read which waits takes little memory.
+        let answer = timeout(READ_WITHIN, Box::pin(read())).await.ok()??;
+        self.successes.fetch_add(1, Relaxed);
+        Some(answer)
+    }
+}
+
+/// Lets a question that is asked again wait for the read which it has in the queue already.
+///
+/// A client gives up an attempt after a few seconds, and the node is not told. If each attempt had a read of its own, a
+/// backlog of those few seconds would grow to its limit, and every answer would come too late for as long as clients retried.
+pub struct SharedReads<K, T>(Mutex<HashMap<K, Arc<OnceCell<T>>>>);
+
+impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    /// The caller must wait for the end.
+    pub async fn share(&self, question: K, read: impl Future<Output = T>) -> T {
+        let answer = self.0.lock().entry(question).or_default().clone();
+        let first = async || {
+            let answer = read.await;
+            self.0.lock().remove(&question);
+            answer
+        };
+        *answer.get_or_init(first).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn under_overload_every_read_is_delayed_and_none_is_refused() {
+        let (ration, begun) = (ReadRation::new(1), Cell::new(0));
+        let read = async || {
+            begun.set(begun.get() + 1);
+            sleep(Duration::from_millis(100)).await;
+            Some(())
+        };
+        let ask = async |number: u32| {
+            sleep(number * Duration::from_millis(20)).await;
+            ration.run((), read).await
+        };
+        let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
+        assert_eq!((finished, begun.get()), (200, 200));
+    }
+
+    /// The backlog takes 16 s, and each caller asks again whenever it has waited for 4 s.
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_ends_although_its_callers_give_up_and_ask_again() {
+        let reads = Arc::new((ReadRation::new(1), SharedReads::new()));
+        let attempt = |question: u32| {
+            let reads = reads.clone();
+            tokio::spawn(async move { reads.1.share(question, reads.0.run((), async || Some(()))).await })
+        };
+        let ask = async |question| while timeout(Duration::from_secs(4), attempt(question)).await.is_err() {};
+        let all = timeout(Duration::from_secs(30), futures::future::join_all((0..2000).map(ask)));
+        assert!(all.await.is_ok(), "every answer comes after its caller has given up");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
+        let (ration, began) = (ReadRation::new(1), tokio::time::Instant::now());
+        futures::future::join_all((0..200).map(|_| ration.run((), std::future::pending::<Option<()>>))).await;
+        assert!(began.elapsed() <= STALLED_AFTER + READ_WITHIN, "{:?}", began.elapsed());
+    }
+
+    #[tokio::test]
+    async fn a_read_does_not_wait_behind_the_backlog_of_another_party() {
+        let (ration, begun) = (ReadRation::new(1), Cell::new(0));
+        let read = async || Some(begun.replace(begun.get() + 1));
+        let flood = futures::future::join_all((0..1000).map(|_| ration.run("flood", read)));
+        let (_, place) = tokio::join!(biased; flood, ration.run("modest", read));
+        assert!(place.is_some_and(|place| place <= 3), "{place:?}");
+    }
+}

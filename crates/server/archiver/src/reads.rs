@@ -1,0 +1,102 @@
+//! Reading the archive for clients, within [their rations](crate::ration).
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::sleep;
+use tollgate_archive::{Accepted, Error, Lookup, Mirrors};
+use tollgate_lane::ArchiveAnswer;
+use tollgate_payment::PaymentId;
+use tollgate_topology::ClientId;
+
+use crate::archiver::Archiver;
+use crate::health::{FailedRead, ReadKind};
+use crate::node_archive::NodeArchive;
+use crate::ration::{READ_WITHIN, SHORTEST_TURN};
+
+const REPEAT_FAILED_EVERY: Duration = Duration::from_secs(1);
+
+/// Returns at once. The lane is told the answer, whatever it is.
+pub fn start_query(
+    archiver: &Arc<Archiver>,
+    lane: usize,
+    (tag, client, payment): (u64, ClientId, PaymentId),
+) {
+    let (archive, archiver) = (&archiver.archive, archiver.clone());
+    archive.spawn(async move {
+        let read = archiver.reads.run(client, || look_up(&archiver.archive, payment));
+        let answer = match archiver.look_ups.share((client, payment), read).await {
+            Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
+            Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
+            Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
+        };
+        archiver.archive.health.note_query(answer != ArchiveAnswer::Unknown);
+        archiver.lanes.give_archive_answer(lane, tag, answer);
+    });
+}
+
+/// A node that has just started has yet to confirm its stores, and a read should wait for that and not fail.
+async fn confirmed(archive: &NodeArchive) -> &Mirrors {
+    let began = Instant::now();
+    while archive.stores.any().is_none() && began.elapsed() < READ_WITHIN {
+        sleep(SHORTEST_TURN).await;
+    }
+    &archive.stores
+}
+
+/// For an ID that is known to be below the horizon, so that a sealed file must cover it. `None` if the archive does not say.
+async fn look_up(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
+    let lookup = look_up_as(archive, payment, ReadKind::OldId).await?;
+    // A cluster that discards its payments has no sealed files, and that is no fault.
+    if lookup == Lookup::Unknown && !archive.discards() {
+        let why = format!("no sealed file covers {payment}");
+        archive.health.note_failed_read(FailedRead { payment, kind: ReadKind::OldId, why })
+    }
+    Some(lookup).filter(|lookup| *lookup != Lookup::Unknown)
+}
+
+/// For an ID that may not have been sealed yet. `None` if the archive fails.
+pub(super) async fn look_up_any(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
+    look_up_as(archive, payment, ReadKind::AnyId).await
+}
+
+async fn look_up_as(archive: &NodeArchive, payment: PaymentId, kind: ReadKind) -> Option<Lookup> {
+    let lookup = confirmed(archive).await.lookup(&payment).await;
+    lookup.inspect_err(|error| note_error(archive, payment, kind, error)).ok()
+}
+
+/// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.
+pub(super) async fn fetch(
+    archive: &NodeArchive,
+    payment: PaymentId,
+    serial: u64,
+) -> Option<Option<Accepted>> {
+    let fetched = confirmed(archive).await.fetch(&payment, serial).await;
+    fetched.inspect_err(|error| note_error(archive, payment, ReadKind::Payment { serial }, error)).ok()
+}
+
+fn note_error(archive: &NodeArchive, payment: PaymentId, kind: ReadKind, error: &Error) {
+    if !error.is_transient() {
+        archive.health.note_failed_read(FailedRead { payment, kind, why: error.to_string() });
+    }
+}
+
+/// A client may never ask again, so the node repeats the read that raised its alarm, to learn when the fault is over.
+pub(super) async fn repeat_failed_read(archiver: Arc<Archiver>) {
+    loop {
+        sleep(REPEAT_FAILED_EVERY).await;
+        repeat_once(&archiver.archive).await;
+    }
+}
+
+pub(super) async fn repeat_once(archive: &NodeArchive) {
+    let Some(read) = archive.health.failed_read() else { return };
+    let is_readable = match read.kind {
+        ReadKind::OldId => look_up(archive, read.payment).await.is_some(),
+        ReadKind::AnyId => look_up_any(archive, read.payment).await.is_some(),
+        ReadKind::Payment { serial } => fetch(archive, read.payment, serial).await.is_some(),
+    };
+    if is_readable {
+        archive.health.note_readable(&read);
+    }
+}

@@ -1,0 +1,123 @@
+//! Finding an accepted payment itself: in its home's spool, or else in the archive.
+//!
+//! Records move only from the spool to the archive, so looking in that order cannot miss one that is on its way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::timeout;
+use tollgate_archive::{Accepted, Lookup, Record};
+use tollgate_lane::{RecordPlace, SpoolRead};
+use tollgate_payment::{PaymentId, PaymentRecord};
+use tollgate_topology::ClientId;
+
+use crate::archiver::Archiver;
+use crate::node_archive::NodeArchive;
+use crate::reads::{fetch, look_up_any};
+use crate::upload::load_records;
+
+/// A message to the home may be lost, and the client's next try is the remedy.
+const LOCATE_WITHIN: Duration = Duration::from_millis(500);
+
+pub async fn find_record(
+    archiver: Arc<Archiver>,
+    client: ClientId,
+    payment: PaymentId,
+) -> Option<PaymentRecord> {
+    let archive = archiver.archive.clone();
+    let task = async move { archiver.reads.run(client, || find(&archiver, payment)).await };
+    // A caller that gives up takes its read out of the queue, or its next try would wait behind that.
+    let (task, record) = task.remote_handle();
+    archive.spawn(task);
+    record.await
+}
+
+async fn find(archiver: &Archiver, payment: PaymentId) -> Option<PaymentRecord> {
+    read_from(&archiver.archive, timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()??, payment)
+        .await
+}
+
+async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId) -> Option<PaymentRecord> {
+    let serial = match place {
+        RecordPlace::Spool(record) => return Some(record),
+        RecordPlace::Archive { serial } => serial,
+        // A replica that is behind says this of a new payment too.
+        RecordPlace::Unlisted => match look_up_any(archive, payment).await? {
+            Lookup::Accepted(listed) => listed.serial,
+            Lookup::NeverAccepted | Lookup::Unknown => return None,
+        },
+    };
+    fetch(archive, payment, serial).await?.map(record_of)
+}
+
+/// Returns at once. The shard's lane then passes the answer on.
+pub fn start_spool_read(
+    archiver: &Arc<Archiver>,
+    SpoolRead { caller, group, payment: id, serial, slice }: SpoolRead,
+) {
+    let (archive, archiver) = (&archiver.archive, archiver.clone());
+    archive.spawn(async move {
+        let records = archiver.spool_reads.run(caller.node(), || load_records(&archiver, group, slice)).await;
+        let place = records.into_iter().flatten().find_map(|record| match record {
+            Record::Payment(payment) if payment.id == id => Some(RecordPlace::Spool(record_of(payment))),
+            _ => None,
+        });
+        archiver.lanes.finish_spool_read(group, caller, place.unwrap_or(RecordPlace::Archive { serial }));
+    });
+}
+
+fn record_of(payment: Accepted) -> PaymentRecord {
+    // A copy, or a client that is slow to read would keep a whole page or row group in memory.
+    PaymentRecord { signed: payment.signed.to_vec().into(), timestamp_us: payment.timestamp }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::path::Path;
+
+    use tollgate_archive::{Archive, ArchiveLimits, ArchiveManifest, names};
+    use tollgate_payment::LedgerId;
+    use tollgate_topology::{IdRange, NodeId};
+
+    use super::*;
+    use crate::location::ArchiveLocation;
+    use crate::reads::repeat_once;
+
+    async fn empty_archive(folder: &Path) -> Arc<NodeArchive> {
+        let (location, ledger) = (ArchiveLocation::Directory(folder.into()), LedgerId([7; 16]));
+        let store = location.store().unwrap();
+        Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
+            .await
+            .unwrap();
+        let archive = NodeArchive::at(vec![location], Default::default()).unwrap();
+        let mirror = &archive.stores.stores()[0];
+        mirror.set_opened(Archive::open(store, ledger, 0, ArchiveLimits::default()).await.unwrap());
+        mirror.confirm(archive.stores.leave_probe(mirror, NodeId(1)).await.unwrap()).await;
+        archive
+    }
+
+    #[tokio::test]
+    async fn the_alarm_for_a_payment_that_is_not_sealed_yet_ends_when_the_store_is_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = empty_archive(folder.path()).await;
+        let (manifest, aside) = (folder.path().join(names::MANIFEST), folder.path().join("aside"));
+        fs::rename(&manifest, &aside).unwrap();
+        assert!(read_from(&archive, RecordPlace::Unlisted, PaymentId([1; 32])).await.is_none());
+        repeat_once(&archive).await;
+        assert!(archive.health.failed_read().is_some());
+
+        fs::rename(&aside, &manifest).unwrap();
+        repeat_once(&archive).await;
+        assert_eq!(archive.health.failed_read().map(|read| read.why), None);
+    }
+
+    #[tokio::test]
+    async fn a_replica_that_has_not_applied_a_payment_yet_raises_no_alarm_about_the_archive() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = empty_archive(folder.path()).await;
+        assert!(read_from(&archive, RecordPlace::Unlisted, PaymentId([1; 32])).await.is_none());
+        assert_eq!(archive.health.failed_read().map(|read| read.why), None);
+    }
+}

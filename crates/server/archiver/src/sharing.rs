@@ -1,0 +1,366 @@
+//! Making sure that each of this node's stores is the one that the others use.
+//!
+//! A directory that is not shared looks healthy if it began as a copy of the right one, and yet each node would keep
+//! its own part of the payments. It may even be the archive of a cluster that was started from a backup, and deny
+//! payments that this one has accepted. So a node leaves a random number in each store, which a majority of a panel
+//! must see. Every node asks the same panel, so two nodes that pass have a witness in common.
+//!
+//! A majority is not enough for a node all of whose stores have been replaced by copies. Most nodes may have mounted
+//! those by mistake, and nothing that they wrote would reach the archive. Such a node waits for the whole panel, as is
+//! right if the archive is being moved. A store that has been replaced beside a known one is written to at once, but is
+//! believed only when the whole panel uses it and it [has no file of its own](crate::compare). A node that has used no store
+//! learns of such a replacement from the panel's answers.
+//!
+//! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
+//! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
+//!
+//! Until a store has passed, and whenever it fails, the node neither writes to it, witnesses from it nor answers from
+//! it. The check is made at every start, every few seconds, and whenever something casts doubt on the store.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::stream::{self, FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
+use tollgate_archive::{Error, LeftProbe, Mirror, Probe};
+use tollgate_directory::{Genesis, NodeRecord};
+
+use crate::archiver::Archiver;
+use crate::health::Work;
+use crate::node_archive::NodeArchive;
+use crate::peers::{ArchiveCall, Peers};
+
+/// The panel is this many of the oldest nodes, taken from each zone in turn.
+const PANEL: usize = 5;
+/// How many other nodes are asked at a time, if the panel is silent.
+const OTHERS_AT_ONCE: usize = 8;
+const ANSWER_WITHIN: Duration = Duration::from_secs(5);
+/// Without a limit, a mount that hangs would never count as lost.
+const PROBE_WITHIN: Duration = Duration::from_secs(30);
+/// The pause after a check that passed. Doubt shortens it, but not below the least.
+const USUAL_PAUSE: Duration = Duration::from_secs(10);
+const LEAST_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a check that failed grows from the first to the longest.
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+/// How long a check of one store waits to learn whether another is still the one that this node knew.
+const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
+
+/// Opens one store, and then checks it for ever.
+pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
+    let NodeArchive { stores, locations, known, awaited, health, .. } = &*archiver.archive;
+    awaited.begin(number, Instant::now());
+    let (mut pause, mut was_alone) = (FIRST_RETRY, false);
+    loop {
+        let (result, is_alone) = check(&archiver, number, &genesis, pause == LONGEST_RETRY).await;
+        // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
+        // ended during the check, and a panel that then falls silent changes nothing.
+        if result.is_ok() || (is_alone && was_alone) {
+            archiver.lanes.set_unfit_to_lead(health.note_alone(number, result.is_err()));
+        }
+        was_alone = is_alone;
+        if let Err(error) = result {
+            health.note_store_failure(number, locations.get(number), &error);
+            sleep(pause).await;
+            pause = (pause * 3 / 2).min(LONGEST_RETRY);
+            continue;
+        }
+        awaited.note_passed(number);
+        health.note_over(Work::Connect(number));
+        if stores.are_all_confirmed() {
+            known.save(locations);
+        }
+        sleep(LEAST_PAUSE).await;
+        _ = timeout(USUAL_PAUSE - LEAST_PAUSE, stores.stores()[number].doubted()).await;
+        pause = FIRST_RETRY;
+    }
+}
+
+/// Also returns whether the other nodes have a store that this one does not reach. Only a node that `has_waited`
+/// for the panel asks others, or each start of a large cluster would have every node ask every other.
+async fn check(
+    archiver: &Archiver,
+    number: usize,
+    genesis: &Genesis,
+    has_waited: bool,
+) -> (Result<(), Error>, bool) {
+    let (stores, store) = (&archiver.archive.stores, &archiver.archive.stores.stores()[number]);
+    let probing = async {
+        archiver.archive.open(number, genesis).await?;
+        stores.leave_probe(store, archiver.settings.node).await
+    };
+    let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
+    let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
+    archiver.archive.awaited.note_probe(number, probed.is_ok(), Instant::now());
+    let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
+    let probe = probed.as_ref().ok().map(|left| left.probe);
+    archiver.archive.awaited.note_answer(number, archiver.settings.node, is_new(), Instant::now());
+    let answers = match archiver.archive.discards() {
+        true => Answers { size: 1, seeing: 1, ..Answers::default() },
+        false => ask_panel(archiver, number, probe, is_new()).await,
+    };
+    if answers.is_new_to_some {
+        archiver.archive.known.note_reported_new(number);
+    }
+    let is_replaced = is_new();
+    archiver.archive.awaited.note_answer(number, archiver.settings.node, is_replaced, Instant::now());
+    let result = match probed {
+        Ok(left) if answers.is_confirmed() => {
+            adopt(&archiver.archive, number, left, is_replaced, &answers).await
+        }
+        // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
+        Ok(_) if answers.blind.is_empty() && store.check_unchanged().await.is_ok() => Ok(()),
+        Ok(left)
+            if answers.blind.is_empty()
+                && has_waited
+                && !is_replaced
+                && ask_everybody(archiver, number, left.probe).await =>
+        {
+            tracing::warn!(
+                "other nodes have confirmed store {number} of the archive, since the panel is silent"
+            );
+            adopt(&archiver.archive, number, left, false, &answers).await
+        }
+        Ok(_) => {
+            store.distrust();
+            Err(answers.complaint())
+        }
+        Err(error @ Error::Unsuitable(_)) => {
+            store.distrust();
+            Err(error)
+        }
+        // A store that cannot be written may still be read.
+        Err(error) => Err(error),
+    };
+    (result, answers.has_other_archive())
+}
+
+/// Confirms a store in which a majority has seen the probe, unless every store is a copy that some node does not use.
+async fn adopt(
+    archive: &NodeArchive,
+    number: usize,
+    mut left: LeftProbe,
+    is_replaced: bool,
+    answers: &Answers,
+) -> Result<(), Error> {
+    let store = &archive.stores.stores()[number];
+    let (known, identity, is_unanimous) =
+        (&archive.known, left.identity.clone(), answers.seeing == answers.size);
+    if is_replaced {
+        let found = identities(archive).await;
+        // Every write goes to that one too.
+        let has_known =
+            found.iter().enumerate().any(|(store, it)| it.is_some() && *it == known.identity(store));
+        match Option::<Vec<String>>::from_iter(found) {
+            _ if has_known => left.is_write_only = true,
+            // The archive has been moved, and none of its new stores is more to be believed than another.
+            Some(all) if is_unanimous => {
+                all.into_iter().enumerate().for_each(|(store, it)| known.set_identity(store, it))
+            }
+            all => {
+                store.distrust();
+                let nodes = [&answers.blind[..], &answers.silent].concat().join(", ");
+                return Err(all.map_or(Error::Untrusted, |_| Error::NotAllMoved { nodes }));
+            }
+        }
+    } else {
+        known.set_identity(number, identity.clone());
+    }
+    let candidate = (left.is_write_only && is_unanimous).then_some(identity);
+    store.confirm(left).await;
+    known.set_candidate(number, candidate);
+    Ok(())
+}
+
+/// Where each path leads now, or `None` for a store that does not answer.
+async fn identities(archive: &NodeArchive) -> Vec<Option<String>> {
+    let identity =
+        async |store: &Mirror| timeout(OTHER_STORE_WITHIN, store.opened()?.identity()).await.ok()?.ok();
+    let mut found = Vec::new();
+    for store in archive.stores.stores() {
+        found.push(identity(store).await);
+    }
+    found
+}
+
+/// What the panel's nodes have said.
+#[derive(Default)]
+struct Answers {
+    size: usize,
+    seeing: usize,
+    /// One of those has yet to compare the store with one that it knew.
+    is_new_to_some: bool,
+    /// The names of those that have a store that works, and no such probe in it.
+    blind: Vec<String>,
+    silent: Vec<String>,
+}
+
+impl Answers {
+    fn is_confirmed(&self) -> bool {
+        2 * self.seeing > self.size
+    }
+
+    /// Whether most of the panel uses a store that this node does not reach.
+    fn has_other_archive(&self) -> bool {
+        2 * self.blind.len() >= self.size
+    }
+
+    fn complaint(&self) -> Error {
+        match self.has_other_archive() {
+            true => Error::NotShared { node: self.blind.join(", ") },
+            false => Error::Unconfirmed { nodes: self.silent.join(", ") },
+        }
+    }
+}
+
+/// With three zones or more, the loss of one must leave a majority of it.
+fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
+    let mut panel = Vec::from_iter(nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+    let mut older_in_zone = BTreeMap::new();
+    panel
+        .sort_by_cached_key(|it| *older_in_zone.entry(&it.profile.zone).and_modify(|n| *n += 1).or_insert(0));
+    panel.truncate(PANEL);
+    let has_half = |panel: &[&NodeRecord], zone| {
+        2 * panel.iter().filter(|it| it.profile.zone == zone).count() >= panel.len()
+    };
+    while older_in_zone.len() >= 3 && older_in_zone.keys().any(|zone| has_half(&panel, zone.as_str())) {
+        panel.pop();
+    }
+    panel
+}
+
+/// `probe` is `None` if this node could not leave one. Unless it `needs_all`, a majority that has seen it is enough.
+async fn ask_panel(archiver: &Archiver, number: usize, probe: Option<Probe>, needs_all: bool) -> Answers {
+    let view = archiver.view.borrow().clone();
+    let mut asked = FuturesUnordered::new();
+    let (panel, awaited) = (panel(&view.nodes), &archiver.archive.awaited);
+    awaited.note_panel(number, |id| id == archiver.settings.node || panel.iter().any(|it| it.id == id));
+    for peer in panel {
+        let answer = ask(archiver, peer, number, probe);
+        asked.push(async move { (peer.id, peer.profile.name.clone(), answer.await) });
+    }
+    let mut answers = Answers { size: asked.len(), ..Answers::default() };
+    while (needs_all || !answers.is_confirmed())
+        && let Some((id, name, answer)) = asked.next().await
+    {
+        if id != archiver.settings.node {
+            awaited.note_answer(
+                number,
+                id,
+                matches!(answer, Some(None | Some(Sight::Blind))),
+                Instant::now(),
+            );
+        }
+        let answer = answer.flatten();
+        answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
+        match answer {
+            Some(Sight::Sees | Sight::SeesInConfirmedStore | Sight::SeesInNewStore) => answers.seeing += 1,
+            Some(Sight::Blind) => answers.blind.push(name),
+            None => answers.silent.push(name),
+        }
+    }
+    answers.blind.sort();
+    answers.silent.sort();
+    answers
+}
+
+/// Whether a node that has passed sees the probe, so that this is the very store that the panel confirmed. After a power
+/// cut none has. It is then enough that most of all nodes see it, in the store that this node has used before.
+async fn ask_everybody(archiver: &Archiver, number: usize, probe: Probe) -> bool {
+    let view = archiver.view.borrow().clone();
+    let mut peers = Vec::from_iter(view.nodes.iter().filter(|it| !it.lifecycle.is_retired()));
+    // Each node begins at its own place, so that the first few are not asked by all.
+    peers.sort_by_key(|it| it.id < archiver.settings.node);
+    let (is_known, size, mut seeing) = (archiver.archive.known.identity(number).is_some(), peers.len(), 0);
+    let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(archiver, peer, number, Some(probe))));
+    let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
+    while let Some(answer) = answers.next().await.map(Option::flatten) {
+        archiver.archive.awaited.note_progress(number, Instant::now());
+        seeing += usize::from(matches!(answer, Some(Sight::Sees | Sight::SeesInNewStore)));
+        if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
+            return true;
+        }
+    }
+    false
+}
+
+/// `None` if the peer does not answer, and `Some(None)` if its store does not work.
+async fn ask(
+    archiver: &Archiver,
+    peer: &NodeRecord,
+    number: usize,
+    probe: Option<Probe>,
+) -> Option<Option<Sight>> {
+    if peer.id == archiver.settings.node {
+        return Some(probe.map(|_| Sight::Sees));
+    }
+    let Peers { identity, from, encode } = &archiver.peers;
+    let request = encode(ArchiveCall::CheckProbe(number as u32, probe));
+    let call = tollgate_mesh::call(identity, *from, &peer.profile.peer_address, &request);
+    borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
+}
+
+/// What a node whose store works makes of another's probe.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Sight {
+    Blind,
+    Sees,
+    SeesInConfirmedStore,
+    /// The store has replaced one that this node knew, and may lack marks or be a fork.
+    SeesInNewStore,
+}
+
+impl NodeArchive {
+    /// Whether another node's probe can be seen from here, or `None` if this node's store does not work either.
+    pub async fn sees(self: &Arc<Self>, number: u32, probe: Option<Probe>) -> Option<Sight> {
+        let this = self.clone();
+        let look = async move {
+            let store = this.stores.stores().get(number as usize)?;
+            let archive = store.opened()?;
+            // Each store has its own, so that one which hangs leaves the others to be confirmed.
+            let _permit = this.looks[number as usize].try_acquire().ok()?;
+            let Some(probe) = probe else {
+                return archive.check_writable().await.ok().map(|()| Sight::Blind);
+            };
+            let was_believed = store.is_believed().await;
+            let seen = archive.check_probe(probe).await;
+            match archive.check_present().await.and(seen) {
+                Err(Error::NotShared { .. }) => Some(Sight::Blind),
+                Err(_) => None,
+                Ok(()) if this.known.is_new(number as usize, &archive.identity().await.ok()?) => {
+                    Some(Sight::SeesInNewStore)
+                }
+                Ok(()) if was_believed && store.is_believed().await => Some(Sight::SeesInConfirmedStore),
+                Ok(()) => Some(Sight::Sees),
+            }
+        };
+        self.spawn(look).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_directory::{NodeLifecycle, NodeProfile};
+    use tollgate_topology::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn most_of_the_panel_outlives_any_zone_however_uneven_the_zones_are() {
+        let archiver = |(number, zone): (u32, char)| {
+            let (name, peer_address, api_address, role) = Default::default();
+            let profile = NodeProfile { name, zone: zone.into(), peer_address, api_address, role };
+            NodeRecord { id: NodeId(number), profile, lifecycle: NodeLifecycle::Active }
+        };
+        let zones_of_panel = |zones: &str| {
+            let nodes = Vec::from_iter((1..).zip(zones.chars()).map(archiver));
+            String::from_iter(panel(&nodes).iter().map(|it| it.profile.zone.as_str()))
+        };
+        assert_eq!(
+            ["abca", "aaabc", "abcabc", "abcd", "abab", "aaa"].map(zones_of_panel),
+            ["abc", "abc", "abcab", "abcd", "abab", "aaa"]
+        );
+    }
+}

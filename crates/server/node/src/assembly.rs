@@ -1,0 +1,321 @@
+//! Builds a node's parts, joins them, and starts their threads and tasks.
+//!
+//! Each part is built from those before it, so none can reach a later one. Only this file sees them all.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use tokio::{net::TcpListener, runtime::Handle, sync::watch};
+use tollgate_admission::{Admission, Meters, Screen, SignatureChecker};
+use tollgate_api::{ApiServer, Limits};
+use tollgate_archiver::{Archiver, ArchiverSettings, NodeArchive, Peers, feed::Feed};
+use tollgate_directory::{Genesis, JoinInfo, View};
+use tollgate_mesh::{Mesh, MeshConfig};
+use tollgate_operator::{Gauges, Operator, RaisedAlarms, RecentSpans};
+use tollgate_payment::Verifier;
+use tollgate_pki::{Credentials, Identity};
+use tollgate_process as process;
+use tollgate_storage::Storage;
+use tollgate_topology::{Incarnation, NodeId};
+
+use crate::confirmation::{Confirmation, TokenPolicy};
+use crate::lanes::{self, LaneShared, Lanes};
+use crate::peer_views::{self, PeerViews};
+use crate::upkeep::{self, ViewFollower};
+use crate::{catching_up::Progress, config::NodeConfig, data_dir::DataDir, tokens::Access};
+use crate::{peer_call::PeerCall, peer_handler::PeerHandler, service::PublicService};
+use crate::{slowness, view::SharedView, voters, watch::Watch};
+
+/// The memory for unanswered requests, in units of `tollgate_flow::cost`: about 25,000 payments for each core.
+const ROOM_PER_CORE: u64 = 16 << 20;
+
+/// What a node has once it has opened its data directory.
+pub struct Member {
+    pub join_info: JoinInfo,
+    pub identity: Identity,
+    pub credentials: Credentials,
+    pub storage: Storage,
+}
+
+/// What is needed to serve clients, and to stop.
+pub struct Running {
+    pub server: ApiServer,
+    pub progress: Arc<Progress>,
+    pub lanes: Lanes,
+}
+
+struct Parts<'a> {
+    config: &'a NodeConfig,
+    id: NodeId,
+    incarnation: Incarnation,
+    genesis: Arc<Genesis>,
+    started: Instant,
+    identity: Identity,
+    view: SharedView,
+    lanes: Lanes,
+    storage: Storage,
+    mesh: Arc<Mesh>,
+    archiver: Arc<Archiver>,
+    feed: Arc<Feed>,
+    access: Arc<Access>,
+    peer_views: Arc<PeerViews>,
+    progress: Arc<Progress>,
+    admission: Arc<Admission>,
+    meters: Arc<Meters>,
+    spans: Arc<RecentSpans>,
+    raised: watch::Sender<RaisedAlarms>,
+}
+
+pub async fn assemble(
+    config: &NodeConfig,
+    member: Member,
+    peer_listener: TcpListener,
+    api_runtime: &Handle,
+) -> Result<Running> {
+    let (credentials, saved_view) = (member.credentials.clone(), Arc::new(member.join_info.view.clone()));
+    let name = member.identity.certificate().name;
+    upkeep::check_profile(member.join_info.node, &config.profile(&name), &saved_view)?;
+    let parts = Parts::build(config, member, peer_listener).await?;
+    parts.start_upkeep(credentials, saved_view);
+    let (id, ledger, threads) = (parts.id, parts.genesis.ledger.id, config.threads());
+    tracing::info!(name, %id, %ledger, ?threads, "starting");
+    parts.start_threads();
+    parts.start_archiver();
+    if let Some(url) = &config.otlp_traces_url {
+        let (spans, zone) = (parts.spans.clone(), config.zone.clone());
+        tollgate_operator::start_export(spans, parts.started, url, name, zone, api_runtime)?;
+    }
+    Ok(Running { server: parts.server(), progress: parts.progress, lanes: parts.lanes })
+}
+
+impl<'a> Parts<'a> {
+    async fn build(config: &'a NodeConfig, member: Member, peer_listener: TcpListener) -> Result<Self> {
+        let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, .. } = member;
+        let (incarnation, ledger, threads) =
+            (Incarnation(rand::random()), genesis.ledger.id, config.threads());
+        upkeep::trust(&identity, &view);
+        let (view, lanes) = (SharedView::new(view), Lanes::new(threads.lanes));
+
+        let locations = if genesis.discards_payments { Vec::new() } else { config.required_archive()? };
+        let archive = NodeArchive::new(locations, &config.data_dir, &genesis).await?;
+        let archiver = Arc::new(Archiver::new(
+            ArchiverSettings {
+                node: id,
+                incarnation,
+                upload_interval: config.archive_interval(),
+                read_back_within: config.archive_read_back(),
+            },
+            archive.clone(),
+            view.subscribe(),
+            Box::new(lanes.clone()),
+            Peers {
+                identity: identity.clone(),
+                from: config.peer_ip(),
+                encode: |it| PeerCall::from(it).encode(),
+            },
+            storage.clone(),
+        ));
+        let feed = Arc::new(Feed::new(archiver.clone(), ledger, genesis.epoch, config.feed_rate.as_u64()));
+
+        let policy =
+            TokenPolicy { requires_tokens: config.secure, trusts_saved: config.trust_saved_credentials };
+        let access = Arc::new(Access::new(Confirmation::new(id, policy, view.subscribe()), archiver.clone()));
+        let peer_views = Arc::new(PeerViews {
+            id,
+            incarnation,
+            ledger,
+            identity: identity.clone(),
+            peer_ip: config.peer_ip(),
+            view: view.clone(),
+            access: access.clone(),
+            lanes: lanes.clone(),
+            search: Arc::default(),
+        });
+        let progress = Arc::new(Progress {
+            id,
+            name: identity.certificate().name,
+            replication: genesis.replication,
+            view: view.subscribe(),
+            lanes: lanes.clone(),
+            access: access.clone(),
+            search: peer_views.search.clone(),
+            stage: Default::default(),
+        });
+
+        let handler = Arc::new(PeerHandler {
+            lanes: lanes.clone(),
+            archive,
+            feed: feed.clone(),
+            progress: progress.clone(),
+            peer_views: peer_views.clone(),
+        });
+        let mesh = MeshConfig { ledger, node: id, address: config.peer_address(), tuning: config.mesh };
+        let mesh = Arc::new(Mesh::start(mesh, peer_listener, identity.clone(), handler)?);
+        let meters = Arc::new(Meters::default());
+        Ok(Self {
+            admission: Arc::new(Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone())),
+            genesis: Arc::new(genesis),
+            started: Instant::now(),
+            spans: Arc::default(),
+            raised: watch::Sender::default(),
+            config,
+            id,
+            incarnation,
+            identity,
+            view,
+            lanes,
+            storage,
+            mesh,
+            archiver,
+            feed,
+            access,
+            peer_views,
+            progress,
+            meters,
+        })
+    }
+
+    fn start_upkeep(&self, credentials: Credentials, saved_view: Arc<View>) {
+        let Self { config, identity, view, lanes, mesh, access, peer_views, .. } = self;
+        let follower = ViewFollower {
+            id: self.id,
+            identity: identity.clone(),
+            mesh: mesh.clone(),
+            access: access.clone(),
+            search: peer_views.search.clone(),
+        };
+        follower.adopt(&saved_view);
+        tokio::spawn(follower.follow(view.subscribe()));
+        tokio::spawn(peer_views::search_for_directory(
+            peer_views.clone(),
+            config.seeds.clone(),
+            mesh.clone(),
+        ));
+        if config.secure {
+            tokio::spawn(voters::follow_voters(peer_views.clone()));
+            tokio::spawn(voters::check_new_starts(access.clone()));
+            tokio::spawn(tollgate_archiver::record_revocations_of_views(self.archiver.clone()));
+        }
+        let data_dir = DataDir(config.data_dir.clone());
+        tokio::spawn(upkeep::save_view(data_dir, access.clone(), view.subscribe(), saved_view));
+        tokio::spawn(identity.clone().follow(config.certificates.clone(), credentials));
+        tokio::spawn(upkeep::measure(lanes.clone(), config.memory_limit_bytes()));
+        tokio::spawn(upkeep::sweep(self.admission.clone()));
+        tokio::spawn(upkeep::count_traffic(self.meters.clone(), lanes.clone()));
+    }
+
+    fn start_threads(&self) {
+        let (config, threads, screen) = (self.config, self.config.threads(), Arc::new(Screen::default()));
+        let shared = Arc::new(LaneShared {
+            id: self.id,
+            incarnation: self.incarnation,
+            started: self.started,
+            tuning: config.lane_tuning(),
+            cores: threads.cores,
+            data_dir: config.data_dir.clone(),
+            lanes: self.lanes.clone(),
+            responses: Default::default(),
+            view: self.view.clone(),
+            mesh: self.mesh.clone(),
+            storage: self.storage.clone(),
+            archiver: self.archiver.clone(),
+            screen: screen.clone(),
+            meters: self.meters.clone(),
+            spans: self.spans.clone(),
+        });
+        for index in 0..threads.lanes {
+            let (shared, genesis) = (shared.clone(), self.genesis.clone());
+            process::spawn(format!("lane-{index}"), move || lanes::serve(&shared, index, &genesis));
+        }
+        for index in 0..threads.signatures {
+            let checker = SignatureChecker {
+                admission: self.admission.clone(),
+                screen: screen.clone(),
+                view: self.view.subscribe(),
+                lanes: Box::new(self.lanes.clone()),
+            };
+            let (ledger, backend) = (self.genesis.ledger, config.backend());
+            process::spawn(format!("signatures-{index}"), move || {
+                checker.serve(Verifier::new(ledger, backend, rand::random()))
+            });
+        }
+        process::spawn("slowness".into(), move || {
+            slowness::measure(&shared.storage, &shared.meters, &shared.mesh, &shared.lanes)
+        });
+    }
+
+    fn start_archiver(&self) {
+        tollgate_archiver::start(&self.archiver, self.genesis.clone());
+        let watch = Watch {
+            id: self.id,
+            name: self.identity.certificate().name,
+            role: self.config.role,
+            data_dir: self.config.data_dir.clone(),
+            disk_reserve: self.config.disk_reserve,
+            view: self.view.subscribe(),
+            lanes: self.lanes.clone(),
+            storage: self.storage.clone(),
+            archiver: self.archiver.clone(),
+            raised: self.raised.clone(),
+        };
+        // It asks the file system, which must not hold up the mesh.
+        self.archiver.spawn(watch.run());
+    }
+
+    fn operator(&self) -> Operator {
+        Operator {
+            id: self.id,
+            identity: self.identity.clone(),
+            replication: self.genesis.replication,
+            view: self.view.subscribe(),
+            lanes: Box::new(self.lanes.clone()),
+            tokens: self.access.clone(),
+            readiness: self.progress.clone(),
+            raised: self.raised.subscribe(),
+            spans: self.spans.clone(),
+            peer_ip: self.config.peer_ip(),
+            sound_replicas_call: PeerCall::SoundReplicas.encode(),
+            gauges: Gauges {
+                started: self.started,
+                memory_limit_bytes: self.config.memory_limit_bytes(),
+                signature_backend: self.config.backend(),
+                admission: self.admission.clone(),
+                archiver: self.archiver.clone(),
+                feed: self.feed.clone(),
+                mesh: self.mesh.clone(),
+                storage: self.storage.clone(),
+            },
+        }
+    }
+
+    fn server(&self) -> ApiServer {
+        let service = PublicService {
+            ledger: self.genesis.ledger,
+            role: self.config.role,
+            view: self.view.subscribe(),
+            progress: self.progress.clone(),
+            access: self.access.clone(),
+            admission: self.admission.clone(),
+            archiver: self.archiver.clone(),
+            feed: self.feed.clone(),
+        };
+        let server =
+            ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator())));
+        let usual = Limits::for_memory(self.config.memory_limit_bytes());
+        if self.config.secure {
+            return server.limits(usual).tls(self.identity.api_server_config());
+        }
+        // Without credentials all callers are one client, so the limits for each client are lifted.
+        server.limits(Limits {
+            connections_per_client: usual.connections,
+            requests_per_client: usize::MAX,
+            streams_per_client: usual.connections,
+            feeds_per_client: usual.feeds,
+            stream_buffer_bytes_per_client: usize::MAX,
+            body_bytes_per_client: usize::MAX,
+            response_bytes_per_client: usize::MAX,
+            ..usual
+        })
+    }
+}

@@ -1,0 +1,214 @@
+//! The handle through which the other parts reach the lanes. Each crate sees it as a trait of its own.
+
+use std::sync::Arc;
+
+use futures::future::{BoxFuture, join_all};
+use tokio::sync::oneshot;
+use tollgate_admission::{CheckedBatch, LaneQueues};
+use tollgate_archiver::ArchivingLanes;
+use tollgate_directory::{
+    Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
+};
+use tollgate_lane::{
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, ReplayOutcome,
+    ReplicaStats, RoundOutcome, SealOutcome, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+};
+use tollgate_operator::AdminLanes;
+use tollgate_payment::PaymentId;
+use tollgate_topology::{GroupId, Marks, NodeId, Now, Route, Slowness};
+
+use super::{input::LaneInput, mailbox::Mailbox};
+
+/// A handle on every lane's mailbox. Input for a lane that is still loading its replicas waits there.
+#[derive(Clone)]
+pub struct Lanes(pub(super) Arc<[Mailbox]>);
+
+impl Lanes {
+    pub fn new(count: usize) -> Self {
+        Self((0..count).map(|_| Mailbox::default()).collect())
+    }
+
+    pub fn post_from_peers(&self, messages: impl Iterator<Item = tollgate_mesh::MeshMessage>) {
+        let mut messages = messages.peekable();
+        while let Some(lane) = messages.peek().map(|message| self.index_of(message.lane_key)) {
+            let run = std::iter::from_fn(|| messages.next_if(|next| self.index_of(next.lane_key) == lane));
+            self.0[lane].post(run.map(LaneInput::FromPeer));
+        }
+    }
+
+    /// Tells every lane where the directory is.
+    pub fn redirect(&self, route: &Route) {
+        for (lane_key, mailbox) in (0..).zip(self.0.iter()) {
+            let message = Box::new(DirectoryMessage::Redirect(route.clone()));
+            mailbox.post([LaneInput::FromLane(LaneMessage::Directory { lane_key, message })]);
+        }
+    }
+
+    /// The statistics of all lanes together.
+    pub async fn stats(&self) -> LaneStats {
+        let mut all = LaneStats::default();
+        for lane in join_all((0..self.count()).map(|lane| self.call(lane, LaneInput::Stats)))
+            .await
+            .into_iter()
+            .flatten()
+        {
+            all.tasks += lane.tasks;
+            all.slow_handovers += lane.slow_handovers;
+            all.is_directory_silent |= lane.is_directory_silent;
+            all.refusals += lane.refusals;
+            all.replicas.extend(lane.replicas);
+        }
+        all
+    }
+
+    pub fn set_view_version(&self, version: u64) {
+        self.tell_all(|| LaneInput::ViewVersion(version));
+    }
+
+    pub fn set_memory(&self, memory: MemoryUsage) {
+        self.tell_all(|| LaneInput::Memory(memory));
+    }
+
+    pub fn set_traffic(&self, traffic: Traffic) {
+        self.tell_all(|| LaneInput::Traffic(Box::new(traffic)));
+    }
+
+    pub fn set_disk_full(&self, is_disk_full: bool, snapshot_room: u64) {
+        self.tell_all(|| LaneInput::DiskFull(is_disk_full, snapshot_room / self.0.len() as u64));
+    }
+
+    pub fn set_slowness(&self, slowness: Slowness) {
+        self.tell_all(|| LaneInput::Slowness(slowness));
+    }
+
+    pub fn set_alarms(&self, alarms: Vec<Alarm>) {
+        self.tell_all(|| LaneInput::Alarms(alarms.clone()));
+    }
+
+    pub fn hand_over(&self) {
+        self.tell_all(|| LaneInput::HandOver);
+    }
+
+    fn are_loaded(&self) -> bool {
+        self.0.iter().all(Mailbox::is_open)
+    }
+
+    fn call<T>(
+        &self,
+        lane: usize,
+        input: impl FnOnce(oneshot::Sender<T>) -> LaneInput,
+    ) -> oneshot::Receiver<T> {
+        let (reply, replied) = oneshot::channel();
+        self.0[lane].post([input(reply)]);
+        replied
+    }
+
+    fn tell_all(&self, input: impl Fn() -> LaneInput) {
+        self.0.iter().for_each(|mailbox| mailbox.post([input()]));
+    }
+}
+
+impl LaneQueues for Lanes {
+    fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    fn index_of(&self, lane_key: u8) -> usize {
+        usize::from(lane_key) % self.count()
+    }
+
+    fn ask(&self, lane: usize, requests: Vec<CheckedBatch>) {
+        if !requests.is_empty() {
+            self.0[lane].post_requests(requests);
+        }
+    }
+}
+
+impl AdminLanes for Lanes {
+    fn stats_if_loaded(&self) -> BoxFuture<'_, LaneStats> {
+        Box::pin(async { if self.are_loaded() { self.stats().await } else { LaneStats::default() } })
+    }
+
+    fn stats_once_loaded(&self) -> BoxFuture<'_, LaneStats> {
+        Box::pin(self.stats())
+    }
+
+    fn command(&self, command: DirectoryCommand) -> BoxFuture<'_, CommandOutcome> {
+        Box::pin(async move {
+            let outcome = self.call(0, |reply| LaneInput::Command(Box::new(command), reply));
+            outcome.await.unwrap_or(Err(CommandError::Unavailable))
+        })
+    }
+
+    fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>> {
+        Box::pin(
+            async move { self.call(0, |reply| LaneInput::Inspect(node, group, reply)).await.ok().flatten() },
+        )
+    }
+
+    fn vouch(&self, vouch: Vouch) {
+        self.tell_all(|| LaneInput::Vouch(vouch));
+    }
+}
+
+impl ArchivingLanes for Lanes {
+    fn replicas(&self) -> BoxFuture<'_, Vec<ReplicaStats>> {
+        Box::pin(async { self.stats().await.replicas })
+    }
+
+    fn read_spool(&self, group: GroupId, position: u64, max_bytes: u64) -> BoxFuture<'_, Option<SpoolTail>> {
+        Box::pin(async move {
+            if !self.are_loaded() {
+                return None;
+            }
+            let input = |reply| LaneInput::ReadSpool { group, position, max_bytes, reply };
+            self.call(self.index_of(group.lane_key()), input).await.ok().flatten()
+        })
+    }
+
+    fn locate(&self, payment: PaymentId) -> BoxFuture<'_, Option<RecordPlace>> {
+        Box::pin(async move {
+            self.call(self.index_of(payment.0[2]), |reply| LaneInput::Locate(payment, reply)).await.ok()
+        })
+    }
+
+    fn finish_upload(&self, group: GroupId, outcome: UploadOutcome) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::Uploaded(group, outcome)]);
+    }
+
+    fn finish_seal(&self, group: GroupId, outcome: SealOutcome) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::Sealed(outcome)]);
+    }
+
+    fn finish_spool_read(&self, group: GroupId, caller: LocateCaller, place: RecordPlace) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::SpoolRead(caller, place)]);
+    }
+
+    fn finish_replay_read(&self, group: GroupId, asked: Now, outcome: ReplayOutcome) {
+        self.0[self.index_of(group.lane_key())].post([LaneInput::ReplayRead(group, asked, outcome)]);
+    }
+
+    fn bear_witness(&self, request: WitnessRequest) {
+        self.0[self.index_of(request.group.lane_key())].post([LaneInput::Witnessed(request)]);
+    }
+
+    fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer) {
+        self.0[lane].post([LaneInput::ArchiveAnswer(tag, answer)]);
+    }
+
+    fn give_marks(&self, lane: usize, of: NodeId, marks: Option<Marks>) {
+        self.0[lane].post([LaneInput::Marks(of, marks)]);
+    }
+
+    fn excuse_round(&self, lane: usize) {
+        self.0[lane].post([LaneInput::RoundExcused]);
+    }
+
+    fn finish_round(&self, lane: usize, outcome: Result<RoundOutcome, Marks>) {
+        self.0[lane].post([LaneInput::RoundOver(outcome)]);
+    }
+
+    fn set_unfit_to_lead(&self, is_unfit: bool) {
+        self.tell_all(|| LaneInput::UnfitToLead(is_unfit));
+    }
+}

@@ -1,0 +1,62 @@
+//! What a lane can be told or asked.
+
+use tokio::sync::oneshot;
+use tollgate_admission::CheckedBatch;
+use tollgate_directory::{Alarm, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
+use tollgate_lane::{
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, ReplayOutcome,
+    RoundOutcome, SealOutcome, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+};
+use tollgate_multiraft::disk::DiskDone;
+use tollgate_payment::PaymentId;
+use tollgate_topology::{GroupId, Marks, NodeId, Now, Slowness};
+
+pub enum LaneInput {
+    Requests(CheckedBatch),
+    /// Still encoded, so that the work of decoding is spread over the lanes.
+    FromPeer(tollgate_mesh::MeshMessage),
+    FromLane(LaneMessage),
+    Disk(DiskDone),
+    Command(Box<DirectoryCommand>, oneshot::Sender<CommandOutcome>),
+    Inspect(NodeId, GroupId, oneshot::Sender<Option<Inspection>>),
+    ReadSpool {
+        group: GroupId,
+        position: u64,
+        max_bytes: u64,
+        reply: oneshot::Sender<Option<SpoolTail>>,
+    },
+    Stats(oneshot::Sender<LaneStats>),
+    Memory(MemoryUsage),
+    ViewVersion(u64),
+    Traffic(Box<Traffic>),
+    Uploaded(GroupId, UploadOutcome),
+    ReplayRead(GroupId, Now, ReplayOutcome),
+    Locate(PaymentId, oneshot::Sender<RecordPlace>),
+    SpoolRead(LocateCaller, RecordPlace),
+    Sealed(SealOutcome),
+    Witnessed(WitnessRequest),
+    ArchiveAnswer(u64, ArchiveAnswer),
+    Marks(NodeId, Option<Marks>),
+    RoundExcused,
+    /// A round that has failed brings the marks that could be read all the same.
+    RoundOver(Result<RoundOutcome, Marks>),
+    /// Also how many bytes this lane's snapshots may write until it is next told.
+    DiskFull(bool, u64),
+    Slowness(Slowness),
+    UnfitToLead(bool),
+    Alarms(Vec<Alarm>),
+    Vouch(Vouch),
+    HandOver,
+}
+
+impl LaneInput {
+    /// Whether it moves a log entry towards its commit, and so should not wait for the next round.
+    pub fn is_replication(&self) -> bool {
+        match self {
+            Self::FromPeer(message) => message.is_replication,
+            Self::Disk(done) => matches!(done, DiskDone::Logged { .. }),
+            Self::RoundExcused | Self::RoundOver(_) => true,
+            _ => false,
+        }
+    }
+}

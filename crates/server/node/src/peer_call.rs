@@ -1,0 +1,60 @@
+//! What one node may ask of another without a link.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_archive::Probe;
+use tollgate_archiver::{ArchiveCall, SpoolQuery};
+use tollgate_directory::{NodeProfile, ViewLabel};
+use tollgate_payment::LedgerId;
+use tollgate_topology::{Membership, NodeId};
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum PeerCall {
+    Join(JoinRequest),
+    /// The number of a store of the archive, and what the caller has left in it.
+    CheckProbe(u32, Option<Probe>),
+    SoundReplicas,
+    ReadSpool(SpoolQuery),
+    View(ViewQuery),
+}
+
+impl PeerCall {
+    pub fn encode(&self) -> Vec<u8> {
+        borsh::to_vec(self).expect("a vector takes any bytes")
+    }
+}
+
+impl From<ArchiveCall> for PeerCall {
+    fn from(call: ArchiveCall) -> Self {
+        match call {
+            ArchiveCall::CheckProbe(store, probe) => Self::CheckProbe(store, probe),
+            ArchiveCall::ReadSpool(query) => Self::ReadSpool(query),
+        }
+    }
+}
+
+/// The fields of [`tollgate_directory::DirectoryCommand::Join`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct JoinRequest {
+    pub profile: NodeProfile,
+    pub token: u64,
+    pub discards: Option<NodeId>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ViewQuery {
+    pub ledger: LedgerId,
+    pub label: ViewLabel,
+    /// With `directory`, all that decides whose tokens the asker takes.
+    pub credentials_digest: [u8; 32],
+    pub directory: Membership,
+    pub revoked_digest: [u8; 32],
+    pub wants: Wanted,
+}
+
+/// When the answer should hold the view itself, which may be large.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Wanted {
+    Never,
+    IfAccessHasChanged,
+    IfNewer,
+}

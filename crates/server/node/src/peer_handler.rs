@@ -1,0 +1,47 @@
+//! The node, as the mesh sees it: passes messages to the lanes, and calls to the parts that answer them.
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tollgate_archiver::NodeArchive;
+use tollgate_archiver::feed::{self, Feed};
+use tollgate_mesh::{Handler, MeshMessage};
+use tollgate_operator::sound_replicas;
+
+use crate::peer_views::{self, PeerViews};
+use crate::{catching_up::Progress, join, lanes::Lanes, peer_call::PeerCall};
+
+pub struct PeerHandler {
+    pub lanes: Lanes,
+    pub archive: Arc<NodeArchive>,
+    pub feed: Arc<Feed>,
+    pub progress: Arc<Progress>,
+    pub peer_views: Arc<PeerViews>,
+}
+
+impl Handler for PeerHandler {
+    fn deliver(&self, messages: std::vec::Drain<'_, MeshMessage>) {
+        self.lanes.post_from_peers(messages);
+    }
+
+    fn answer(&self, caller: String, request: Bytes) -> BoxFuture<'_, Vec<u8>> {
+        Box::pin(async move {
+            match borsh::from_slice(&request) {
+                Ok(PeerCall::Join(request)) => join::answer(&self.lanes, &caller, request).await,
+                Ok(PeerCall::CheckProbe(store, probe)) => encode(self.archive.sees(store, probe).await),
+                Ok(PeerCall::SoundReplicas) => {
+                    encode(sound_replicas(self.peer_views.id, &self.lanes, &*self.progress).await)
+                }
+                Ok(PeerCall::ReadSpool(query)) => feed::answer_peer(self.feed.clone(), query).await,
+                Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &query)),
+                Err(_) => Vec::new(),
+            }
+        })
+    }
+}
+
+fn encode(answer: impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(&answer).expect("a vector takes any bytes")
+}

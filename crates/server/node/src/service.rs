@@ -1,0 +1,122 @@
+//! The node, as the public API sees it.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::time::Instant;
+
+use futures::{future::BoxFuture, stream::BoxStream};
+use tokio::sync::watch;
+use tollgate_admission::{Admission, TaggedRequest};
+use tollgate_api::{Caller, Denied, Replier, Service};
+use tollgate_archiver::feed::{self, Feed};
+use tollgate_archiver::{Archiver, find_record};
+use tollgate_directory::{NodeRole, View};
+use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
+use tollgate_operator::Tokens;
+use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
+use tollgate_topology::ClientId;
+
+use crate::catching_up::{NodeStage, Progress};
+use crate::tokens::Access;
+
+pub struct PublicService {
+    pub ledger: Ledger,
+    pub role: NodeRole,
+    pub view: watch::Receiver<Arc<View>>,
+    pub progress: Arc<Progress>,
+    pub access: Arc<Access>,
+    pub admission: Arc<Admission>,
+    pub archiver: Arc<Archiver>,
+    pub feed: Arc<Feed>,
+}
+
+impl PublicService {
+    fn why_not_now(&self, caller: Caller) -> Option<RetryReason> {
+        match self.progress.stage() {
+            _ if !self.role.validates() => Some(RetryReason::NotValidating),
+            NodeStage::Loading | NodeStage::CatchingUp => Some(RetryReason::NotValidating),
+            NodeStage::Waiting | NodeStage::Ready => {
+                (!self.access.can_stand_by(caller)).then_some(RetryReason::NotValidating)
+            }
+            NodeStage::Stopping => Some(RetryReason::ShuttingDown),
+        }
+    }
+}
+
+impl Service for PublicService {
+    fn ledger(&self) -> Ledger {
+        self.ledger
+    }
+
+    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+        let view = self.view.borrow().clone();
+        let url = |leader| {
+            let profile = &view.node(leader)?.profile;
+            profile.role.validates().then(|| profile.api_address.clone())
+        };
+        view.shards
+            .routes()
+            .iter()
+            .map(|route| (route.range.first, route.serving_node().and_then(url)))
+            .collect()
+    }
+
+    fn slowness_us(&self) -> u32 {
+        self.admission.meters().slowness_us.load(Relaxed)
+    }
+
+    fn is_starting(&self) -> bool {
+        matches!(self.progress.stage(), NodeStage::Loading | NodeStage::CatchingUp)
+            || !self.access.confirmation.has_tried()
+    }
+
+    fn are_credentials_confirmed(&self) -> bool {
+        self.access.confirmation.is_confirmed()
+    }
+
+    fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
+        self.access.authenticate(bearer_token)
+    }
+
+    fn record(
+        self: Arc<Self>,
+        client: ClientId,
+        payment: PaymentId,
+    ) -> BoxFuture<'static, Option<PaymentRecord>> {
+        Box::pin(find_record(self.archiver.clone(), client, payment))
+    }
+
+    fn visible_owners(&self, bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
+        match self.access.are_required() {
+            true => {
+                self.access.keyring().credential(bearer_token).map(|credential| credential.owners.clone())
+            }
+            false => Ok(BTreeSet::new()),
+        }
+    }
+
+    fn feed(
+        self: Arc<Self>,
+        client: ClientId,
+        request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        feed::start_call(self.feed.clone(), client, request)
+    }
+
+    fn ask(&self, caller: Caller, mut requests: Vec<TaggedRequest>, replier: Replier) {
+        if let Some(reason) = self.why_not_now(caller) {
+            return self.admission.refuse(requests, Retry::new(reason, 50), &replier);
+        }
+        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| {
+            // Look-ups are charged first, so that they are refused last.
+            requests.sort_by_key(|(_, request)| !request.is_look_up());
+            limit.charge(&requests)
+        });
+        if let Some((allowed, retry)) = excess {
+            self.admission.refuse(requests.split_off(allowed), retry, &replier);
+        }
+        if !requests.is_empty() {
+            self.admission.offer(Instant::now(), caller.client, requests, &replier);
+        }
+    }
+}

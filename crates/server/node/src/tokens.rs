@@ -1,0 +1,111 @@
+//! Judging tokens: by the keyring, and by how sure the node is that its keyring is current.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::{RwLock, RwLockReadGuard};
+use tollgate_admission::{ANYONE, Keyring, refusal_of_unknown};
+use tollgate_api::{Caller, Denied, Scope};
+use tollgate_archiver::{Archiver, record_revocation};
+use tollgate_directory::{TokenPrefix, View};
+use tollgate_operator::{Certainty, Tokens};
+use tollgate_topology::NodeId;
+
+use crate::confirmation::Confirmation;
+
+pub struct Access {
+    keyring: RwLock<Keyring>,
+    archiver: Arc<Archiver>,
+    pub confirmation: Confirmation,
+}
+
+impl Access {
+    pub fn new(confirmation: Confirmation, archiver: Arc<Archiver>) -> Self {
+        Self { keyring: RwLock::default(), archiver, confirmation }
+    }
+
+    pub fn keyring(&self) -> RwLockReadGuard<'_, Keyring> {
+        self.keyring.read()
+    }
+
+    /// Makes the keyring agree with this view of the node's.
+    pub fn update_keyring(&self, view: &View) {
+        let mut keyring = self.keyring.write();
+        self.ban(&mut keyring, view.revoked.iter().copied());
+        keyring.follow(view);
+    }
+
+    /// See [`Keyring::note_dispute`].
+    pub fn note_dispute(&self, peer: NodeId, version: u64, theirs: Option<&[TokenPrefix]>) {
+        self.keyring.write().note_dispute(peer, version, theirs);
+    }
+
+    /// Refuses the tokens that any store lists. Returns whether enough stores have answered for that to be all of them.
+    pub async fn read_revocations(self: Arc<Self>) -> bool {
+        let archiver = self.archiver.clone();
+        tollgate_archiver::read_revocations(&archiver, move |it| self.ban(&mut self.keyring.write(), it))
+            .await
+    }
+
+    fn ban(&self, keyring: &mut Keyring, revoked: impl IntoIterator<Item = [u8; 32]>) {
+        // After a restore, the saved credentials may have no admin but one that has since been revoked.
+        if !self.confirmation.policy.trusts_saved {
+            keyring.ban(revoked);
+        }
+    }
+
+    /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,
+    /// the retry is told that.
+    pub fn can_stand_by(&self, caller: Caller) -> bool {
+        !self.are_required()
+            || self.confirmation.has_tried()
+                && self.keyring.read().knows(caller.client)
+                && !self.is_in_dispute(caller)
+    }
+
+    /// Whether a peer's history of the directory lacks the token, and the directory's voters have not confirmed this node's.
+    fn is_in_dispute(&self, caller: Caller) -> bool {
+        let is_disputed = self.keyring.read().is_disputed(caller.client);
+        is_disputed && !self.confirmation.is_confirmed()
+    }
+}
+
+impl Tokens for Access {
+    fn are_required(&self) -> bool {
+        self.confirmation.policy.requires_tokens
+    }
+
+    fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
+        if !self.are_required() {
+            return Ok(Caller { client: ANYONE, scopes: Scope::Admin.into() });
+        }
+        let authenticate = || self.keyring.read().authenticate(bearer_token);
+        match (authenticate(), bearer_token) {
+            (Err(Denied::Unknown), Some(token)) => {
+                let refusal = refusal_of_unknown(token, || self.confirmation.is_confirmed());
+                // The token may have arrived with the confirmation.
+                authenticate().or(Err(refusal))
+            }
+            (Ok(caller), _) if self.is_in_dispute(caller) => Err(Denied::Unconfirmed),
+            (caller, _) => caller,
+        }
+    }
+
+    fn wait_until(&self, certainty: Certainty) -> BoxFuture<'_, bool> {
+        Box::pin(self.confirmation.wait_until(certainty))
+    }
+
+    fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool> {
+        Box::pin(async move {
+            !self.are_required()
+                || self
+                    .confirmation
+                    .save_revocation(version, record_revocation(&self.archiver, token_sha256))
+                    .await
+        })
+    }
+
+    fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str> {
+        self.keyring().admin_to_revoke_before(view, name)
+    }
+}

@@ -1,0 +1,68 @@
+//! The tasks that get a node's credentials [confirmed](crate::confirmation): by the directory's voters, and by the archive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+use tollgate_topology::NodeId;
+
+use crate::confirmation::{Answer, TICK};
+use crate::peer_call::Wanted;
+use crate::peer_views::{self, PeerViews};
+use crate::tokens::Access;
+
+const ASK_EVERY: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+/// Keeps one task asking each of the directory's other voters.
+pub async fn follow_voters(peers: Arc<PeerViews>) {
+    if peers.access.confirmation.policy.trusts_saved {
+        tracing::warn!("`trust_saved_credentials` is set, so a revoked admin may be able to vouch here");
+    }
+    let mut tasks = BTreeMap::<NodeId, AbortHandle>::new();
+    loop {
+        let view = peers.view.current();
+        let voters =
+            Vec::from_iter(view.directory.membership.voters().map(|it| it.node).filter(|id| *id != peers.id));
+        tasks.extract_if(.., |id, _| !voters.contains(id)).for_each(|(_, task)| task.abort());
+        for voter in voters.iter().filter_map(|id| view.node(*id)) {
+            let ask = || keep_asking(peers.clone(), voter.id, voter.profile.peer_address.clone());
+            tasks.entry(voter.id).or_insert_with(|| tokio::spawn(ask()).abort_handle());
+        }
+        peers.access.confirmation.tick(&voters);
+        sleep(TICK).await;
+    }
+}
+
+/// Reads the archive's revocations at this node's start, and whenever a voter turns out to have started.
+pub async fn check_new_starts(access: Arc<Access>) {
+    loop {
+        access.confirmation.unchecked_start().await;
+        let began = Instant::now();
+        match access.clone().read_revocations().await {
+            true => access.confirmation.note_archive_read(began),
+            false => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId, address: String) {
+    let (mut session, mut is_behind, mut start) = (None, true, None);
+    loop {
+        // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
+        let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
+        let asked_at = Instant::now();
+        let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
+        is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
+        let confirming = answer.as_ref().filter(|answer| answer.node == voter && !is_behind).map(|answer| {
+            let first = start.filter(|&(known, _)| known == answer.incarnation);
+            let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
+            Answer { asked_at, saved_version: answer.saved_version, start }
+        });
+        let disputes = answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some());
+        peers.access.confirmation.note_answer(voter, confirming, disputes);
+        sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
+    }
+}

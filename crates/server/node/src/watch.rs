@@ -1,0 +1,96 @@
+//! Watching the disk that the spools spill to, and reporting the node's alarms to the directory.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tokio::{sync::watch, time::sleep};
+use tollgate_archiver::Archiver;
+use tollgate_directory::{Alarm, AlarmKind, NodeRole, View};
+use tollgate_lane::ReplicaStats;
+use tollgate_operator::{RaisedAlarms, replica_alarms};
+use tollgate_storage::Storage;
+use tollgate_topology::NodeId;
+
+use crate::lanes::Lanes;
+
+const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// The default reserve: this much, and room for the logs and the next checkpoints, which grow with the present ones.
+const LEAST_RESERVE_BYTES: u64 = 1 << 30;
+const RESERVE_PER_CHECKPOINT_BYTE: u64 = 3;
+/// A snapshot that a shard needs may use the reserve, but must leave this much of it, or half if that is less.
+const KEPT_FROM_SNAPSHOTS_BYTES: u64 = LEAST_RESERVE_BYTES / 2;
+
+pub struct Watch {
+    pub id: NodeId,
+    pub name: String,
+    pub role: NodeRole,
+    pub data_dir: PathBuf,
+    pub disk_reserve: Option<ByteSize>,
+    pub view: watch::Receiver<Arc<View>>,
+    pub lanes: Lanes,
+    pub storage: Storage,
+    pub archiver: Arc<Archiver>,
+    pub raised: watch::Sender<RaisedAlarms>,
+}
+
+impl Watch {
+    pub async fn run(self) {
+        loop {
+            let replicas = self.lanes.stats().await.replicas;
+            let (free_bytes, reserve_bytes) = self.measure_disk();
+            // A checkpoint may queue many pages for a moment, but only a spool that spills goes on adding them.
+            let is_too_slow =
+                self.storage.is_behind_with_pages() && replicas.iter().any(|it| it.shard.spool.is_spilling);
+            let snapshot_room = free_bytes.saturating_sub(KEPT_FROM_SNAPSHOTS_BYTES.min(reserve_bytes / 2));
+            self.lanes.set_disk_full(is_too_slow || free_bytes < reserve_bytes, snapshot_room);
+            let alarms = self.alarms(&replicas, free_bytes, reserve_bytes);
+            self.report(RaisedAlarms {
+                alarms,
+                disk_free_bytes: free_bytes,
+                disk_reserve_bytes: reserve_bytes,
+            });
+            sleep(WATCH_EVERY).await;
+        }
+    }
+
+    /// The free bytes on the data directory's disk, and how many of them shards must leave alone.
+    fn measure_disk(&self) -> (u64, u64) {
+        let free_bytes =
+            rustix::fs::statvfs(&self.data_dir).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
+        let usual =
+            || LEAST_RESERVE_BYTES + RESERVE_PER_CHECKPOINT_BYTE * self.storage.checkpoint_disk_bytes();
+        (free_bytes, self.disk_reserve.map_or_else(usual, |reserve| reserve.as_u64()))
+    }
+
+    /// At most one of each kind, however many shards it concerns, and the most serious first.
+    fn alarms(&self, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes: u64) -> Vec<Alarm> {
+        let (me, view) = (&self.name, self.view.borrow().clone());
+        let mut alarms = replica_alarms(self.id, me, &view, replicas);
+        alarms.extend(self.archiver.alarms(me, replicas));
+        if free_bytes < reserve_bytes && self.role.hosts_shards() {
+            let (free, reserve) = (ByteSize(free_bytes), ByteSize(reserve_bytes));
+            let message = format!(
+                "{me} has {free} of disk left, under its reserve of {reserve}, so its shards refuse payments. \
+                 Restore the archive or a stalled shard, or enlarge the disk"
+            );
+            alarms.push(Alarm { kind: AlarmKind::DiskNearlyFull, node: Some(self.id), group: None, message });
+        }
+        alarms.sort_by_key(|alarm| alarm.kind);
+        alarms
+    }
+
+    fn report(&self, raised: RaisedAlarms) {
+        let (alarms, earlier) = (raised.alarms.clone(), self.raised.send_replace(raised).alarms);
+        let not_in = |others: &[Alarm], alarm: &Alarm| others.iter().all(|other| other.kind != alarm.kind);
+        alarms.iter().filter(|it| not_in(&earlier, it)).for_each(|it| tracing::error!("{}", it.message));
+        earlier
+            .iter()
+            .filter(|it| not_in(&alarms, it))
+            .for_each(|it| tracing::info!(kind = ?it.kind, "an alarm is over"));
+        if alarms != earlier {
+            self.lanes.set_alarms(alarms);
+        }
+    }
+}

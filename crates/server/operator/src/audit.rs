@@ -1,0 +1,172 @@
+//! The audit: collects the totals of every replica of every shard, and checks that they agree and add up.
+//!
+//! It needs each shard's leader and a majority in that leader's term, and no leader of the directory. Replicas without a leader can
+//! agree on a state that lacks the last accepted payments. The voters that it could not count are named in its result.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::{StreamExt, future::join_all, stream};
+use tokio::time::timeout;
+use tollgate_admin_api::Audit;
+use tollgate_directory::View;
+use tollgate_lane::{Inspection, ShardAudit as Books};
+use tollgate_topology::{GroupId, IdRange, NodeId, Route};
+
+use crate::handles::AdminLanes;
+
+/// A node that takes longer to show that it is there is asked nothing more.
+const PRESENT_WITHIN: Duration = Duration::from_secs(2);
+const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+
+/// What each of a shard's voters said, if anything.
+type VoterReports = Vec<(NodeId, Option<Inspection>)>;
+
+pub async fn audit(lanes: &dyn AdminLanes, view: &View, replication: u8) -> Audit {
+    let shards = view.shards.routes();
+    let voters = BTreeSet::from_iter(shards.iter().flat_map(|it| it.membership.voters()).map(|it| it.node));
+    // Without this, each shard would wait for a dead node anew.
+    let is_present = async |&node| is_present(lanes, node).await.then_some(node);
+    let present = BTreeSet::from_iter(join_all(voters.iter().map(is_present)).await.into_iter().flatten());
+
+    // A lane does nothing else while it counts, so no node is given many shards at once.
+    let at_once = voters.len().div_ceil(replication.into());
+    let reports = stream::iter(shards.to_vec()).map(|shard| ask(lanes, shard, &present)).buffered(at_once);
+    judge(reports.collect().await, |node| crate::alarms::names(view, [node].into_iter()))
+}
+
+/// Whether a process with this ID answers. The directory has no totals, so asking for them costs the node nothing.
+pub async fn is_present(lanes: &dyn AdminLanes, node: NodeId) -> bool {
+    timeout(PRESENT_WITHIN, lanes.inspect(node, GroupId::DIRECTORY)).await.is_ok()
+}
+
+async fn ask(lanes: &dyn AdminLanes, shard: Route, present: &BTreeSet<NodeId>) -> (Route, VoterReports) {
+    let ask = async |node| {
+        if !present.contains(&node) {
+            return (node, None);
+        }
+        let inspection = timeout(ANSWER_WITHIN, lanes.inspect(node, shard.group)).await;
+        (node, inspection.ok().flatten())
+    };
+    let voters = Vec::from_iter(shard.membership.voters().map(|voter| voter.node));
+    let reports = join_all(voters.into_iter().map(ask)).await;
+    (shard, reports)
+}
+
+fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) -> Audit {
+    let mut audit = Audit { shards: shards.len(), ..Audit::default() };
+    let mut ranges = Vec::new();
+    for (Route { group: shard, membership, .. }, reports) in &shards {
+        let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
+        let term = leaders.map(|leader| leader.term).max();
+        if term.is_none() {
+            let trouble = "has no leader, so the totals may lack its payments; see `tollgate status`";
+            audit.problems.push(format!("shard {shard} {trouble}"));
+        }
+        let counts = |it: &&Inspection| it.has_caught_up && term.is_none_or(|term| it.term == term);
+        let books = reports.iter().map(|(node, it)| (*node, it.as_ref().filter(counts).map(|it| &it.audit)));
+        let reports = Vec::from_iter(books);
+        let silent = Vec::from_iter(reports.iter().filter(|(_, books)| books.is_none()).map(|it| it.0));
+        audit.absent.extend(silent.iter().copied().map(&name));
+        if !membership.has_quorum(|node| !silent.contains(&node)) {
+            let names = Vec::from_iter(silent.into_iter().map(&name)).join(", ");
+            audit.problems.push(format!("shard {shard} has no majority: no totals came from {names}"));
+        }
+        let mut agreed: Option<(NodeId, &Books)> = None;
+        for (node, books) in reports.iter().filter_map(|(node, books)| Some((*node, (*books)?))) {
+            audit.replicas += 1;
+            let (first, expected) = *agreed.get_or_insert((node, books));
+            if books != expected {
+                let (first, node) = (name(first), name(node));
+                audit
+                    .problems
+                    .push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
+            }
+        }
+        let Some((_, books)) = agreed else { continue };
+        ranges.push(books.range);
+        audit.minted += books.minted;
+        audit.redeemed += books.redeemed;
+        audit.unbacked += books.unbacked;
+        audit.unspent += books.unspent;
+        audit.coins += books.coins;
+        audit.claims += books.claims;
+    }
+
+    let Audit { minted, redeemed, unbacked, unspent, claims, .. } = audit;
+    if !cover_every_id_once(&ranges) {
+        audit.problems.push("the shards that answered do not cover every ID exactly once".into());
+    }
+    if claims > 0 {
+        audit.problems.push(format!("{claims} claims are left"));
+    }
+    if unbacked > 0 {
+        let cause = "archived payments have spent outputs of payments that a restore has lost";
+        audit.problems.push(format!("the ledger holds {unbacked} more than was minted: {cause}"));
+    }
+    if minted + unbacked != redeemed + unspent {
+        let and_unbacked = if unbacked > 0 { format!(" and unbacked {unbacked}") } else { String::new() };
+        audit
+            .problems
+            .push(format!("minted {minted}{and_unbacked} less redeemed {redeemed} is not unspent {unspent}"));
+    }
+    audit
+}
+
+fn cover_every_id_once(ascending: &[IdRange]) -> bool {
+    let follows =
+        |next: u64, range: &IdRange| (next == u64::from(range.first)).then(|| u64::from(range.last) + 1);
+    ascending.iter().try_fold(0, follows) == Some(1 << 32)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_topology::Membership;
+
+    use super::*;
+
+    fn problems(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> String {
+        let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
+        let shard = |range: IdRange, minted, redeemed, unspent| {
+            let books =
+                Books { range, coins: 1, claims: 0, unspent, minted, redeemed, unbacked: 0, digest: 7 };
+            let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
+            let route =
+                Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };
+            let report = |leads| Inspection { applied: 9, audit: books, has_caught_up: true, term: 1, leads };
+            (route, nodes.map(|node| (node, Some(report(node == nodes[0])))).to_vec())
+        };
+        let mut shards = vec![shard(lower, 100, 0, 30), shard(upper, 0, 10, 60)];
+        spoil(&mut shards);
+        judge(shards, |node| node.to_string()).problems.join("; ")
+    }
+
+    fn on_every_replica(shard: &mut (Route, VoterReports), change: impl Fn(&mut Books)) {
+        shard.1.iter_mut().flat_map(|(_, report)| report).for_each(|report| change(&mut report.audit));
+    }
+
+    #[test]
+    fn replicas_that_agree_prove_nothing_without_a_leader_whom_they_follow() {
+        let spoil_followers = |change: fn(&mut Inspection)| {
+            problems(|it| it[0].1[1..].iter_mut().flat_map(|(_, report)| report).for_each(change))
+        };
+        assert!(problems(|it| it[0].1[0].1 = None).contains("has no leader"));
+        assert!(spoil_followers(|it| it.has_caught_up = false).contains("has no majority"));
+        assert!(spoil_followers(|it| it.term = 2).contains("has no majority"));
+    }
+
+    #[test]
+    fn each_kind_of_fault_is_named() {
+        assert_eq!(problems(|_| {}), "");
+        assert_eq!(problems(|it| it[0].1[1].1 = None), "");
+        assert!(problems(|it| (it[0].1[1].1, it[0].1[2].1) = (None, None)).contains("came from n2, n3"));
+        assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().audit.digest = 8).contains("but n2 has"));
+        assert!(problems(|it| on_every_replica(&mut it[1], |it| it.unspent += 1)).contains("is not unspent"));
+        let create_money = |books: &mut Books| (books.unspent, books.unbacked) = (books.unspent + 5, 5);
+        assert!(problems(|it| on_every_replica(&mut it[1], create_money)).contains("5 more than was minted"));
+        assert!(problems(|it| on_every_replica(&mut it[1], |it| it.claims = 2)).contains("2 claims"));
+        assert!(
+            problems(|it| on_every_replica(&mut it[1], |it| it.range.last -= 1)).contains("cover every ID")
+        );
+    }
+}

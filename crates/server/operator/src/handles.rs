@@ -1,0 +1,60 @@
+//! The node's parts, as the operator's routes see them.
+
+use std::time::Instant;
+
+use futures::future::BoxFuture;
+use tollgate_api::{Caller, Denied};
+use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
+use tollgate_lane::{Inspection, LaneStats, Vouch};
+use tollgate_topology::{GroupId, NodeId};
+
+pub trait AdminLanes: Send + Sync {
+    /// Empty while the lanes are loading, since they could not respond.
+    fn stats_if_loaded(&self) -> BoxFuture<'_, LaneStats>;
+
+    fn stats_once_loaded(&self) -> BoxFuture<'_, LaneStats>;
+
+    fn command(&self, command: DirectoryCommand) -> BoxFuture<'_, CommandOutcome>;
+
+    /// Fetches the totals of a replica on any node. The request or its response may be lost, so the caller
+    /// needs a timeout.
+    fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>>;
+
+    fn vouch(&self, vouch: Vouch);
+}
+
+/// How sure a node must be that it has heard of every revocation.
+#[derive(Clone, Copy)]
+pub enum Certainty {
+    /// It has had time to ask whomever it can reach.
+    Tried,
+    /// A majority of the directory's voters have lately had no newer credentials.
+    Confirmed,
+    /// They had none when asked at or after this time.
+    ConfirmedSince(Instant),
+    /// It has read the archive's revocations since its start.
+    ArchiveRead,
+}
+
+/// What the node knows of credentials.
+pub trait Tokens: Send + Sync {
+    fn are_required(&self) -> bool;
+
+    fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied>;
+
+    /// Waits a few seconds, and returns whether the node is that sure.
+    fn wait_until(&self, certainty: Certainty) -> BoxFuture<'_, bool>;
+
+    /// Waits until the revocation in this version of the view is saved for good, and returns whether it is.
+    fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool>;
+
+    /// See [`tollgate_admission::Keyring::admin_to_revoke_before`].
+    fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str>;
+}
+
+pub trait Readiness: Send + Sync {
+    fn is_ready(&self) -> bool;
+
+    /// `None` if the node is ready. Anybody may read the reason.
+    fn why_not_ready(&self) -> BoxFuture<'_, Option<String>>;
+}

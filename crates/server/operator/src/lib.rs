@@ -1,0 +1,23 @@
+//! What a node serves to operators: the admin routes, alarms, metrics, traces and the console.
+//!
+//! It reads the figures of the node's other parts, and acts only through [`AdminLanes`] and [`Tokens`].
+
+mod alarms;
+mod audit;
+mod chart;
+mod coalesce;
+mod console;
+mod guards;
+mod handles;
+mod metrics;
+mod operator;
+mod restartable;
+mod routes;
+mod traces;
+
+pub use alarms::{RaisedAlarms, awaited, names, replica_alarms};
+pub use handles::{AdminLanes, Certainty, Readiness, Tokens};
+pub use operator::{Gauges, Operator};
+pub use restartable::{CLOSE_BEHIND, sound_replicas};
+pub use routes::router;
+pub use traces::{RecentSpans, start_export};

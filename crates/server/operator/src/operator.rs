@@ -1,0 +1,48 @@
+//! What the operator's routes work with.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::watch;
+use tollgate_admission::Admission;
+use tollgate_archiver::{Archiver, feed::Feed};
+use tollgate_directory::View;
+use tollgate_mesh::Mesh;
+use tollgate_payment::Backend;
+use tollgate_pki::Identity;
+use tollgate_storage::Storage;
+use tollgate_topology::NodeId;
+
+use crate::alarms::RaisedAlarms;
+use crate::handles::{AdminLanes, Readiness, Tokens};
+use crate::traces::RecentSpans;
+
+pub struct Operator {
+    pub id: NodeId,
+    pub identity: Identity,
+    pub replication: u8,
+    pub view: watch::Receiver<Arc<View>>,
+    pub lanes: Box<dyn AdminLanes>,
+    pub tokens: Arc<dyn Tokens>,
+    pub readiness: Arc<dyn Readiness>,
+    pub raised: watch::Receiver<RaisedAlarms>,
+    pub spans: Arc<RecentSpans>,
+    /// The address from which the node calls others.
+    pub peer_ip: IpAddr,
+    /// The call that another node answers with its [`crate::sound_replicas`].
+    pub sound_replicas_call: Vec<u8>,
+    pub gauges: Gauges,
+}
+
+/// What only the metrics read.
+pub struct Gauges {
+    pub started: Instant,
+    pub memory_limit_bytes: u64,
+    pub signature_backend: Backend,
+    pub admission: Arc<Admission>,
+    pub archiver: Arc<Archiver>,
+    pub feed: Arc<Feed>,
+    pub mesh: Arc<Mesh>,
+    pub storage: Storage,
+}

@@ -1,0 +1,371 @@
+//! The HTTP routes for operators. `tollgate-admin-api` has their types, and `tollgate-admin` a client.
+
+use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
+
+use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
+use axum::middleware::from_fn_with_state;
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router, response::IntoResponse};
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::Deserialize;
+use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Vouch, VouchHere};
+use tollgate_admission::{check_name, new_dated_token};
+use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
+use tollgate_directory::{
+    Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
+};
+use tollgate_feed::MAX_OWNERS;
+use tollgate_payment::PaymentId;
+use tollgate_topology::{Incarnation, NodeId};
+use tollgate_trace::Span;
+
+use crate::alarms::{awaited, names, waits};
+use crate::metrics::Snapshot;
+use crate::operator::Operator;
+use crate::restartable::Restart;
+use crate::{audit, coalesce, console, guards, restartable};
+
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+type ThisNode = State<Arc<Operator>>;
+type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
+type Param<T> = std::result::Result<Path<T>, PathRejection>;
+type QueryParam<T> = std::result::Result<Query<T>, QueryRejection>;
+type Result<T = StatusCode> = std::result::Result<T, ApiError>;
+
+pub fn router(node: Arc<Operator>) -> Router {
+    let confirmed = from_fn_with_state(node.tokens.clone(), guards::if_confirmed);
+    let confirmed_afresh = from_fn_with_state(node.tokens.clone(), guards::if_confirmed_afresh);
+    let issuing =
+        post(issue).route_layer(from_fn_with_state(node.tokens.clone(), guards::if_archive_is_read));
+    let for_admins = Router::new()
+        .route("/v1/admin/status", get(status))
+        .route("/v1/admin/audit", get(audit).layer(confirmed.clone()))
+        .route("/v1/admin/settings", put(configure))
+        .route("/v1/admin/nodes/{node}", delete(remove))
+        .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
+        .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
+        .route("/v1/admin/credentials/{name}", delete(revoke))
+        .route("/v1/admin/starts", get(all_starts))
+        .route("/v1/admin/starts/{node}", get(start_of))
+        .route("/v1/admin/vouch", post(vouch).layer(confirmed_afresh.clone()))
+        .route("/console/chart", crate::chart::route())
+        .route("/v1/node/alarms", get(alarms))
+        .route("/v1/node/spans", post(spans).layer(confirmed))
+        .route("/v1/node/vouch", post(vouch_here).layer(confirmed_afresh));
+    let for_monitoring = coalesce::route("/v1/node", get(stats))
+        .merge(coalesce::route("/metrics", get(metrics)))
+        .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
+        .merge(coalesce::route("/v1/restartable/node", get(|node| may_restart(node, Restart::AnyNode))));
+    let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
+    let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
+    let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::after_trying));
+    guarded.merge(for_all).with_state(node).merge(console::router())
+}
+
+async fn ready(node: ThisNode) -> Result<&'static str> {
+    let Some(why_not) = node.readiness.why_not_ready().await else { return Ok("ready\n") };
+    Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", why_not).retry_after(RETRY_AFTER))
+}
+
+async fn may_restart(node: ThisNode, restart: Restart) -> Result<&'static str> {
+    let status = ask_status(&node, DirectoryCommand::Status).await?;
+    restartable::check(&node, &status, restart).await.map_err(|why_not| {
+        ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "not_restartable", why_not).retry_after(RETRY_AFTER)
+    })?;
+    Ok(match restart {
+        Restart::AnyZone => "one zone may be restarted\n",
+        Restart::AnyNode => "one node may be restarted\n",
+    })
+}
+
+async fn stats(State(node): ThisNode) -> Json<NodeStats> {
+    Json(Snapshot::of(node).await.stats())
+}
+
+async fn metrics(State(node): ThisNode) -> impl IntoResponse {
+    let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, format)], Snapshot::of(node).await.into_metrics())
+}
+
+async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus>> {
+    ask_status(&node, by_admin(&node, &headers, DirectoryCommand::Status)).await.map(Json)
+}
+
+async fn ask_status(node: &Operator, command: DirectoryCommand) -> Result<ClusterStatus> {
+    match node.lanes.command(command).await {
+        Ok(CommandReply::Status(status)) => Ok(*status),
+        Err(CommandError::Revoked) => Err(Denied::Revoked.into()),
+        Ok(other) => unreachable!("{other:?} answers another command"),
+        Err(_) => Err(directory_unavailable(explain_silence(node).await)),
+    }
+}
+
+/// Explains in one sentence why the directory may not be answering. [`alarms`] gives more detail.
+async fn explain_silence(node: &Operator) -> String {
+    let view = node.view.borrow().clone();
+    let members = names(&view, view.directory.membership.nodes());
+    let silence = format!("the directory does not answer; it needs a majority of {members}");
+    let replicas = node.lanes.stats_if_loaded().await.replicas;
+    let Some(awaited) = awaited(&view, &replicas) else { return silence };
+    let me = node.identity.certificate().name;
+    format!("{silence}. {me} has started, and waits to hear from {awaited}: see `tollgate vouch --help`")
+}
+
+async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
+    let replicas = node.lanes.stats_if_loaded().await.replicas;
+    let mut alarms = waits(node.id, &node.identity.certificate().name, &node.view.borrow(), &replicas);
+    alarms.extend_from_slice(&node.raised.borrow().alarms);
+    Json(alarms)
+}
+
+async fn spans(node: ThisNode, payments: JsonParam<HashSet<PaymentId>>) -> Result<Json<Vec<Span>>> {
+    Ok(Json(node.spans.of(&read(payments)?)))
+}
+
+async fn audit(node: ThisNode) -> Json<Audit> {
+    let view = node.view.borrow().clone();
+    Json(audit::audit(&*node.lanes, &view, node.replication).await)
+}
+
+async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Settings>) -> Result {
+    order(&node, &headers, DirectoryCommand::Configure(read(settings)?)).await
+}
+
+async fn drain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Drain(find(&node, &param(name)?).await?)).await
+}
+
+async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    order(&node, &headers, DirectoryCommand::Undrain(find(&node, &param(name)?).await?)).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RemoveQuery {
+    /// The names of shards, separated by commas.
+    #[serde(default)]
+    accept_loss: String,
+}
+
+/// A name stands for every ID that has had it, since they share the certificate.
+async fn remove(
+    node: ThisNode,
+    headers: HeaderMap,
+    name: Param<String>,
+    query: QueryParam<RemoveQuery>,
+) -> Result<Json<Removed>> {
+    let (name, view) = (param(name)?, node.view.borrow().clone());
+    let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
+    let named = HashSet::<_>::from_iter(query.accept_loss.split(','));
+    let groups = view.routes().map(|route| route.group);
+    let accept_loss = groups.filter(|group| named.contains(group.to_string().as_str())).collect();
+    let command = DirectoryCommand::Remove { nodes: find_all(&node, &name)?, accept_loss };
+    tracing::info!(?command, "an admin gives a command");
+    match node.lanes.command(by_admin(&node, &headers, command)).await {
+        Ok(CommandReply::Removed { namesakes }) => {
+            Ok(Json(Removed { namesakes: namesakes.into_iter().map(|it| it.0).collect() }))
+        }
+        Ok(other) => unreachable!("{other:?} answers another command"),
+        Err(CommandError::DataNeeded(groups)) => {
+            let groups = CommandError::list(&groups);
+            let message = format!(
+                "nothing was removed: without {name}, there is no majority up and serving for {groups}. Start it, or \
+                 its partners, with the disks that they had. A removal cannot be undone, and THE COINS OF THESE \
+                 SHARDS MAY THEN BE LOST FOR GOOD. Only if the disk no longer exists, add `--accept-loss {groups}`"
+            );
+            Err(ApiError::new(StatusCode::CONFLICT, "data_needed", message))
+        }
+        Err(refusal) => Err(refused(refusal)),
+    }
+}
+
+async fn all_starts(node: ThisNode) -> Result<Json<Vec<NodeStart>>> {
+    list_starts(&node, None).await
+}
+
+async fn start_of(node: ThisNode, name: Param<String>) -> Result<Json<Vec<NodeStart>>> {
+    list_starts(&node, Some(find(&node, &param(name)?).await?)).await
+}
+
+async fn list_starts(node: &Operator, of: Option<NodeId>) -> Result<Json<Vec<NodeStart>>> {
+    let listed = node.lanes.command(DirectoryCommand::ListStarts(of)).await.map_err(refused)?;
+    let CommandReply::Starts(starts) = listed else { unreachable!("that answers another command") };
+    let describe =
+        |(NodeId(id), Incarnation(number))| NodeStart { id, incarnation: format!("{number:016x}") };
+    Ok(Json(starts.into_iter().map(describe).collect()))
+}
+
+async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
+    let Vouch { starts, seconds } = read(vouch)?;
+    tracing::warn!(?starts, seconds, "an admin vouches for disks");
+    let parse = |NodeStart { id, incarnation }| match u64::from_str_radix(&incarnation, 16) {
+        Ok(number) => Ok((NodeId(id), Incarnation(number))),
+        Err(error) => Err(ApiError::bad_request(error).at_field("starts")),
+    };
+    let command =
+        DirectoryCommand::Vouch { starts: starts.into_iter().map(parse).collect::<Result<_>>()?, seconds };
+    let CommandReply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
+        unreachable!("that answers another command")
+    };
+    let view = node.view.borrow();
+    Ok(Json(ids.into_iter().filter_map(|id| Some(view.node(id)?.profile.name.clone())).collect()))
+}
+
+async fn vouch_here(node: ThisNode, vouch: JsonParam<VouchHere>) -> Result {
+    let VouchHere { shard, seconds, accept_loss } = read(vouch)?;
+    // The node's own replicas are searched, since its map may be out of date while the directory is stalled.
+    let mut replicas =
+        Vec::from_iter(node.lanes.stats_once_loaded().await.replicas.into_iter().map(|it| it.status));
+    let mut group = None;
+    if let Some(shard) = &shard {
+        replicas.retain(|it| it.group.to_string() == *shard);
+        let unknown = format!("this node has no replica of {shard}");
+        let replica = replicas.first().ok_or(ApiError::new(StatusCode::NOT_FOUND, "not_found", unknown))?;
+        group = Some(replica.group);
+    }
+    tracing::warn!(?shard, seconds, accept_loss, "an admin vouches for this node's disk");
+    let duration = Duration::from_secs(seconds.into());
+    node.lanes.vouch(tollgate_lane::Vouch { group, duration, accepts_loss: accept_loss });
+
+    let in_doubt = Vec::from_iter(replicas.iter().filter(|it| it.is_in_doubt).map(|it| it.group.to_string()));
+    if !accept_loss && !in_doubt.is_empty() {
+        let taken = match group {
+            Some(_) => String::new(),
+            None => {
+                format!("the vouch is in force for {seconds} s for every replica that is not in doubt, but ")
+            }
+        };
+        let message = format!(
+            "{taken}the node takes no vouch for replicas whose disk may be old; see \"A disk in doubt\" in the runbook. \
+             They are: {}",
+            in_doubt.join(",")
+        );
+        return Err(ApiError::new(StatusCode::CONFLICT, "disk_in_doubt", message));
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {
+    let describe = |Credential { name, scopes, expires_unix_s, rate_limit, owners, .. }| CredentialInfo {
+        owners,
+        name,
+        scopes,
+        expires_unix_s,
+        rate_limit,
+    };
+    Json(node.view.borrow().credentials.iter().cloned().map(describe).collect())
+}
+
+async fn issue(
+    node: ThisNode,
+    headers: HeaderMap,
+    wanted: JsonParam<CredentialInfo>,
+) -> Result<Json<Issued>> {
+    let CredentialInfo { name, scopes, expires_unix_s, rate_limit, owners } = read(wanted)?;
+    check_name(&name).map_err(|error| ApiError::bad_request(error).at_field("name"))?;
+    if scopes.is_empty() {
+        return Err(ApiError::bad_request("a credential needs at least one scope").at_field("scopes"));
+    }
+    if !owners.is_empty()
+        && (scopes.contains(&Scope::Admin) || !scopes.iter().any(|it| matches!(it, Scope::Pay | Scope::Feed)))
+    {
+        let message = "owners limit only the `pay` and `feed` scopes, and no admin";
+        return Err(ApiError::bad_request(message).at_field("owners"));
+    }
+    if owners.len() > MAX_OWNERS {
+        return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));
+    }
+    let token = new_dated_token();
+    let credential =
+        Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
+    order(&node, &headers, DirectoryCommand::Issue(credential)).await?;
+    Ok(Json(Issued { name, token }))
+}
+
+async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    let (name, view) = (param(name)?, node.view.borrow().clone());
+    if let Some(first) = node.tokens.admin_to_revoke_before(&view, &name) {
+        let message = format!(
+            "the admin {first} has been revoked but is still listed, as after a restore; revoke it again, and then {name}"
+        );
+        return Err(ApiError::new(StatusCode::CONFLICT, "refused", message));
+    }
+    order(&node, &headers, DirectoryCommand::Revoke(name)).await
+}
+
+async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
+    match &command {
+        DirectoryCommand::Issue(credential) => {
+            tracing::info!(name = credential.name, "an admin requests for a credential")
+        }
+        command => tracing::info!(?command, "an admin gives a command"),
+    }
+    let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
+    if let CommandReply::Revoked { version, token_sha256 } = reply
+        && !node.tokens.save_revocation(version, token_sha256).await
+    {
+        let message = "the credential is revoked, but that has yet to be saved by all of the directory's members, or by \
+                       most of them and the archive";
+        return Err(directory_unavailable(message));
+    }
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Has the directory judge the request's token too, since this node may not have heard of its revocation.
+fn by_admin(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> DirectoryCommand {
+    if node.tokens.are_required() {
+        command.by_admin(bearer_token(headers).unwrap_or_default())
+    } else {
+        command
+    }
+}
+
+fn read<T>(body: JsonParam<T>) -> Result<T> {
+    body.map(|Json(body)| body).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
+}
+
+fn param<T>(param: Param<T>) -> Result<T> {
+    param.map(|Path(value)| value).map_err(|rejection| ApiError::bad_request(rejection.body_text()))
+}
+
+/// The node that an operator means. If several IDs have had the name, that is the one that is running. The view cannot
+/// tell which, since it does not change while the directory is stalled.
+async fn find(node: &Operator, name: &str) -> Result<NodeId> {
+    let found = find_all(node, name)?;
+    if found.len() == 1 {
+        return Ok(found[0]);
+    }
+    let is_running = async |&id| audit::is_present(&*node.lanes, id).await.then_some(id);
+    let mut answers = FuturesUnordered::from_iter(found.iter().map(is_running));
+    while let Some(answer) = answers.next().await {
+        if let Some(running) = answer {
+            return Ok(running);
+        }
+    }
+    Ok(found[0])
+}
+
+/// Never empty.
+fn find_all(node: &Operator, name: &str) -> Result<Vec<NodeId>> {
+    let found = Vec::from_iter(node.view.borrow().find_nodes(name).into_iter().map(|it| it.id));
+    let unknown = || ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("there is no node {name}"));
+    Some(found).filter(|it| !it.is_empty()).ok_or_else(unknown)
+}
+
+fn refused(refusal: CommandError) -> ApiError {
+    match refusal {
+        CommandError::Unavailable => directory_unavailable(refusal),
+        CommandError::Revoked => Denied::Revoked.into(),
+        CommandError::UnknownNode(_) | CommandError::UnknownCredential(_) => {
+            ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
+        }
+        _ => ApiError::new(StatusCode::CONFLICT, "refused", refusal),
+    }
+}
+
+fn directory_unavailable(message: impl Display) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", message).retry_after(RETRY_AFTER)
+}

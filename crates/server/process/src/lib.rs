@@ -1,0 +1,112 @@
+//! The process and its machine: what it uses, what it may use, and how it ends when it must.
+
+mod logging;
+
+use std::panic::{self, AssertUnwindSafe};
+use std::time::{Duration, SystemTime};
+use std::{fmt::Display, fs, path::Path, thread};
+
+use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tollgate_topology::Timestamp;
+
+pub use self::logging::{LogFormat, start_logging};
+
+/// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
+/// supersede each other in turn.
+const SUPERSEDED: i32 = 3;
+
+pub fn wall_clock() -> Timestamp {
+    Timestamp::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+/// Exits because another process has started as this node.
+pub fn exit_superseded(evidence: impl Display) -> ! {
+    tracing::error!(
+        "this node is out of service: another process has started as this node, from a copy of its data, and has \
+         superseded this one ({evidence}). This disk is now out of date: never vouch for it, and start it again \
+         only if the other process is gone"
+    );
+    std::process::exit(SUPERSEDED)
+}
+
+/// Ends the process at once. Whatever was acknowledged is on disk, so there is nothing to tidy.
+pub fn die(reason: impl Display) -> ! {
+    tracing::error!("this node is out of service: {reason}");
+    std::process::exit(1)
+}
+
+/// Starts a thread that the node cannot do without.
+pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
+    let thread = thread::Builder::new().name(name.clone()).spawn(move || {
+        let _ = panic::catch_unwind(AssertUnwindSafe(work));
+        die(format_args!("its thread {name} has ended"))
+    });
+    thread.unwrap_or_else(|error| die(format_args!("cannot start a thread: {error}")));
+}
+
+/// Makes a panic in a task end the process, where tokio would carry on without the task. `runtimes` are the names of
+/// tokio's threads. Other threads unwind first, so that storage can report the cause.
+pub fn die_with_any_task(runtimes: &'static [&'static str]) {
+    panic::set_hook(Box::new(|panic| {
+        tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
+        if thread::current().name().is_some_and(|name| runtimes.contains(&name)) {
+            die("a task has panicked");
+        }
+    }));
+}
+
+/// Lets other threads go before this one when the processors are all busy.
+pub fn yield_to_other_threads() {
+    // Elsewhere, niceness belongs to the whole process.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(2);
+    }
+}
+
+/// Raises the limit on open files to its maximum. The usual 1,024 are too few for a node's clients, peers and
+/// files. Call it before starting any thread.
+pub fn allow_many_files() {
+    /// More than the public port and the mesh take. The table has eight bytes for each.
+    const RESERVED_FILES: u64 = 16 << 10;
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    // Linux doubles its table of a process's files on demand. With several threads, every one that opens a file or accepts
+    // a connection then waits for tens of milliseconds. Using one high number now makes the table large once.
+    let highest = limit.maximum.unwrap_or(u64::MAX).min(RESERVED_FILES) - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
+}
+
+pub fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
+}
+
+/// Zero if unknown.
+pub fn resident_bytes() -> u64 {
+    Process::myself()
+        .and_then(|process| process.statm())
+        .map_or(0, |pages| pages.resident * procfs::page_size())
+}
+
+/// The machine's memory, or the tightest limit of a control group around the process. Zero if unknown.
+pub fn available_bytes() -> u64 {
+    let groups =
+        Process::myself().and_then(|process| process.cgroups()).map_or(Vec::new(), |groups| groups.0);
+    let machine = Meminfo::current().ok().map(|memory| memory.mem_total);
+    groups.iter().flat_map(memory_limits).chain(machine).min().unwrap_or(0)
+}
+
+/// The limits of a control group and of the groups above it. Version 2 of control groups has hierarchy 0.
+fn memory_limits(group: &ProcessCGroup) -> Vec<u64> {
+    let (root, file) = match group.hierarchy {
+        0 => ("/sys/fs/cgroup", "memory.max"),
+        _ if group.controllers.iter().any(|name| name == "memory") => {
+            ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
+        }
+        _ => return Vec::new(),
+    };
+    let limit =
+        |dir: &Path| fs::read_to_string(Path::new(root).join(dir).join(file)).ok()?.trim().parse().ok();
+    Path::new(group.pathname.trim_start_matches('/')).ancestors().filter_map(limit).collect()
+}
