@@ -18,6 +18,7 @@ use tollgate_pki::{Credentials, Identity};
 use tollgate_process as process;
 use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
+use tollgate_witness::{ClusterId, WitnessClient};
 
 use crate::confirmation::{Confirmation, TokenPolicy};
 use crate::lanes::{self, LaneShared, Lanes};
@@ -56,6 +57,7 @@ struct Parts<'a> {
     lanes: Lanes,
     storage: Storage,
     mesh: Arc<Mesh>,
+    witnesses: WitnessClient,
     archiver: Arc<Archiver>,
     feed: Arc<Feed>,
     access: Arc<Access>,
@@ -152,6 +154,10 @@ impl<'a> Parts<'a> {
         });
         let mesh = MeshConfig { ledger, node: id, address: config.peer_address(), tuning: config.mesh };
         let mesh = Arc::new(Mesh::start(mesh, peer_listener, identity.clone(), handler)?);
+        let (cluster, askers) = (ClusterId { ledger, epoch: genesis.epoch }, lanes.clone());
+        let witnesses = WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| {
+            askers.post_mark_reply(it)
+        });
         let meters = Arc::new(Meters::default());
         Ok(Self {
             admission: Arc::new(Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone())),
@@ -167,6 +173,7 @@ impl<'a> Parts<'a> {
             lanes,
             storage,
             mesh,
+            witnesses,
             archiver,
             feed,
             access,
@@ -218,6 +225,7 @@ impl<'a> Parts<'a> {
             responses: Default::default(),
             view: self.view.clone(),
             mesh: self.mesh.clone(),
+            witnesses: self.witnesses.clone(),
             storage: self.storage.clone(),
             archiver: self.archiver.clone(),
             screen: screen.clone(),
@@ -284,6 +292,7 @@ impl<'a> Parts<'a> {
                 archiver: self.archiver.clone(),
                 feed: self.feed.clone(),
                 mesh: self.mesh.clone(),
+                witnesses: self.witnesses.clone(),
                 storage: self.storage.clone(),
             },
         }

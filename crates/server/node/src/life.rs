@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tollgate_archiver::ARCHIVE_THREAD;
@@ -25,11 +25,14 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(2);
 /// A last pause before exit, so that pending settles are sent and other nodes learn of the new leaders.
 const LINGER: Duration = Duration::from_millis(200);
 
-/// Runs a node until SIGTERM or SIGINT. The caller must then end the process.
+/// Runs a node, or a witness, until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
-    config.check_exposure()?;
     process::die_with_any_task(&[NETWORK_THREAD, HANDSHAKE_THREAD, API_THREAD, ARCHIVE_THREAD]);
     process::allow_many_files();
+    if let Some(cluster) = config.witness {
+        return crate::as_witness::run(&config, cluster, on_ready);
+    }
+    config.check_exposure()?;
     let threads = config.threads();
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)
@@ -50,15 +53,11 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
 }
 
 async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    // By default, exceeding the file size limit kills the process silently. With a handler, the write fails
-    // instead, and the node logs why.
-    let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    let mut told_to_stop = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
+    let mut signals = StopSignals::catch()?;
 
     let (Running { server, progress, lanes }, api_listener) = tokio::select! {
         started = start(&config, api_runtime) => started?,
-        () = told_to_stop() => return Ok(()),
+        () = signals.next() => return Ok(()),
     };
     let (close_api, api_closing) = oneshot::channel::<()>();
     // A socket is polled by the runtime that registers it, so the listener is moved to the API's runtime.
@@ -72,7 +71,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
         on_ready();
         std::future::pending::<()>().await;
     };
-    tokio::select! { () = serve => {}, () = told_to_stop() => {} }
+    tokio::select! { () = serve => {}, () = signals.next() => {} }
 
     tracing::info!("stopping: handing over leaderships and finishing the work in flight");
     progress.begin_to_stop();
@@ -81,7 +80,7 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
         _ = tokio::join!(api, timeout(HAND_OVER_WITHIN, hand_over(&lanes)));
         sleep(LINGER).await;
     };
-    tokio::select! { () = finish => {}, () = told_to_stop() => {} }
+    tokio::select! { () = finish => {}, () = signals.next() => {} }
     tracing::info!("stopped");
     Ok(())
 }
@@ -133,7 +132,24 @@ async fn start(config: &NodeConfig, api_runtime: &Runtime) -> Result<(Running, s
     Ok((assemble(config, member, peer_listener, api_runtime.handle()).await?, api_listener))
 }
 
-async fn listen(key: &str, address: String) -> Result<TcpListener> {
+/// SIGTERM and SIGINT.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub fn catch() -> Result<Self> {
+        // By default, exceeding the file size limit kills the process silently. With a handler, the write fails
+        // instead, and the node logs why.
+        let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+        Ok(Self([signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?]))
+    }
+
+    pub async fn next(&mut self) {
+        let [terminate, interrupt] = &mut self.0;
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+    }
+}
+
+pub async fn listen(key: &str, address: String) -> Result<TcpListener> {
     TcpListener::bind(&address).await.with_context(|| format!("cannot listen on {address} (`{key}`)"))
 }
 

@@ -36,13 +36,7 @@ impl Starting {
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "starting", message).retry_after(RETRY_AFTER)
         };
         let routes = Router::new().route("/livez", get("alive\n")).fallback(refuse);
-        let mut server = ApiServer::new(Arc::new(NoLedger))
-            .routes(routes)
-            .without_payments()
-            .limits(Limits::for_memory(config.memory_limit_bytes()));
-        if config.secure {
-            server = server.tls(identity.api_server_config());
-        }
+        let server = server_without_ledger(config, identity, routes);
         let _api_context = runtime.enter();
         let (listener, (stop, stopped)) = (TcpListener::from_std(listener.try_clone()?)?, oneshot::channel());
         runtime.spawn(server.serve(listener, async { _ = stopped.await }));
@@ -53,6 +47,15 @@ impl Starting {
     pub fn explain(&self, reason: String) {
         *self.waiting_for.lock() = reason;
     }
+}
+
+/// Serves only `routes`, to anybody.
+pub fn server_without_ledger(config: &NodeConfig, identity: &Identity, routes: Router) -> ApiServer {
+    let server = ApiServer::new(Arc::new(NoLedger))
+        .routes(routes)
+        .without_payments()
+        .limits(Limits::for_memory(config.memory_limit_bytes()));
+    if config.secure { server.tls(identity.api_server_config()) } else { server }
 }
 
 /// It knows no credential, so every connection gets the limits of an anonymous one.

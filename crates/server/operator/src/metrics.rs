@@ -45,6 +45,7 @@ impl Snapshot {
             home_prefix: it.home,
             age_s: it.age.as_secs_f64(),
         });
+        let to_witnesses = node.gauges.witnesses.sent();
         NodeStats {
             name: node.identity.certificate().name,
             id: node.id.0,
@@ -70,8 +71,8 @@ impl Snapshot {
                 .iter()
                 .map(|it| (it.status.group.to_string(), it.shard.writes))
                 .collect(),
-            packets_sent: mesh.packets_sent,
-            bytes_sent: mesh.bytes_sent,
+            packets_sent: mesh.packets_sent + to_witnesses.packets,
+            bytes_sent: mesh.bytes_sent + to_witnesses.bytes,
             messages_received: mesh.messages_received,
             bytes_received: mesh.bytes_received,
             disk_bytes: disk.log_disk_bytes

@@ -44,5 +44,6 @@ pub struct Gauges {
     pub archiver: Arc<Archiver>,
     pub feed: Arc<Feed>,
     pub mesh: Arc<Mesh>,
+    pub witnesses: tollgate_witness::WitnessClient,
     pub storage: Storage,
 }

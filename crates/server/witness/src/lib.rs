@@ -1,8 +1,25 @@
-//! A running witness, and the clients through which nodes and commands reach one.
+//! A running witness, and the clients through which nodes and commands reach one. `tollgate-witness-rules` has the rules.
+//!
+//! ```text
+//!  lane ──write──► the witness's one thread: read all, one synced write, reply ──► network thread ──► lane
+//! ```
+//!
+//! Every payment waits for that round trip, so no timer or further thread is on it. The witness's copies in the archive,
+//! its metrics and its handshakes run on other threads.
 
+mod client;
+mod copies;
+mod desk;
 mod disk;
-pub mod synced_file;
+mod operator;
+mod probes;
+mod server;
+mod synced_file;
 mod wire;
 
+pub use client::{Sent, WitnessAddress, WitnessClient};
+pub use copies::StoreOpener;
 pub use disk::create_disk;
-pub use wire::ClusterId;
+pub use operator::{read_marks, retire};
+pub use server::{WitnessConfig, WitnessServer};
+pub use wire::{ClusterId, WitnessStatus};

@@ -1,8 +1,12 @@
 //! What passes between a witness and its callers.
 
+use std::fmt;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::LedgerId;
+use tollgate_topology::{GroupId, Incarnation};
+use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Standing};
 
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -10,4 +14,52 @@ use tollgate_payment::LedgerId;
 pub struct ClusterId {
     pub ledger: LedgerId,
     pub epoch: u32,
+}
+
+/// A caller opens its channel with the [`ClusterId`], and then sends these.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Request {
+    Marks(MarkRequest),
+    Status,
+    /// For an operator only. Retirement is synced before the marks are returned.
+    AllMarks {
+        retires: bool,
+    },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) enum Reply {
+    Marks(MarkReply),
+    Status(WitnessStatus),
+    AllMarks(WitnessStatus, Vec<(GroupId, Mark)>),
+}
+
+/// What a witness says of itself. Counts run from the start of its process.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct WitnessStatus {
+    pub name: String,
+    pub disk: DiskId,
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    /// How many groups it has a mark for.
+    pub groups: u64,
+    /// The time since its copy was last up to date in the store that lags most, or `None` if it has no archive.
+    pub archive_lag_ms: Option<u64>,
+    /// How long its recent syncs took.
+    pub sync_us: u64,
+    pub syncs: u64,
+    /// In Unix seconds.
+    pub certificate_expires_s: u64,
+    pub uptime_s: u64,
+    pub cpu_us: u64,
+    pub resident_bytes: u64,
+    /// To its disk and to the archive.
+    pub disk_written_bytes: u64,
+    pub packets_sent: u64,
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "epoch {} of ledger {}", self.epoch, self.ledger)
+    }
 }

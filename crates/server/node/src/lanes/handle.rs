@@ -16,6 +16,7 @@ use tollgate_lane::{
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Marks, NodeId, Now, Route, Slowness};
+use tollgate_witness_rules::MarkReply;
 
 use super::{input::LaneInput, mailbox::Mailbox};
 
@@ -57,8 +58,16 @@ impl Lanes {
             all.is_directory_silent |= lane.is_directory_silent;
             all.refusals += lane.refusals;
             all.replicas.extend(lane.replicas);
+            all.witnesses.extend(lane.witnesses);
         }
+        // The lane that has waited longest for a witness speaks for all.
+        all.witnesses.sort_by_key(|it| (it.id, std::cmp::Reverse(it.silent_for)));
+        all.witnesses.dedup_by_key(|it| it.id);
         all
+    }
+
+    pub fn post_mark_reply(&self, reply: MarkReply) {
+        self.0[self.index_of(reply.asker.lane)].post([LaneInput::MarkReply(reply)]);
     }
 
     pub fn set_view_version(&self, version: u64) {

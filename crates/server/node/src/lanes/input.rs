@@ -16,6 +16,7 @@ pub enum LaneInput {
     /// Still encoded, so that the work of decoding is spread over the lanes.
     FromPeer(tollgate_mesh::MeshMessage),
     FromLane(LaneMessage),
+    MarkReply(tollgate_witness_rules::MarkReply),
     Disk(DiskDone),
     Command(Box<DirectoryCommand>, oneshot::Sender<CommandOutcome>),
     Inspect(NodeId, GroupId, oneshot::Sender<Option<Inspection>>),
@@ -55,7 +56,7 @@ impl LaneInput {
         match self {
             Self::FromPeer(message) => message.is_replication,
             Self::Disk(done) => matches!(done, DiskDone::Logged { .. }),
-            Self::RoundExcused | Self::RoundOver(_) => true,
+            Self::MarkReply(_) | Self::RoundExcused | Self::RoundOver(_) => true,
             _ => false,
         }
     }

@@ -11,6 +11,7 @@ use tollgate_mesh::Mesh;
 use tollgate_operator::RecentSpans;
 use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
+use tollgate_witness::WitnessClient;
 
 use super::{handle::Lanes, responses::Responses};
 use crate::view::SharedView;
@@ -27,6 +28,7 @@ pub struct LaneShared {
     pub responses: Responses,
     pub view: SharedView,
     pub mesh: Arc<Mesh>,
+    pub witnesses: WitnessClient,
     pub storage: Storage,
     pub archiver: Arc<Archiver>,
     pub screen: Arc<Screen>,

@@ -1,0 +1,54 @@
+//! Runs a folder whose settings have a `witness` section.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tokio::runtime::Builder;
+use tollgate_pki::{Credentials, Identity};
+use tollgate_witness::{ClusterId, StoreOpener, WitnessConfig, WitnessServer};
+
+use crate::config::{API_THREAD, NodeConfig};
+use crate::life::{StopSignals, listen};
+use crate::starting::server_without_ledger;
+
+/// Runs a witness until SIGTERM or SIGINT. All that it has answered is synced, so there is nothing to finish.
+pub fn run(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) -> Result<()> {
+    let runtime =
+        Builder::new_multi_thread().worker_threads(1).thread_name(API_THREAD).enable_all().build()?;
+    let ending = runtime.block_on(live(config, cluster, on_ready));
+    // A call to the archive may hang.
+    runtime.shutdown_background();
+    ending
+}
+
+async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) -> Result<()> {
+    let mut signals = StopSignals::catch()?;
+    let credentials =
+        Credentials::load(&config.certificates).context("cannot load the witness's certificate")?;
+    let identity = Identity::new(&credentials)?;
+    let api_listener = listen("api_listen", config.api_listen()).await?;
+    let peer_listener = listen("peer_listen", config.peer_listen()).await?;
+    let stores = config.archive_locations()?.into_iter().map(|location| StoreOpener {
+        location: location.to_string(),
+        open: Arc::new(move || location.store()),
+    });
+    let (data_dir, founding_data) = (config.data_dir.clone(), config.founding_data.clone());
+    let settings = WitnessConfig { cluster, data_dir, founding_data, stores: stores.collect() };
+    let witness = WitnessServer::start(settings, identity.clone(), peer_listener)?;
+    let probes = server_without_ledger(config, &identity, witness.routes());
+    tokio::spawn(probes.serve(api_listener, std::future::pending()));
+    tokio::spawn(identity.follow(config.certificates.clone(), credentials));
+
+    let ready = witness.until_ready();
+    let serve = async {
+        ready.await;
+        tracing::info!("ready");
+        on_ready();
+        std::future::pending().await
+    };
+    tokio::select! {
+        never = serve => never,
+        () = signals.next() => Ok(()),
+        failure = witness.failure() => Err(failure.context("this witness is out of service")),
+    }
+}

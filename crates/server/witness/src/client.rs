@@ -1,0 +1,221 @@
+//! A node's channels to the witnesses, which all its lanes share.
+//!
+//! A lane writes its request on its own thread, and never waits. A channel is dialled when it is first needed, so a node
+//! has channels only to the witnesses that it uses. The lanes repeat whatever gets lost.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{io, net::IpAddr, time::Duration};
+
+use parking_lot::{Mutex, RwLock};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_mesh::{Channel, ChannelReader, Messages};
+use tollgate_pki::{Identity, Role};
+use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
+
+use crate::wire::{ClusterId, Reply, Request, WitnessStatus};
+
+const STATUS_WITHIN: Duration = Duration::from_secs(2);
+/// The pause after a failed dial doubles from the first of these to the second.
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const MAX_PAUSE: Duration = Duration::from_millis(160);
+/// A channel that is silent for this long is replaced. The time doubles while new channels fare no better, so that a very
+/// slow witness is still heard.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const MAX_PATIENCE: Duration = Duration::from_secs(16);
+/// How many requests wait for a dial. The oldest are dropped.
+const MAX_WAITING: usize = 32;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WitnessAddress {
+    pub id: WitnessId,
+    /// The name in its certificate.
+    pub name: String,
+    pub address: String,
+}
+
+/// What a node has sent to witnesses since it started.
+#[derive(Debug, Clone, Copy)]
+pub struct Sent {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+/// Clones share the channels, which close when the last is dropped.
+#[derive(Clone)]
+pub struct WitnessClient {
+    caller: Arc<Caller>,
+    lines: Arc<RwLock<BTreeMap<WitnessId, OpenLine>>>,
+}
+
+struct Caller {
+    identity: Identity,
+    from: IpAddr,
+    cluster: ClusterId,
+    runtime: Handle,
+    deliver: Box<dyn Fn(MarkReply) + Send + Sync>,
+    packets: AtomicU64,
+    bytes: AtomicU64,
+}
+
+struct OpenLine {
+    line: Arc<Line>,
+    _task: DropGuard,
+}
+
+/// The way to one witness.
+struct Line {
+    witness: WitnessAddress,
+    state: Mutex<LineState>,
+    is_wanted: Notify,
+    /// Changes with each status and each failure.
+    news: watch::Sender<Result<WitnessStatus, String>>,
+}
+
+enum LineState {
+    Up(Arc<Channel>),
+    Down { waiting: VecDeque<Messages> },
+}
+
+impl WitnessClient {
+    /// Its channels run on the current runtime, where `deliver` gets every reply and must not block. `from` is the IP
+    /// address of the node's own listener.
+    pub fn new(
+        identity: Identity,
+        from: IpAddr,
+        cluster: ClusterId,
+        deliver: impl Fn(MarkReply) + Send + Sync + 'static,
+    ) -> Self {
+        let (runtime, deliver, packets, bytes) = (Handle::current(), Box::new(deliver), 0.into(), 0.into());
+        let caller = Caller { identity, from, cluster, runtime, deliver, packets, bytes };
+        Self { caller: Arc::new(caller), lines: Arc::default() }
+    }
+
+    /// Replaces the address book. Witnesses whose entries are unchanged keep their channels.
+    pub fn set_addresses(&self, witnesses: impl IntoIterator<Item = WitnessAddress>) {
+        let mut lines = self.lines.write();
+        let mut former = std::mem::take(&mut *lines);
+        for witness in witnesses {
+            let kept = former.remove(&witness.id).filter(|it| it.line.witness == witness);
+            lines.insert(witness.id, kept.unwrap_or_else(|| self.open(witness)));
+        }
+    }
+
+    /// Never blocks. The request is lost if the witness is unknown, out of reach or far behind.
+    pub fn send(&self, to: WitnessId, request: MarkRequest) {
+        if let Some(OpenLine { line, .. }) = self.lines.read().get(&to) {
+            line.send(&self.caller, &Messages::of(&Request::Marks(request)));
+        }
+    }
+
+    /// Asks a witness how it is. It fails within 2 s, also if the witness's disk hangs.
+    pub async fn status(&self, witness: WitnessId) -> io::Result<WitnessStatus> {
+        let line = self.lines.read().get(&witness).map(|it| it.line.clone());
+        let line = line.ok_or_else(|| io::Error::other("this node does not know its address"))?;
+        let mut news = line.news.subscribe();
+        line.send(&self.caller, &Messages::of(&Request::Status));
+        let heard = timeout(STATUS_WITHIN, news.changed()).await;
+        _ = heard.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer"))?;
+        news.borrow().clone().map_err(io::Error::other)
+    }
+
+    pub fn sent(&self) -> Sent {
+        Sent { packets: self.caller.packets.load(Relaxed), bytes: self.caller.bytes.load(Relaxed) }
+    }
+
+    fn open(&self, witness: WitnessAddress) -> OpenLine {
+        let line = Arc::new(Line {
+            witness,
+            state: Mutex::new(LineState::Down { waiting: VecDeque::new() }),
+            is_wanted: Notify::new(),
+            news: watch::Sender::new(Err(String::new())),
+        });
+        let stop = CancellationToken::new();
+        let task = stop.clone().run_until_cancelled_owned(line.clone().keep_up(self.caller.clone()));
+        self.caller.runtime.spawn(task);
+        OpenLine { line, _task: stop.drop_guard() }
+    }
+}
+
+impl Line {
+    fn send(&self, caller: &Caller, messages: &Messages) {
+        match &mut *self.state.lock() {
+            LineState::Up(channel) => {
+                channel.ask(messages);
+                caller.packets.fetch_add(1, Relaxed);
+                caller.bytes.fetch_add(messages.bytes() as u64, Relaxed);
+            }
+            LineState::Down { waiting } => {
+                waiting.truncate(MAX_WAITING - 1);
+                waiting.push_front(messages.clone());
+                self.is_wanted.notify_one();
+            }
+        }
+    }
+
+    async fn keep_up(self: Arc<Self>, caller: Arc<Caller>) {
+        let WitnessAddress { name, address, .. } = &self.witness;
+        let (mut pause, mut patience) = (Duration::ZERO, FIRST_PATIENCE);
+        loop {
+            self.is_wanted.notified().await;
+            let error = match self.dial(&caller).await {
+                Ok(reader) => {
+                    if !std::mem::take(&mut pause).is_zero() {
+                        tracing::info!("reached the witness {name}");
+                    }
+                    let began = Instant::now();
+                    let error = self.run(&caller, reader, patience).await;
+                    let fared_no_better =
+                        error.kind() == io::ErrorKind::TimedOut && began.elapsed() < 2 * patience;
+                    patience = if fared_no_better { MAX_PATIENCE.min(2 * patience) } else { FIRST_PATIENCE };
+                    tracing::debug!(%error, "the channel to the witness {name} has closed");
+                    error
+                }
+                Err(error) => {
+                    if pause.is_zero() {
+                        tracing::warn!(%error, "cannot reach the witness {name} at {address}");
+                    }
+                    pause = (2 * pause).clamp(FIRST_PAUSE, MAX_PAUSE);
+                    error
+                }
+            };
+            _ = self.news.send_replace(Err(error.to_string()));
+            sleep(pause).await;
+        }
+    }
+
+    async fn dial(&self, Caller { identity, from, cluster, .. }: &Caller) -> io::Result<ChannelReader> {
+        let reader = Channel::dial(identity, *from, &self.witness.address, Role::Witness, cluster).await?;
+        // One process must never fill two seats.
+        match &reader.channel.peer.name {
+            shown if *shown != self.witness.name => {
+                Err(io::Error::other(format!("{shown} answers at its address")))
+            }
+            _ => Ok(reader),
+        }
+    }
+
+    async fn run(&self, caller: &Caller, reader: ChannelReader, patience: Duration) -> io::Error {
+        let former = std::mem::replace(&mut *self.state.lock(), LineState::Up(reader.channel.clone()));
+        if let LineState::Down { waiting } = former {
+            waiting.iter().rev().for_each(|messages| self.send(caller, messages));
+        }
+        let take = |reply| {
+            match reply {
+                Reply::Marks(mut reply) => {
+                    reply.from.id = self.witness.id;
+                    (caller.deliver)(reply);
+                }
+                Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
+            }
+            Ok(())
+        };
+        let error = reader.run(patience, take).await;
+        *self.state.lock() = LineState::Down { waiting: VecDeque::new() };
+        error
+    }
+}

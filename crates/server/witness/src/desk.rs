@@ -1,0 +1,155 @@
+//! The one task that touches a witness's marks. It takes every job that has gathered, syncs once, and only then lets
+//! anything out.
+//!
+//! It shares its thread with the readers of the channels, and blocks it during a sync. The next batch gathers in the sockets
+//! meanwhile, and the readers have all run by the time that this task runs again.
+
+use std::sync::Arc;
+use std::{io, time::Instant};
+
+use tokio::sync::{mpsc, oneshot};
+use tollgate_mesh::{Channel, Messages};
+use tollgate_pki::Identity;
+use tollgate_witness_rules::Witness;
+
+use crate::copies::CopyFigures;
+use crate::disk::Disk;
+use crate::wire::{Reply, Request, WitnessStatus};
+
+type AfterSync = Box<dyn FnOnce() + Send>;
+
+enum Job {
+    Request(Arc<Channel>, Request),
+    Visit(Box<dyn FnOnce(&mut Desk) -> AfterSync + Send>),
+}
+
+/// The queue needs no bound of its own: a reader yields to the desk after 128 reads at most, and a visitor waits for its result.
+#[derive(Clone)]
+pub struct DeskQueue(mpsc::UnboundedSender<Job>);
+
+pub struct Desk {
+    pub witness: Witness,
+    disk: Disk,
+    identity: Identity,
+    copies: Arc<CopyFigures>,
+    jobs: mpsc::UnboundedReceiver<Job>,
+    started: Instant,
+    sync_us: u64,
+    syncs: u64,
+    written_bytes: u64,
+    packets_sent: u64,
+}
+
+impl DeskQueue {
+    pub fn push(&self, channel: Arc<Channel>, request: Request) {
+        _ = self.0.send(Job::Request(channel, request));
+    }
+
+    /// Runs `visitor` at the desk, and returns its result once all that it saw is synced. `None` if the desk has stopped.
+    pub async fn visit<T: Send + 'static>(
+        &self,
+        visitor: impl FnOnce(&mut Desk) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (reply, result) = oneshot::channel();
+        _ = self.0.send(Job::Visit(Box::new(|desk| {
+            let value = visitor(desk);
+            Box::new(|| _ = reply.send(value))
+        })));
+        result.await.ok()
+    }
+}
+
+impl Desk {
+    pub fn new(
+        witness: Witness,
+        disk: Disk,
+        identity: Identity,
+        copies: Arc<CopyFigures>,
+    ) -> (Self, DeskQueue) {
+        let ((queue, jobs), started) = (mpsc::unbounded_channel(), Instant::now());
+        let (sync_us, syncs, written_bytes, packets_sent) = Default::default();
+        let desk = Self {
+            witness,
+            disk,
+            identity,
+            copies,
+            jobs,
+            started,
+            sync_us,
+            syncs,
+            written_bytes,
+            packets_sent,
+        };
+        (desk, DeskQueue(queue))
+    }
+
+    /// After a failed sync nothing more is answered, since memory then has marks that the disk may lack.
+    pub async fn serve(mut self) -> io::Result<()> {
+        let (mut jobs, mut visits) = (Vec::new(), Vec::new());
+        let mut replies: Vec<(Arc<Channel>, Messages)> = Vec::new();
+        while self.jobs.recv_many(&mut jobs, usize::MAX).await > 0 {
+            for job in jobs.drain(..) {
+                match job {
+                    Job::Visit(visitor) => visits.push(visitor(&mut self)),
+                    Job::Request(channel, request) => match (self.answer(request), replies.last_mut()) {
+                        (reply, Some((last, messages))) if Arc::ptr_eq(last, &channel) => {
+                            messages.push(&reply)
+                        }
+                        (reply, _) => replies.push((channel, Messages::of(&reply))),
+                    },
+                }
+            }
+            self.sync()?;
+            self.packets_sent += replies.len() as u64;
+            replies.drain(..).for_each(|(channel, messages)| channel.answer(&messages));
+            visits.drain(..).for_each(|finish| finish());
+        }
+        Ok(())
+    }
+
+    pub fn status(&self) -> WitnessStatus {
+        let (start, expires) = (self.witness.identity(), self.identity.expires());
+        WitnessStatus {
+            name: self.identity.certificate().name,
+            disk: start.disk,
+            incarnation: start.incarnation,
+            standing: self.witness.standing(),
+            groups: self.witness.marks().len() as u64,
+            archive_lag_ms: self.copies.lag().map(|lag| lag.as_millis() as u64),
+            sync_us: self.sync_us,
+            syncs: self.syncs,
+            certificate_expires_s: expires.duration_since(std::time::UNIX_EPOCH).map_or(0, |it| it.as_secs()),
+            uptime_s: self.started.elapsed().as_secs(),
+            cpu_us: tollgate_process::cpu_time().as_micros() as u64,
+            resident_bytes: tollgate_process::resident_bytes(),
+            disk_written_bytes: self.written_bytes + self.copies.written_bytes(),
+            packets_sent: self.packets_sent,
+        }
+    }
+
+    fn answer(&mut self, request: Request) -> Reply {
+        match request {
+            Request::Marks(request) => Reply::Marks(self.witness.answer(request)),
+            Request::Status => Reply::Status(self.status()),
+            Request::AllMarks { retires } => {
+                if retires {
+                    tracing::warn!("an operator has retired this witness for good");
+                    self.witness.retire();
+                }
+                let marks = self.witness.marks().map(|(group, mark)| (group, mark.clone()));
+                Reply::AllMarks(self.status(), marks.collect())
+            }
+        }
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        let began = Instant::now();
+        let bytes = self.disk.sync(&mut self.witness)?;
+        if bytes > 0 {
+            self.syncs += 1;
+            self.written_bytes += bytes as u64;
+            self.sync_us = (7 * self.sync_us + began.elapsed().as_micros() as u64) / 8;
+        }
+        Ok(())
+    }
+}

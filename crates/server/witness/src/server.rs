@@ -1,0 +1,120 @@
+//! Starts a witness's parts, and admits its callers.
+
+use std::sync::Arc;
+use std::{io, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, anyhow};
+use tokio::{net::TcpListener, runtime::Builder, sync::oneshot};
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tollgate_mesh::{Channel, ChannelReader};
+use tollgate_pki::{Identity, Role};
+use tollgate_topology::Incarnation;
+use tollgate_witness_rules::{Witness, WitnessId, WitnessStart};
+
+use crate::copies::{self, CopyFigures, StoreOpener};
+use crate::desk::{Desk, DeskQueue};
+use crate::wire::{ClusterId, Request};
+use crate::{disk::Disk, probes::Probes};
+
+/// A witness does not know its ID. Each node puts that in, from the name that the witness has proved to it.
+const UNKNOWN_ID: WitnessId = WitnessId(0);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+pub struct WitnessConfig {
+    pub cluster: ClusterId,
+    pub data_dir: PathBuf,
+    /// Where its first disk was created. If that is not `data_dir`, the first start moves it there.
+    pub founding_data: PathBuf,
+    /// The stores of the archive. A cluster that discards its payments has none.
+    pub stores: Vec<StoreOpener>,
+}
+
+/// Dropping it stops the witness.
+pub struct WitnessServer {
+    probes: Arc<Probes>,
+    ended: oneshot::Receiver<Result<()>>,
+    stop: DropGuard,
+}
+
+impl WitnessServer {
+    /// Marks get a thread of their own. The copies in the archive are kept on the current runtime.
+    pub fn start(config: WitnessConfig, identity: Identity, listener: TcpListener) -> Result<Self> {
+        let (WitnessConfig { cluster, data_dir, founding_data, stores }, certificate) =
+            (config, identity.certificate());
+        certificate.check_role(Role::Witness)?;
+        let (disk, records) = Disk::open(&data_dir, &founding_data, cluster, &certificate.name)
+            .with_context(|| format!("cannot use {}", data_dir.display()))?;
+        let start = WitnessStart { id: UNKNOWN_ID, disk: disk.id, incarnation: Incarnation(rand::random()) };
+        tracing::info!(name = certificate.name, disk = disk.id.0, incarnation = %start.incarnation, "starting as a witness of {cluster}");
+        let figures = Arc::new(CopyFigures::new(stores.len()));
+        let (desk, queue) =
+            Desk::new(Witness::start(start, records), disk, identity.clone(), figures.clone());
+
+        let ((end, ended), stop) = (oneshot::channel(), CancellationToken::new());
+        let serving = serve(desk, queue.clone(), cluster, identity, listener.into_std()?);
+        let serving = stop.clone().run_until_cancelled_owned(serving);
+        let run = || Builder::new_current_thread().enable_all().build()?.block_on(serving).unwrap_or(Ok(()));
+        std::thread::Builder::new().name("marks".into()).spawn(|| end.send(run()))?;
+        let copying = copies::keep(stores, cluster, certificate.name, queue.clone(), figures);
+        tokio::spawn(stop.clone().run_until_cancelled_owned(copying));
+        Ok(Self { probes: Probes::new(queue), ended, stop: stop.drop_guard() })
+    }
+
+    /// `/livez`, `/readyz` and `/metrics`.
+    pub fn routes(&self) -> axum::Router {
+        self.probes.clone().routes()
+    }
+
+    /// Waits until `/readyz` would succeed.
+    pub fn until_ready(&self) -> impl Future<Output = ()> + use<> {
+        let probes = self.probes.clone();
+        async move {
+            while probes.problem().await.is_some() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Waits until the witness has stopped by itself.
+    pub async fn failure(self) -> anyhow::Error {
+        self.ended.await.ok().and_then(Result::err).unwrap_or_else(|| anyhow!("its thread has ended"))
+    }
+
+    /// Returns once the data directory is free.
+    pub async fn stop(self) {
+        drop(self.stop);
+        _ = self.ended.await;
+    }
+}
+
+async fn serve(
+    desk: Desk,
+    queue: DeskQueue,
+    cluster: ClusterId,
+    identity: Identity,
+    listener: std::net::TcpListener,
+) -> Result<()> {
+    let object = move |theirs: ClusterId| {
+        (theirs != cluster).then(|| format!("this is a witness of {cluster}, not of {theirs}"))
+    };
+    let _port = Channel::listen(identity, TcpListener::from_std(listener)?, object, move |it| {
+        read(it, queue.clone())
+    })?;
+    // As a task, it waits its turn behind the readers.
+    tokio::spawn(desk.serve()).await?.context("cannot sync its marks")
+}
+
+async fn read(reader: ChannelReader, queue: DeskQueue) -> io::Error {
+    let channel = reader.channel.clone();
+    let take = |request| {
+        if matches!(request, Request::AllMarks { .. }) {
+            channel
+                .peer
+                .check_role(Role::Operator)
+                .map_err(|it| io::Error::new(io::ErrorKind::InvalidData, it))?;
+        }
+        queue.push(channel.clone(), request);
+        Ok(())
+    };
+    reader.run(Duration::ZERO, take).await
+}

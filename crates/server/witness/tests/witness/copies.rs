@@ -1,0 +1,85 @@
+use std::fs;
+
+use tollgate_archive::{ArchiveLimits, Epoch, EpochCut, Predecessor, WitnessCopy, names};
+
+use super::*;
+
+async fn archived_count(site: &Site, store: usize) -> Option<u64> {
+    let copy = WitnessCopy::new(Store::directory(&site.stores[store]).unwrap(), CLUSTER.ledger, 0, "w");
+    match copy.read::<Vec<Record>>().await.unwrap()?.first()? {
+        Record::Mark(_, mark) => Some(mark.count),
+        Record::Retired => None,
+    }
+}
+
+/// A mark in a roster that names the witness's present start.
+async fn naming_mark(node: &mut Node, number: u64, count: u64) -> Option<Mark> {
+    Some(Mark { roster: Roster { number, seats: vec![node.ask(None).await.from.into()] }, ..mark(count) })
+}
+
+/// Leaves mark 2 on the disk and in both stores, and returns the disk as it was with mark 1.
+async fn stopped_witness() -> (Site, Node, Vec<u8>) {
+    let site = Site::new(2).await;
+    let (witness, mut node) = (site.start().await, site.node());
+    witness.until_ready().await;
+    let (first, second) = (naming_mark(&mut node, 1, 1).await, naming_mark(&mut node, 1, 2).await);
+    node.ask(first).await;
+    let old_disk = fs::read(site.marks_file()).unwrap();
+    node.ask(second).await;
+    for store in 0..2 {
+        until(async || archived_count(&site, store).await == Some(2)).await;
+    }
+    witness.stop().await;
+    (site, node, old_disk)
+}
+
+#[tokio::test]
+async fn an_old_disk_counts_only_once_it_has_the_marks_of_its_copy() {
+    let (site, mut node, old_disk) = stopped_witness().await;
+    let away = site.folder.path().join("away");
+    fs::write(site.marks_file(), old_disk).unwrap();
+    fs::remove_file(site.stores[0].join(names::witness_copy(0, "w"))).unwrap();
+    fs::rename(&site.stores[1], &away).unwrap();
+    let _witness = site.start().await;
+    until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 1)).await;
+    let reply = node.ask(None).await;
+    assert_eq!((reply.standing, count_in(&reply)), (Standing::Unchecked, Some(1)));
+    assert_eq!(archived_count(&site, 0).await, None);
+
+    fs::rename(away, &site.stores[1]).unwrap();
+    assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
+    until(async || archived_count(&site, 0).await == Some(2)).await;
+}
+
+#[tokio::test]
+async fn lost_copies_are_written_again_once_a_roster_names_the_new_start() {
+    let (site, mut node, _) = stopped_witness().await;
+    fs::remove_file(site.stores[0].join(names::witness_copy(0, "w"))).unwrap();
+    fs::write(site.stores[1].join(names::witness_copy(0, "w")), "damaged").unwrap();
+    let _witness = site.start().await;
+    until(async || node.client.status(ID).await.is_ok_and(|it| it.uptime_s >= 1)).await;
+    assert_eq!(node.ask(None).await.standing, Standing::Unchecked);
+    let naming = naming_mark(&mut node, 2, 5).await;
+    node.ask(naming).await;
+    node.read_until(Standing::Checked).await;
+    for store in 0..2 {
+        until(async || archived_count(&site, store).await == Some(5)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_later_epoch_in_one_store_retires_a_witness_whatever_its_disk() {
+    let (site, mut node, _) = stopped_witness().await;
+    let witness = site.start().await;
+    witness.until_ready().await;
+    let store = Store::directory(&site.stores[1]).unwrap();
+    let archive = Archive::open(store, CLUSTER.ledger, 0, ArchiveLimits::default()).await.unwrap();
+    let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(0), ids_from: 0 });
+    archive.begin_epoch(&Epoch { number: 1, predecessor, ..Epoch::first([IdRange::ALL]) }).await.unwrap();
+    node.read_until(Standing::Retired).await;
+
+    witness.stop().await;
+    fs::remove_dir_all(site.data_dir()).unwrap();
+    let _witness = site.start().await;
+    node.read_until(Standing::Retired).await;
+}
