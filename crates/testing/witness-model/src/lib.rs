@@ -1,0 +1,22 @@
+//! Exhaustive models of the rules by which groups commit through witnesses.
+//!
+//! One model of everything would be too large to search, so each takes one question:
+//!
+//! | model | question |
+//! | --- | --- |
+//! | [`numbers`] | Do quorums meet, when witnesses forget and replies are late? |
+//! | [`ranks`] | If they meet, is there one history, with terms and ranks and any count of marks? |
+//! | [`group`] | Do replicas keep what was acked, and can their group always commit again? |
+//! | [`family`] | Do a new shard and a restore find the right witnesses, after splits and changes of trio? |
+//!
+//! Each names its rules, and the tests show what goes wrong without each one. The models share no code with the
+//! product. `journal/decisions/witness-model.md` says what they leave out.
+
+pub mod family;
+pub mod group;
+mod log;
+pub mod numbers;
+pub mod ranks;
+mod search;
+
+pub use search::{Harm, Model, assert_finds, assert_holds, assert_needed};

@@ -1,0 +1,6 @@
+//! What is searched, and the verdict that each search must reach. `--nocapture` prints sizes and counterexamples.
+
+mod family;
+mod group;
+mod numbers;
+mod ranks;

@@ -1,0 +1,57 @@
+use tollgate_witness_model::numbers::{Case, Fault::*, Rule::*};
+use tollgate_witness_model::{Harm::*, assert_finds, assert_holds, assert_needed};
+
+const ONE_ROSTER: Case = Case {
+    numbers: [3, 0],
+    payments: 2,
+    changes: 0,
+    faults: &[],
+    in_turn: false,
+    abandon: false,
+    without: None,
+};
+const TWO_ROSTERS: Case = Case { numbers: [2, 1], changes: 1, ..ONE_ROSTER };
+const IN_TURN: Case = Case { faults: &[OldDisk, OldDisk], in_turn: true, payments: 1, ..TWO_ROSTERS };
+
+#[test]
+fn quorums_meet_while_one_witness_forgets() {
+    assert_holds(TWO_ROSTERS, &[]);
+    assert_holds(Case { faults: &[Twin], ..ONE_ROSTER }, &[]);
+    assert_holds(Case { faults: &[Twin], numbers: [1, 1], ..TWO_ROSTERS }, &[]);
+    assert_holds(Case { faults: &[Restart, OldDisk], numbers: [2, 0], ..ONE_ROSTER }, &[]);
+    assert_holds(Case { numbers: [1, 1], ..IN_TURN }, &[]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn quorums_meet_under_more_numbers_and_restarts() {
+    assert_holds(Case { faults: &[Twin], ..TWO_ROSTERS }, &[]);
+    assert_holds(Case { faults: &[Restart, Restart, Twin], ..ONE_ROSTER }, &[]);
+    assert_holds(Case { faults: &[Restart, Restart], abandon: true, ..ONE_ROSTER }, &[]);
+    assert_holds(IN_TURN, &[]);
+}
+
+#[test]
+fn a_reverted_witness_two_old_disks_or_a_false_abandon_are_too_much() {
+    assert_finds(Case { faults: &[Revert], ..ONE_ROSTER }, &[], TwoHistories);
+    assert_finds(Case { faults: &[OldDisk, OldDisk], ..ONE_ROSTER }, &[], TwoHistories);
+    assert_finds(Case { faults: &[OldDisk], abandon: true, ..ONE_ROSTER }, &[], TwoHistories);
+}
+
+#[test]
+fn each_rule_is_needed() {
+    for (rule, case, harm) in [
+        (Hash, TWO_ROSTERS, TwoHistories),
+        (FirstMarkWins, TWO_ROSTERS, TwoHistories),
+        (QuorumBeforeNextNumber, TWO_ROSTERS, TwoHistories),
+        (ContainBeforeAdopting, TWO_ROSTERS, TwoHistories),
+        (NamedStarts, Case { faults: &[OldDisk], ..ONE_ROSTER }, TwoHistories),
+        (AllAfterRestarts, Case { faults: &[Restart, OldDisk], ..ONE_ROSTER }, TwoHistories),
+        (StartsKnownBeforeRequest, IN_TURN, TwoHistories),
+        (MarkStopsAtChange, TWO_ROSTERS, TwoHistories),
+        (ChangeIsChosenFirst, TWO_ROSTERS, TwoHistories),
+        (ReadAsksAgain, TWO_ROSTERS, StaleRead),
+    ] {
+        assert_needed(case, Case { without: Some(rule), ..case }, &[], harm);
+    }
+}
