@@ -1,4 +1,4 @@
-//! The operator's folder of secrets, and the nodes' folders that are made from it.
+//! The operator's folder of secrets, and the folders of nodes and witnesses that are made from it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -59,8 +59,14 @@ impl AuthorityArgs {
     fn issue(&self, name: &str, config: &NodeConfig) -> Result<Credentials> {
         let authority =
             Authority::load(&self.admin_dir).context("--admin-dir holds no certificate authority")?;
-        Ok(authority.issue(name, &config.hosts(), SystemTime::now() + self.valid_for)?)
+        issue(&authority, name, config, self.valid_for)
     }
+}
+
+/// Makes the certificates of a node or of a witness, whichever `config` describes.
+pub fn issue(authority: &Authority, name: &str, config: &NodeConfig, life: Duration) -> Result<Credentials> {
+    let issue = if config.witness.is_some() { Authority::issue_witness } else { Authority::issue };
+    Ok(issue(authority, name, &config.hosts(), SystemTime::now() + life)?)
 }
 
 pub fn new(args: NewArgs) -> Result<()> {
@@ -88,10 +94,19 @@ pub fn renew(args: RenewArgs) -> Result<()> {
 }
 
 pub fn write_node(folder: &Path, settings: &Table, credentials: &Credentials) -> Result<()> {
-    let path = folder.join(NODE_SETTINGS);
-    ensure!(!path.exists(), "{} already exists", path.display());
+    check_vacant(folder)?;
     credentials.save(folder)?;
-    write_text(&path, &settings.to_string())
+    write_text(&folder.join(NODE_SETTINGS), &settings.to_string())
+}
+
+pub fn check_vacant(folder: &Path) -> Result<()> {
+    let path = folder.join(NODE_SETTINGS);
+    ensure!(
+        !path.exists(),
+        "{} already exists; move its folder away, or choose another --out",
+        path.display()
+    );
+    Ok(())
 }
 
 pub fn write_text(path: &Path, text: &str) -> Result<()> {

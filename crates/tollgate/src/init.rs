@@ -1,31 +1,32 @@
 //! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use shlex::try_quote;
 use tollgate_admin::Scope;
-use tollgate_directory::{Credential, Genesis, JoinInfo, Settings, TagKey};
+use tollgate_directory::{Credential, Genesis, Settings, TagKey};
 use tollgate_node::config::{NodeConfig, merge, parse_setting};
-use tollgate_node::{ArchiveLocation, DataDir, FOUNDING_DATA, check_name, new_token};
+use tollgate_node::{ArchiveLocation, new_token};
 use tollgate_payment::{Address, Ledger, LedgerId, SecretKey};
 use tollgate_pki::{Authority, write_private};
 use toml::{Table, Value};
 
 use crate::block_on;
-use crate::folders::{CERTIFICATE_LIFE, SHARED_SETTINGS, read_table, write_node, write_text};
+use crate::folders::{SHARED_SETTINGS, read_table, write_text};
+use crate::founders::{ADMIN, ARCHIVE, Founders, MIRROR, advise_witnesses, seeds};
 
-const ADMIN: &str = "admin";
-const ARCHIVE: &str = "archive";
-const MIRROR: &str = "archive-mirror";
+/// Holds the ledger's ID until `init` has succeeded. A store that has the ID keeps it for good, so a repeat needs the same.
+const UNFINISHED: &str = ".unfinished-init";
 const MIRRORS: &str = "archive_mirrors";
 const IS_REPLICATED: &str = "archive_is_replicated";
-/// How many seeds each node is given: enough that one of them is very likely to be up.
-const SEEDS: usize = 9;
 
 const EXAMPLES: &str = r#"Examples:
   tollgate init --node a.example.com/east --node b.example.com/west --node c.example.com/north \
+    --witness x.example.com/east --witness y.example.com/west --witness z.example.com/north \
     --archive s3://payments/ledger --archive-mirror s3://payments-mirror/ledger
   tollgate init --from cluster.toml
 
@@ -41,11 +42,16 @@ cluster.toml:
   [[nodes]]
   name = "a"
   host = "a.example.com"    # any key of node.toml, for this node
+  zone = "east"
+
+  [[witnesses]]
+  name = "x"
+  host = "x.example.com"    # or the same keys for addresses as a node
   zone = "east""#;
 
-/// Form a new cluster: write a folder for each node, and one of secrets for you
+/// Form a new cluster: write a folder for each node and witness, and one of secrets for you
 ///
-/// It contacts only the archive, which it creates. Copy each node's folder to its machine, anywhere, and run `tollgate node` in it.
+/// It contacts only the archive, which it creates. Copy each folder to its machine, anywhere, and run `tollgate node` in it.
 /// The public API gets TLS and credentials unless you say otherwise.
 #[derive(clap::Args)]
 #[command(after_long_help = EXAMPLES)]
@@ -53,6 +59,9 @@ pub struct Args {
     /// A founding node. Repeat it for each
     #[arg(long = "node", value_name = "[NAME=]HOST[/ZONE]", required_unless_present = "from")]
     nodes: Vec<String>,
+    /// A witness, on a small machine of its own. Give three, or five with five replicas
+    #[arg(long = "witness", value_name = "[NAME=]HOST[/ZONE]")]
+    witnesses: Vec<String>,
     /// A TOML file that describes the cluster
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
@@ -93,33 +102,33 @@ struct ClusterPlan {
     replicas: Option<u8>,
     cluster: Settings,
     nodes: Vec<Table>,
+    witnesses: Option<Vec<Table>>,
     #[serde(flatten)]
     shared: Table,
 }
 
-struct Founder {
-    name: String,
-    settings: Table,
-    config: NodeConfig,
-}
-
 pub fn run(args: Args) -> Result<()> {
     let admin = args.out.join(ADMIN);
-    ensure!(!admin.exists(), "{} already holds a cluster; choose another --out", args.out.display());
+    let unfinished = args.out.join(UNFINISHED);
+    let earlier_id = read_unfinished(&unfinished)?;
+    ensure!(
+        earlier_id.is_some() || !admin.exists(),
+        "{} already holds a cluster; choose another --out",
+        args.out.display()
+    );
     let mut plan = ClusterPlan::read(&args)?;
-    let founders =
-        plan.nodes.iter().map(|node| Founder::new(&plan.shared, node)).collect::<Result<Vec<_>>>()?;
+    let founders = Founders::new(&plan.shared, &plan.nodes, plan.witnesses.as_deref())?;
+    founders.check_vacant(&args.out)?;
 
     let issuer_seed: [u8; 32] = rand::random();
     let issuer = args.issuer.map_or_else(|| SecretKey::from_seed(&issuer_seed).public(), |address| address.0);
-    let ledger = Ledger { id: LedgerId::new(std::time::SystemTime::now(), rand::random()), issuer };
+    let id = earlier_id.unwrap_or_else(|| LedgerId::new(SystemTime::now(), rand::random()));
+    let ledger = Ledger { id, issuer };
     let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
     let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
-    let profiles = founders.iter().map(|founder| founder.config.profile(&founder.name)).collect();
-    let mut genesis = Genesis::lay_out(
+    let mut genesis = founders.lay_out(
         ledger,
         TagKey(rand::random()),
-        profiles,
         plan.replicas.unwrap_or(3),
         credentials.collect(),
         plan.cluster,
@@ -131,9 +140,11 @@ pub fn run(args: Args) -> Result<()> {
         "a cluster that discards its records has no `archive`"
     );
     let stores = if genesis.discards_payments { Vec::new() } else { shared.required_archive()? };
-    for store in &stores {
-        block_on(store.found(&genesis))?;
-    }
+    stores.iter().try_for_each(|store| block_on(store.check_for_founding(&genesis)))?;
+    tollgate_durable::create_folder(&args.out)
+        .with_context(|| format!("cannot create {}", args.out.display()))?;
+    write_text(&unfinished, &id.to_string())?;
+    stores.iter().try_for_each(|store| block_on(store.found(&genesis)))?;
 
     let authority = Authority::generate()?;
     authority.save(&admin)?;
@@ -146,9 +157,14 @@ pub fn run(args: Args) -> Result<()> {
     write_text(&admin.join("ledger.json"), &serde_json::to_string_pretty(&ledger)?)?;
     plan.shared.entry("seeds").or_insert_with(|| seeds(&genesis, None));
     write_text(&admin.join(SHARED_SETTINGS), &plan.shared.to_string())?;
-    write_founders(&args.out, founders, &genesis, &authority)?;
-    explain(&args.out, &genesis, &stores);
-    Ok(())
+    founders.write(&args.out, &genesis, &authority)?;
+    fs::remove_file(&unfinished).and_then(|()| tollgate_durable::sync_name(&unfinished))?;
+    explain(&args.out, &genesis, &stores)
+}
+
+fn read_unfinished(path: &Path) -> Result<Option<LedgerId>> {
+    let read = || anyhow::Ok(fs::read_to_string(path)?.parse()?);
+    path.exists().then(read).transpose().with_context(|| format!("cannot read {}", path.display()))
 }
 
 impl ClusterPlan {
@@ -161,6 +177,9 @@ impl ClusterPlan {
         };
         plan.replicas = args.replicas.or(plan.replicas);
         plan.nodes.extend(args.nodes.iter().map(|node| parse_node(node)));
+        for witness in &args.witnesses {
+            plan.witnesses.get_or_insert_default().push(parse_node(witness));
+        }
         args.set.iter().for_each(|setting| merge(&mut plan.shared, setting.clone()));
         if args.allow_insecure_api {
             merge(&mut plan.shared, toml::toml! { secure = false allow_insecure_api = true });
@@ -192,6 +211,7 @@ impl ClusterPlan {
             // Each node would read a relative path from its own folder.
             for store in stores {
                 if let Some(path) = store.as_str().filter(|store| !store.contains("://")) {
+                    ArchiveLocation::parse(path, &Default::default())?;
                     let path = std::path::absolute(path).with_context(|| format!("bad setting `{key}`"))?;
                     *store = path.display().to_string().into();
                 }
@@ -208,44 +228,7 @@ fn parse_node(flag: &str) -> Table {
     keys.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?.into()))).collect()
 }
 
-impl Founder {
-    fn new(shared: &Table, own: &Table) -> Result<Self> {
-        let mut settings = shared.clone();
-        merge(&mut settings, own.clone());
-        let name = settings.remove("name").or_else(|| settings.get("host").cloned());
-        let name = name.as_ref().and_then(Value::as_str).context("each node needs a `name` or a `host`")?;
-        check_name(name)?;
-        ensure!(![ADMIN, ARCHIVE, MIRROR].contains(&name), "a node cannot be called {name}");
-        let config = NodeConfig::from_table(settings.clone()).with_context(|| format!("node {name}"))?;
-        Ok(Self { name: name.into(), settings, config })
-    }
-}
-
-fn write_founders(
-    out: &Path,
-    founders: Vec<Founder>,
-    genesis: &Genesis,
-    authority: &Authority,
-) -> Result<()> {
-    let expires = SystemTime::now() + humantime::parse_duration(CERTIFICATE_LIFE)?;
-    let mut join_info =
-        JoinInfo { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
-    for (Founder { name, mut settings, config }, node) in founders.into_iter().zip(&genesis.nodes) {
-        let folder = out.join(&name);
-        settings.entry("seeds").or_insert_with(|| seeds(genesis, Some(&name)));
-        write_node(&folder, &settings, &authority.issue(&name, &config.hosts(), expires)?)?;
-        join_info.node = node.id;
-        DataDir(folder.join(FOUNDING_DATA)).stamp(&join_info)?;
-    }
-    Ok(())
-}
-
-fn seeds(genesis: &Genesis, but: Option<&str>) -> Value {
-    let others = genesis.nodes.iter().map(|node| &node.profile).filter(|it| Some(it.name.as_str()) != but);
-    Vec::from_iter(others.take(SEEDS).map(|profile| profile.peer_address.as_str())).into()
-}
-
-fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) {
+fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) -> Result<()> {
     let describe = |(number, store): (usize, &ArchiveLocation)| {
         let role = if number == 0 { "Its archive" } else { "A mirror of the archive" };
         match store {
@@ -259,25 +242,34 @@ fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) {
         [] => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
         stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
     };
-    let (out, first) = (out.display(), &genesis.nodes[0].profile);
+    let (admin, first) = (out.join(ADMIN).display().to_string(), &genesis.nodes[0].profile);
+    let (out, admin, endpoint) = (out.display(), try_quote(&admin)?, try_quote(&first.api_address)?);
     println!(
-        "Formed ledger {}: {} nodes, {} shards, {} replicas of each.
+        "Formed ledger {}: {} nodes, {} witnesses, {} shards, {} replicas of each.
 {archive}
 
-1. Copy each node's folder in {out} to its machine, and there run:
+1. Copy the folder of each node and witness in {out} to its machine, and there run it like this:
      tollgate node --config {}/node.toml
-2. Keep {out}/{ADMIN} safe and to yourself. It can add nodes and mint coins.
+2. Keep {admin} safe and to yourself. It can add nodes and mint coins.
 3. Look at the cluster:
-     export TOLLGATE_ENDPOINTS={} TOLLGATE_ADMIN_DIR={out}/{ADMIN}
-     export TOLLGATE_CA={out}/{ADMIN}/ca.pem TOLLGATE_TOKEN_FILE={out}/{ADMIN}/admin.token
+     export TOLLGATE_ENDPOINTS={endpoint} TOLLGATE_ADMIN_DIR={admin}
+     export TOLLGATE_CA={admin}/ca.pem TOLLGATE_TOKEN_FILE={admin}/admin.token
      tollgate status
 
 docs/deployment.md has the rest.",
         genesis.ledger.id,
         genesis.nodes.len(),
+        genesis.witnesses.all.len(),
         genesis.shards.len(),
         genesis.replication,
         first.name,
-        first.api_address,
     );
+    if genesis.witnesses.all.is_empty() {
+        eprintln!(
+            "\nThis cluster has no witnesses, so every answer waits for the archive, and some faults can let a coin be \
+             spent twice. It cannot gain any later. Before you use it, form another in a new archive. {}",
+            advise_witnesses(genesis)
+        );
+    }
+    Ok(())
 }

@@ -3,6 +3,7 @@
 mod credential;
 mod feed;
 mod folders;
+mod founders;
 mod init;
 mod node;
 mod operate;

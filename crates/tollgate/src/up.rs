@@ -16,7 +16,7 @@ const THINGS_TO_TRY: [&str; 6] =
 
 /// Start a cluster on this machine, and run it until Ctrl-C
 ///
-/// Each node is a process of its own, with real sockets, disks and certificates, on loopback only.
+/// Each node, and each of three witnesses, is a process of its own, with real sockets, disks and certificates, on loopback only.
 /// The data is kept, so the next `up` carries on from where this one stopped.
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,13 +26,14 @@ pub struct Args {
     /// Where to keep the cluster
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// The first node's port. The others follow it, and peers use those 1,000 higher [default: 7400]
+    /// The first node's port. The others follow it, peers use those 1,000 higher, and witnesses those 2,000 and 3,000 higher
+    /// [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
     port: Option<u16>,
     /// Require TLS and credentials on the public API, as in production
     #[arg(long)]
     secure: bool,
-    /// A key of node.toml, for every node, during this run
+    /// A key of node.toml, for every node and witness, during this run
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
 }
@@ -75,7 +76,7 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
         None => {
             let addresses = Addresses::OwnPorts { first: args.port.unwrap_or(DEFAULT_PORT) };
             let spec = Spec::new(args.nodes.map_or(DEFAULT_NODES, usize::from));
-            LocalCluster::create(&args.dir, Spec { addresses, secure: args.secure, ..spec })?
+            LocalCluster::create(&args.dir, Spec { addresses, witnesses: 3, secure: args.secure, ..spec })?
         }
     };
     let (dir, nodes, port) = (args.dir.display(), cluster.nodes().len(), cluster.node(0).api_address.port());
@@ -97,7 +98,7 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
     }
     for setting in &args.set {
         let Some((key, value)) = setting.split_once('=') else { bail!("a setting is written KEY=VALUE") };
-        cluster.nodes_mut().iter_mut().for_each(|node| node.set(key, value));
+        cluster.processes().for_each(|node| node.set(key, value));
     }
     Ok(cluster)
 }
@@ -109,7 +110,7 @@ async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     join_info(cluster, args);
     while cluster.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(200)).await;
-        for node in cluster.nodes_mut() {
+        for node in cluster.processes() {
             if let Some(status) = node.exit_status() {
                 node.kill();
                 let config = node.dir().join("node.toml");
@@ -128,12 +129,15 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
     println!();
     for node in cluster.nodes() {
         println!(
-            "  {}  {}  {}  pid {}",
+            "  {:<9}  {}  {}  pid {}",
             node.name,
             node.zone,
             node.endpoint(),
             node.pid().unwrap_or_default()
         );
+    }
+    for witness in cluster.witnesses() {
+        println!("  {}  {}  pid {}", witness.name, witness.zone, witness.pid().unwrap_or_default());
     }
     let (admin, first) = (args.dir.join("admin"), cluster.node(0));
     let admin = admin.display();

@@ -50,12 +50,12 @@ class Cluster:
 
 
 def free_first_port() -> int:
-    """Three nodes use three ports from this one, and three more that are 1,000 higher."""
+    """Three nodes and three witnesses use four runs of three ports, which are 1,000 apart."""
     while True:
-        first = random.randrange(10_000, 30_000)
+        first = random.randrange(10_000, 28_000)
         try:
             with ExitStack() as held:
-                for offset in (0, 1, 2, 1000, 1001, 1002):
+                for offset in (1000 * run + port for run in range(4) for port in range(3)):
                     held.enter_context(socket.create_server(("127.0.0.1", first + offset)))
         except OSError:
             continue

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, Incarnation, NodeId, Scope};
 
-use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View};
+use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View, WitnessError, WitnessProfile};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DirectoryCommand {
@@ -48,6 +48,13 @@ pub enum DirectoryCommand {
         token_sha256: [u8; 32],
         command: Box<DirectoryCommand>,
     },
+    /// Admits a witness as a spare, or in the place of another, which then leaves. It may be repeated.
+    AddWitness {
+        profile: WitnessProfile,
+        replaces: Option<String>,
+    },
+    /// Makes the witness of this name leave. It is removed once no group needs it.
+    RemoveWitness(String),
 }
 
 impl DirectoryCommand {
@@ -141,6 +148,8 @@ pub enum CommandError {
     StillUp(NodeId),
     #[error("it is up and still holds {0} replicas; drain it first")]
     NotDrained(u32),
+    #[error(transparent)]
+    Witnesses(#[from] WitnessError),
 }
 
 impl CommandError {

@@ -1,4 +1,4 @@
-//! The leader's decisions about nodes and credentials. Each is taken with every earlier one applied.
+//! The leader's decisions about nodes, witnesses and credentials. Each is taken with every earlier one applied.
 
 use std::cell::LazyCell;
 
@@ -94,6 +94,16 @@ pub(crate) fn command(
             Some(name) => return Err(CommandError::Zero(name.into())),
             None => vec![Fact::Settings(*settings)],
         },
+        DirectoryCommand::AddWitness { profile, replaces } => {
+            let mut witnesses = view.witnesses.clone();
+            witnesses.add(profile, replaces.as_deref(), &view.nodes)?;
+            vec![Fact::Witnesses(witnesses)]
+        }
+        DirectoryCommand::RemoveWitness(name) => {
+            let mut witnesses = view.witnesses.clone();
+            witnesses.remove(name)?;
+            vec![Fact::Witnesses(witnesses)]
+        }
     };
     Ok(DirectoryEntry { facts, ..DirectoryEntry::default() })
 }
@@ -145,6 +155,7 @@ fn join(
     if view.revoked_names().any(|name| name == profile.name) {
         return Err(CommandError::NameRevoked(profile.name.clone()));
     }
+    view.witnesses.admit_node(profile, &view.nodes)?;
     for old in view.nodes.iter().filter(|old| !old.lifecycle.is_retired() && collide(&old.profile, profile)) {
         let host = &cluster.hosts[old.id];
         // Two nodes can be given one certificate by mistake.

@@ -6,9 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_coins::TagKey;
 use tollgate_payment::Ledger;
-use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route};
+use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId};
+use tollgate_witness_rules::{DiskId, FoundingRosters, Roster};
 
-use crate::{Credential, NodeLifecycle, NodeProfile, NodeRecord, Settings, View, planner};
+use crate::{
+    Credential, NodeLifecycle, NodeProfile, NodeRecord, Settings, View, WitnessError, WitnessProfile,
+    Witnesses, planner,
+};
 
 const SLOTS: usize = 1 << 16;
 /// Lane keys repeat with this period. Most lane counts divide it, so consecutive shards spread evenly over lanes.
@@ -36,6 +40,11 @@ pub struct Genesis {
     /// For measurements only: payments are encoded for the archive, and then thrown away. It is fixed here, and is no
     /// setting of a node, so that no mistake can turn it on for a ledger that matters.
     pub discards_payments: bool,
+    pub witnesses: Witnesses,
+    /// The first disk of each of them.
+    pub witness_disks: Vec<DiskId>,
+    /// They are stored, so that builds which spread groups differently still agree on them.
+    pub founding_rosters: FoundingRosters,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -95,7 +104,26 @@ impl Genesis {
             epoch: 0,
             seal_period_s: 4,
             discards_payments: false,
+            witnesses: Witnesses::default(),
+            witness_disks: Vec::new(),
+            founding_rosters: FoundingRosters::new(),
         })
+    }
+
+    /// Numbers these witnesses from 1, and forms as many trios of them as it can.
+    pub fn with_witnesses(self, founders: Vec<(WitnessProfile, DiskId)>) -> Result<Self, WitnessError> {
+        let (profiles, witness_disks): (Vec<_>, Vec<_>) = founders.into_iter().unzip();
+        let witnesses = Witnesses::found(profiles.into_iter(), &self.nodes, self.replication)?;
+        let seat = |id: WitnessId| (id, witness_disks[id.0 as usize - 1]);
+        let trios = witnesses.spread(self.shards.iter().chain([&self.directory]));
+        let founding_rosters =
+            trios.into_iter().map(|(group, trio)| (group, Roster::founding(trio.iter().map(seat)))).collect();
+        Ok(Self { witnesses, witness_disks, founding_rosters, ..self })
+    }
+
+    /// The first roster of every founding group.
+    pub fn rosters(&self) -> FoundingRosters {
+        self.founding_rosters.clone()
     }
 
     /// The view at version zero.
@@ -109,6 +137,7 @@ impl Genesis {
             credentials: self.credentials.clone(),
             revoked: Default::default(),
             settings: self.settings,
+            witnesses: self.witnesses.clone(),
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod agent;
 mod alarms;
+pub mod before_witnesses;
 mod cluster;
 mod command;
 mod decide;
@@ -31,6 +32,7 @@ mod timeouts;
 mod traffic;
 mod view;
 mod vouch;
+mod witnesses;
 
 pub use agent::{Agent, AgentEvent};
 pub use alarms::rejoin_advice;
@@ -48,3 +50,4 @@ pub use status::{
 pub use tollgate_coins::TagKey;
 pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};
 pub use view::View;
+pub use witnesses::{WitnessError, WitnessLifecycle, WitnessProfile, WitnessRecord, Witnesses, machine_of};

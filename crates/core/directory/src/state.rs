@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, NodeId};
 
 use crate::{
-    CommandError, Genesis, View,
+    CommandError, Genesis, View, before_witnesses,
+    directory::encode,
     message::RequestId,
     provenance::{LostViews, Revision},
     view::{Fact, FactKey},
@@ -22,6 +23,8 @@ const MAX_FACTS_PER_UPDATE: usize = 1024;
 const FULL_UPDATE_BYTES: usize = 1 << 20;
 /// More changes than a directory can have lost. A node that is down may have seen more of them than any that reports.
 const VERSIONS_SKIPPED: u64 = 1 << 24;
+/// What a captured state begins with. One from before witnesses begins with its view's version, which is never so high.
+const FORMAT: [u8; 8] = [1, 0, 0, 0, 0xff, 0xff, 0xff, 0xff];
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryEntry {
@@ -57,6 +60,17 @@ impl DirectoryState {
     pub fn new(view: View) -> Self {
         let (joined, last_revoked, changes, changed_at, receipts) = Default::default();
         Self { view, joined, last_revoked, changes, changed_at, receipts }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encode(&(FORMAT, self))
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
+        match bytes.strip_prefix(&FORMAT) {
+            Some(state) => borsh::from_slice(state),
+            None => borsh::from_slice(&before_witnesses::state(bytes)?),
+        }
     }
 
     pub fn apply(&mut self, author: Incarnation, entry: DirectoryEntry) {

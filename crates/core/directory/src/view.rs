@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
 use crate::provenance::{LostViews, Provenance, ViewLabel};
-use crate::{Credential, NodeLifecycle, NodeRecord, Settings};
+use crate::{Credential, NodeLifecycle, NodeRecord, Settings, WitnessLifecycle, Witnesses};
 
 /// How many nodes a rejoining replica may ask for a newer membership. This is more than the other members of any group,
 /// and few enough to dial at every start.
@@ -31,6 +31,7 @@ pub struct View {
     /// so a node never drops one, and they override `credentials`.
     pub revoked: BTreeSet<[u8; 32]>,
     pub settings: Settings,
+    pub witnesses: Witnesses,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +45,7 @@ pub enum Fact {
     VersionPassed(LostViews),
     /// The hash of a token.
     Revoked([u8; 32]),
+    Witnesses(Witnesses),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -53,6 +55,7 @@ pub(crate) enum FactKey {
     Credential(String),
     Settings,
     Revoked([u8; 32]),
+    Witnesses,
 }
 
 impl Fact {
@@ -63,6 +66,7 @@ impl Fact {
             Self::Credential(name, _) => FactKey::Credential(name.clone()),
             Self::Settings(_) | Self::VersionPassed(_) => FactKey::Settings,
             Self::Revoked(hash) => FactKey::Revoked(*hash),
+            Self::Witnesses(_) => FactKey::Witnesses,
         }
     }
 }
@@ -108,10 +112,13 @@ impl View {
         self.nodes.iter().filter(move |node| node.profile.name == name)
     }
 
-    /// The certificate names that no node may use any more.
+    /// The certificate names that no node or witness may use any more.
     pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
         let removed = self.nodes.iter().filter(|node| node.lifecycle == NodeLifecycle::Removed);
-        removed.filter(|node| self.namesakes(node).next().is_none()).map(|node| node.profile.name.as_str())
+        let nodes =
+            removed.filter(|node| self.namesakes(node).next().is_none()).map(|node| &*node.profile.name);
+        let witnesses = self.witnesses.all.iter().filter(|it| it.lifecycle == WitnessLifecycle::Removed);
+        nodes.chain(witnesses.map(|witness| &*witness.profile.name))
     }
 
     pub fn credential(&self, name: &str) -> Option<&Credential> {
@@ -152,7 +159,7 @@ impl View {
             (route.group, route.range, &route.membership)
         }
         (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
-            && self.revoked == other.revoked
+            && (&self.revoked, &self.witnesses) == (&other.revoked, &other.witnesses)
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -171,6 +178,7 @@ impl View {
             Fact::Settings(settings) => self.settings = settings,
             Fact::VersionPassed(_) => {}
             Fact::Revoked(hash) => _ = self.revoked.insert(hash),
+            Fact::Witnesses(witnesses) => self.witnesses = witnesses,
         }
     }
 
@@ -181,6 +189,7 @@ impl View {
             FactKey::Credential(name) => Some(Fact::Credential(name.clone(), self.credential(name).cloned())),
             FactKey::Settings => Some(Fact::Settings(self.settings)),
             FactKey::Revoked(hash) => Some(Fact::Revoked(*hash)),
+            FactKey::Witnesses => Some(Fact::Witnesses(self.witnesses.clone())),
         }
     }
 }

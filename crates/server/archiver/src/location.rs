@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_archive::{Archive, ArchiveManifest, Creates, Store};
+use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store};
 use tollgate_directory::Genesis;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +27,12 @@ impl ArchiveLocation {
         }
         if !archive.contains("://") {
             ensure!(!archive.is_empty(), "bad setting `archive`: it is empty");
+            let first = archive.split('/').next().unwrap_or_default();
+            ensure!(
+                !first.starts_with('~') && !first.contains(':'),
+                "bad setting `archive`: {archive:?} would be a directory called {first:?}. \
+                 Write s3://BUCKET/PREFIX, or a whole path"
+            );
             return Ok(Self::Directory(archive.into()));
         }
         ensure!(
@@ -64,19 +70,19 @@ impl ArchiveLocation {
         }
     }
 
-    /// Creates the archive of a new ledger. Nodes never do, so one that finds none knows that something is wrong.
-    pub async fn found(&self, genesis: &Genesis) -> Result<()> {
+    /// Tests that the store can hold the archive of a new ledger, and holds no other's. It leaves only probes behind.
+    pub async fn check_for_founding(&self, genesis: &Genesis) -> Result<()> {
         if let Self::Directory(path) = self {
             tollgate_durable::create_folder(path).with_context(|| format!("cannot create {self}"))?;
         }
-        let founding = async {
+        let testing = async {
             let store = self.store()?;
-            found(&store, genesis).await?;
-            Archive::test_store(&store).await
+            match Archive::open(store.clone(), genesis.ledger.id, 0, Default::default()).await {
+                Ok(_) | Err(Error::Missing { .. }) => Archive::test_store(&store).await,
+                Err(error) => Err(error),
+            }
         };
-        let creates = founding
-            .await
-            .map_err(|error| anyhow::anyhow!("cannot create the archive at {self}: {error}"))?;
+        let creates = testing.await.map_err(|error| self.cannot_create(error))?;
         if creates == Creates::MayRace {
             eprintln!(
                 "Note: {self} lets two racing creates of one object both succeed. No payment can be lost by that, \
@@ -84,6 +90,15 @@ impl ArchiveLocation {
             );
         }
         Ok(())
+    }
+
+    /// Creates the archive of a new ledger. Nodes never do, so one that finds none knows that something is wrong.
+    pub async fn found(&self, genesis: &Genesis) -> Result<()> {
+        async { found(&self.store()?, genesis).await }.await.map_err(|error| self.cannot_create(error))
+    }
+
+    fn cannot_create(&self, error: Error) -> anyhow::Error {
+        anyhow::anyhow!("cannot create the archive at {self}: {error}")
     }
 }
 

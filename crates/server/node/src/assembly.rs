@@ -189,6 +189,7 @@ impl<'a> Parts<'a> {
             id: self.id,
             identity: identity.clone(),
             mesh: mesh.clone(),
+            witnesses: self.witnesses.clone(),
             access: access.clone(),
             search: peer_views.search.clone(),
         };

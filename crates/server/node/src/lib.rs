@@ -18,6 +18,7 @@
 //! A node does not try to recover from its own faults. A failed disk or a panic ends the process, and the
 //! other replicas carry on.
 
+mod address;
 mod as_witness;
 mod assembly;
 mod catching_up;

@@ -14,6 +14,7 @@ use tollgate_mesh::Mesh;
 use tollgate_pki::Identity;
 use tollgate_process as process;
 use tollgate_topology::NodeId;
+use tollgate_witness::{WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
 use crate::{footprint::Footprint, lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
@@ -41,6 +42,7 @@ pub struct ViewFollower {
     pub id: NodeId,
     pub identity: Identity,
     pub mesh: Arc<Mesh>,
+    pub witnesses: WitnessClient,
     pub access: Arc<Access>,
     pub search: Arc<DirectorySearch>,
 }
@@ -67,6 +69,11 @@ impl ViewFollower {
         });
         let hints = self.search.hinted_addresses().into_iter().filter(|&(id, _)| view.node(id).is_none());
         self.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())).chain(hints));
+        self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
+            id: it.id,
+            name: it.profile.name.clone(),
+            address: it.profile.peer_address.clone(),
+        }));
         trust(&self.identity, view);
         self.access.update_keyring(view);
     }

@@ -15,7 +15,7 @@ use crate::support::eventually;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
 
-fn tollgate(dir: &Path, args: &str) -> Command {
+pub fn tollgate(dir: &Path, args: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.env_clear().current_dir(dir).args(args.split(' '));
     command
@@ -23,14 +23,14 @@ fn tollgate(dir: &Path, args: &str) -> Command {
 
 /// Runs a command that must succeed, and returns what it prints.
 #[track_caller]
-fn succeeds(dir: &Path, args: &str) -> String {
+pub fn succeeds(dir: &Path, args: &str) -> String {
     let output = tollgate(dir, args).output().unwrap();
     assert!(output.status.success(), "{args}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
 #[track_caller]
-fn fails(dir: &Path, args: &str, complaint: &str) {
+pub fn fails(dir: &Path, args: &str, complaint: &str) {
     let output = tollgate(dir, args).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains(complaint), "{args}: {said}");
@@ -38,11 +38,11 @@ fn fails(dir: &Path, args: &str, complaint: &str) {
 
 /// Below the ports that the system hands out by itself, and with room for `up`'s offsets. No two calls get the same
 /// ports, since those of another test may look free while its nodes are not running.
-fn some_port() -> u16 {
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..30_000)));
+pub fn some_port() -> u16 {
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| AtomicU16::new(rand::random_range(10_000..28_000)));
     let is_free = |port: u16| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
     let mut ports = std::iter::repeat_with(|| NEXT.fetch_add(4, Ordering::Relaxed));
-    ports.find(|&port| (port..port + 4).all(|port| is_free(port) && is_free(port + 1000))).unwrap()
+    ports.find(|&port| (port..port + 4).all(|port| (0..4).all(|kind| is_free(port + 1000 * kind)))).unwrap()
 }
 
 #[test]
@@ -143,6 +143,7 @@ async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
 /// `tollgate up`, once it says that it is ready.
 struct UpProcess {
     process: Child,
+    /// The nodes, and then the three witnesses.
     nodes: Vec<Pid>,
     /// What it advises for `TOLLGATE_ENDPOINTS`.
     endpoints: String,
@@ -184,14 +185,14 @@ async fn up_keeps_its_data_grows_and_leaves_no_process_behind() {
     let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
     let (dir, to) = (dir.path(), format!("--endpoint http://127.0.0.1:{port}"));
     let up = UpProcess::start(dir, &format!("--port {port}"));
-    assert_eq!(up.nodes.len(), 3);
+    assert_eq!(up.nodes.len(), 3 + 3);
     succeeds(dir, &format!("wallet {to} new"));
     succeeds(dir, &format!("wallet {to} mint 100"));
     assert!(up.end(Signal::INT).await);
     fails(dir, &format!("status {to}"), "cannot reach the cluster");
 
     let up = UpProcess::start(dir, "--nodes 4");
-    assert_eq!(up.nodes.len(), 4);
+    assert_eq!(up.nodes.len(), 4 + 3);
     let audit: Value =
         serde_json::from_str(&succeeds(dir, &format!("audit {to} --json --wait 90s"))).unwrap();
     assert_eq!(audit["unspent"], "100");

@@ -59,11 +59,11 @@ impl Demo {
     async fn start() -> Result<Self> {
         println!("1. A cluster");
         let started = Instant::now();
-        let mut cluster = LocalCluster::temporary(Spec::new(NODES))?;
+        let mut cluster = LocalCluster::temporary(Spec { witnesses: 3, ..Spec::new(NODES) })?;
         cluster.start().await?;
         let seconds = started.elapsed().as_secs_f64();
         println!(
-            "   {NODES} nodes came up in {seconds:.1} s: a process each, with its own disk and TLS to the others."
+            "   {NODES} nodes and 3 witnesses came up in {seconds:.1} s: a process each, with its own disk and TLS."
         );
         let endpoints = endpoints_of(&cluster)?;
         let clients =

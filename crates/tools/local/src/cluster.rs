@@ -1,4 +1,4 @@
-//! The cluster's folder and its nodes.
+//! The cluster's folder, its nodes and its witnesses.
 
 use std::fs;
 use std::net::TcpListener;
@@ -18,9 +18,10 @@ use crate::{LocalNode, Spec};
 const SAVED: &str = "local.json";
 const STOP_WITHIN: Duration = Duration::from_secs(10);
 
-/// Dropping it kills every node.
+/// Dropping it kills every process.
 pub struct LocalCluster {
     nodes: Vec<LocalNode>,
+    witnesses: Vec<LocalNode>,
     spec: Spec,
     dir: PathBuf,
     temporary: Option<TempDir>,
@@ -32,6 +33,8 @@ pub struct LocalCluster {
 struct SavedCluster {
     spec: Spec,
     nodes: usize,
+    #[serde(default)]
+    witnesses: usize,
 }
 
 impl LocalCluster {
@@ -39,7 +42,8 @@ impl LocalCluster {
     pub fn create(dir: &Path, spec: Spec) -> Result<Self> {
         ensure!(spec.nodes > 0 && spec.zones > 0, "a cluster needs at least one node and one zone");
         tollgate_durable::create_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
-        let cluster = Self::describe(dir, SavedCluster { nodes: spec.nodes + spec.validators, spec })?;
+        let saved = SavedCluster { nodes: spec.nodes + spec.validators, witnesses: spec.witnesses, spec };
+        let cluster = Self::describe(dir, saved)?;
         let plan = cluster.dir.join("cluster.toml");
         let text = cluster.plan()?;
         ensure!(
@@ -82,9 +86,9 @@ impl LocalCluster {
         self.temporary.take().map(TempDir::keep);
     }
 
-    /// Starts the nodes that are not running, and waits until all are ready.
+    /// Starts the witnesses and nodes that are not running, and waits until all are ready.
     pub async fn start(&mut self) -> Result<()> {
-        for node in &mut self.nodes {
+        for node in self.processes() {
             if !node.is_running() {
                 node.start()?;
             }
@@ -92,42 +96,41 @@ impl LocalCluster {
         self.wait_until_ready().await
     }
 
-    /// Waits for every node that was started and not killed.
+    /// Waits for every process that was started and not killed.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
-        for node in self.nodes.iter_mut().filter(|node| node.pid().is_some()) {
+        for node in self.processes().filter(|node| node.pid().is_some()) {
             node.wait_until_ready().await?;
         }
         Ok(())
     }
 
-    /// Asks every node to stop, and kills those that do not.
+    /// Stops the nodes, and then the witnesses, which the nodes need to finish their work.
     pub async fn stop(&mut self) {
-        self.nodes.iter_mut().for_each(LocalNode::terminate);
-        let deadline = tokio::time::Instant::now() + STOP_WITHIN;
-        for node in &mut self.nodes {
-            node.wait_for_exit(deadline - tokio::time::Instant::now()).await;
-            node.kill();
-        }
+        stop(&mut self.nodes).await;
+        stop(&mut self.witnesses).await;
     }
 
-    /// `kill -9` of every node at the same moment.
+    /// `kill -9` of every node at the same moment. The witnesses go on running.
     pub fn kill_all(&mut self) {
         self.nodes.iter_mut().for_each(|node| node.signal(Signal::KILL));
         self.nodes.iter_mut().for_each(LocalNode::kill);
+    }
+
+    /// `kill -9` of every node and every witness at the same moment.
+    pub fn cut_power(&mut self) {
+        self.processes().for_each(|process| process.signal(Signal::KILL));
+        self.processes().for_each(LocalNode::kill);
     }
 
     /// Prepares one more node, in the next zone, and returns its number. It joins when it is started.
     pub fn add_node(&mut self) -> Result<usize> {
         let node = LocalNode::new(&self.dir, &self.spec, self.nodes.len());
         let mut command = self.command();
-        command.args(["node", "new", &node.name, "--zone", &node.zone]);
-        command.args(["--api-listen", &node.api_address.to_string()]);
-        command.args(["--peer-listen", &node.peer_listen.to_string()]);
-        command.args(["--peer-address", &node.peer_address.to_string()]);
+        describe_in_flags(command.args(["node", "new"]), &node);
         for seed in self.nodes.iter().rev().take(16) {
             command.args(["--seed", &seed.peer_address.to_string()]);
         }
-        run(command.arg("--out").arg(node.dir()))?;
+        run(&mut command)?;
         self.nodes.push(node);
         self.save()?;
         Ok(self.nodes.len() - 1)
@@ -147,6 +150,23 @@ impl LocalCluster {
 
     pub fn node_mut(&mut self, number: usize) -> &mut LocalNode {
         &mut self.nodes[number]
+    }
+
+    pub fn witnesses(&self) -> &[LocalNode] {
+        &self.witnesses
+    }
+
+    pub fn witness(&self, number: usize) -> &LocalNode {
+        &self.witnesses[number]
+    }
+
+    pub fn witness_mut(&mut self, number: usize) -> &mut LocalNode {
+        &mut self.witnesses[number]
+    }
+
+    /// The witnesses, and then the nodes.
+    pub fn processes(&mut self) -> impl Iterator<Item = &mut LocalNode> {
+        self.witnesses.iter_mut().chain(&mut self.nodes)
     }
 
     pub fn endpoints(&self) -> Vec<String> {
@@ -220,14 +240,19 @@ impl LocalCluster {
         command
     }
 
-    fn describe(dir: &Path, SavedCluster { spec, nodes }: SavedCluster) -> Result<Self> {
+    fn describe(dir: &Path, SavedCluster { spec, nodes, witnesses }: SavedCluster) -> Result<Self> {
         let dir = dir.canonicalize()?;
         let nodes = (0..nodes).map(|number| LocalNode::new(&dir, &spec, number)).collect();
-        Ok(Self { nodes, spec, dir, temporary: None, reservation: None })
+        let witnesses = (0..witnesses).map(|number| LocalNode::witness(&dir, &spec, number)).collect();
+        Ok(Self { nodes, witnesses, spec, dir, temporary: None, reservation: None })
     }
 
     fn save(&self) -> Result<()> {
-        let saved = SavedCluster { spec: self.spec.clone(), nodes: self.nodes.len() };
+        let saved = SavedCluster {
+            spec: self.spec.clone(),
+            nodes: self.nodes.len(),
+            witnesses: self.witnesses.len(),
+        };
         let json = serde_json::to_vec_pretty(&saved)?;
         Ok(tollgate_durable::write(&self.dir.join(SAVED), tollgate_durable::Readers::Anyone, json)?)
     }
@@ -235,17 +260,15 @@ impl LocalCluster {
     /// The file that `tollgate init` reads.
     fn plan(&self) -> Result<String> {
         let nodes = self.nodes.iter().enumerate().map(|(number, node)| {
-            json!({
-                "name": node.name,
-                "zone": node.zone,
-                "role": if number < self.spec.nodes { "both" } else { "validator" },
-                "api_listen": node.api_address,
-                "peer_listen": node.peer_listen,
-                "peer_address": node.peer_address,
-            })
+            let mut entry = describe_in_plan(node);
+            entry["role"] = if number < self.spec.nodes { "both" } else { "validator" }.into();
+            entry
         });
         let Spec { replicas, secure, shards, .. } = self.spec;
         let mut plan = json!({ "replicas": replicas, "secure": secure, "nodes": Vec::from_iter(nodes) });
+        if !self.witnesses.is_empty() {
+            plan["witnesses"] = self.witnesses.iter().map(describe_in_plan).collect();
+        }
         if let Some(shards) = shards {
             plan["cluster"] = json!({ "replicas_per_node": (shards * replicas).div_ceil(self.spec.nodes) });
         }
@@ -257,6 +280,34 @@ impl LocalCluster {
         let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         Ok(text.trim().to_owned())
     }
+}
+
+/// Asks the processes to stop, and kills those that do not.
+async fn stop(processes: &mut [LocalNode]) {
+    processes.iter_mut().for_each(LocalNode::terminate);
+    let deadline = tokio::time::Instant::now() + STOP_WITHIN;
+    for process in processes {
+        process.wait_for_exit(deadline - tokio::time::Instant::now()).await;
+        process.kill();
+    }
+}
+
+fn describe_in_plan(node: &LocalNode) -> serde_json::Value {
+    json!({
+        "name": node.name,
+        "zone": node.zone,
+        "api_listen": node.api_address,
+        "peer_listen": node.peer_listen,
+        "peer_address": node.peer_address,
+    })
+}
+
+fn describe_in_flags(command: &mut Command, node: &LocalNode) {
+    command.args([&node.name, "--zone", &node.zone]);
+    command.args(["--api-listen", &node.api_address.to_string()]);
+    command.args(["--peer-listen", &node.peer_listen.to_string()]);
+    command.args(["--peer-address", &node.peer_address.to_string()]);
+    command.arg("--out").arg(node.dir());
 }
 
 fn run(command: &mut Command) -> Result<()> {

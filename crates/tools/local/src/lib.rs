@@ -1,7 +1,7 @@
-//! A cluster on one machine: a process for each node, with real sockets, disks and certificates.
+//! A cluster on one machine: a process for each node and witness, with real sockets, disks and certificates.
 //!
 //! [`LocalCluster`] does what an operator would, through the `tollgate` binary: `init` writes the folders
-//! and `node` runs each one. Nodes are numbered from zero. No process outlives its cluster, even if the
+//! and `node` runs each one. Nodes and witnesses are each numbered from zero. No process outlives its cluster, even if the
 //! program that made the cluster is killed.
 //!
 //! ```no_run

@@ -1,4 +1,4 @@
-//! One node's process.
+//! The process of one node or witness.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -37,18 +37,31 @@ pub struct LocalNode {
 
 impl LocalNode {
     pub(crate) fn new(cluster_dir: &Path, spec: &Spec, number: usize) -> Self {
-        let name = format!("node-{}", number + 1);
+        Self::called("node", [PortKind::Api, PortKind::Peer, PortKind::Proxy], cluster_dir, spec, number)
+    }
+
+    pub(crate) fn witness(cluster_dir: &Path, spec: &Spec, number: usize) -> Self {
+        let ports = [PortKind::WitnessApi, PortKind::WitnessPeer, PortKind::WitnessProxy];
+        Self::called("witness", ports, cluster_dir, spec, number)
+    }
+
+    fn called(
+        kind: &str,
+        [api, peer, proxy]: [PortKind; 3],
+        cluster_dir: &Path,
+        spec: &Spec,
+        number: usize,
+    ) -> Self {
+        let name = format!("{kind}-{}", number + 1);
         let machine = std::thread::available_parallelism().map_or(1, usize::from);
         let cores = spec.cores_per_node.unwrap_or((machine / (spec.nodes + spec.validators)).max(1));
         let mut settings = vec![("cores".to_owned(), cores.to_string())];
         settings.extend(spec.settings.iter().cloned());
         Self {
             zone: format!("zone-{}", number % spec.zones + 1),
-            api_address: spec.addresses.of(number, PortKind::Api),
-            peer_listen: spec.addresses.of(number, PortKind::Peer),
-            peer_address: spec
-                .addresses
-                .of(number, if spec.proxied { PortKind::Proxy } else { PortKind::Peer }),
+            api_address: spec.addresses.of(number, api),
+            peer_listen: spec.addresses.of(number, peer),
+            peer_address: spec.addresses.of(number, if spec.proxied { proxy } else { peer }),
             settings,
             env: spec.env.clone(),
             binary: spec.binary.clone(),

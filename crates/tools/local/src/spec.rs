@@ -12,6 +12,9 @@ pub struct Spec {
     pub nodes: usize,
     /// Further nodes, numbered after those, that only validate.
     pub validators: usize,
+    /// Witness `n` lies in zone `n % zones`. Five replicas need five, and others three.
+    #[serde(default)]
+    pub witnesses: usize,
     pub zones: usize,
     pub replicas: usize,
     /// About how many shards to have, if not as many as `tollgate init` would choose.
@@ -23,13 +26,13 @@ pub struct Spec {
     /// If set, nodes advertise a different address from the one they listen on, and the caller puts a proxy there.
     pub proxied: bool,
     pub addresses: Addresses,
-    /// Keys of `node.toml` and their values, for every node.
+    /// Keys of `node.toml` and their values, for every node and witness.
     pub settings: Vec<(String, String)>,
     /// The URLs or directories of the archive and its mirror, if not two folders beside the nodes'.
     pub archive: Option<[String; 2]>,
     /// For measurements only: the cluster encodes its payments for the archive, and then throws them away.
     pub discards_payments: bool,
-    /// Environment variables, for every node.
+    /// Environment variables, for every node and witness.
     pub env: Vec<(String, String)>,
     /// The `tollgate` binary.
     #[serde(skip, default = "this_program")]
@@ -42,6 +45,7 @@ impl Spec {
         Self {
             nodes,
             validators: 0,
+            witnesses: 0,
             zones: nodes.min(3),
             replicas: if nodes < 3 { 1 } else { 3 },
             shards: None,
@@ -71,14 +75,17 @@ pub enum Addresses {
     OwnPorts { first: u16 },
 }
 
-/// The ports of one node.
+/// The ports of one node, and of the witness that has the same number.
 #[derive(Clone, Copy)]
 pub(crate) enum PortKind {
     Api = 0,
     Peer = 1,
-    Proxy = 2,
-    /// No node uses it. See [`Addresses::reserve`].
-    Reservation = 3,
+    WitnessApi = 2,
+    WitnessPeer = 3,
+    Proxy = 4,
+    WitnessProxy = 5,
+    /// No process uses it. See [`Addresses::reserve`].
+    Reservation = 6,
 }
 
 impl Addresses {
@@ -87,7 +94,7 @@ impl Addresses {
         if cfg!(target_os = "linux") {
             Self::OwnHosts { first: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1) }
         } else {
-            Self::OwnPorts { first: rand::random_range(100..290) * 100 }
+            Self::OwnPorts { first: rand::random_range(100..260) * 100 }
         }
     }
 

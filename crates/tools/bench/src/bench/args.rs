@@ -109,6 +109,9 @@ pub(super) struct LocalArgs {
     /// Nodes, each a process, in three zones
     #[arg(long, default_value_t = 6)]
     pub nodes: usize,
+    /// Witnesses, each a process. Every three form a trio
+    #[arg(long, default_value_t = 3)]
+    pub witnesses: usize,
     /// Shards to start with [default: as `tollgate init` chooses]
     #[arg(long)]
     pub shards: Option<usize>,
@@ -121,6 +124,9 @@ pub(super) struct LocalArgs {
     /// Encode every payment for the archive and then throw it away, for a run whose archive the disk cannot hold
     #[arg(long)]
     pub discard_archive: bool,
+    /// Delay every call to the archive by this much, as a distant object store would
+    #[arg(long, value_name = "N", conflicts_with_all = ["discard_archive", "endpoints"])]
+    pub store_latency_ms: Option<u64>,
     /// Keep the cluster's folder, which is under TMPDIR, with its logs
     #[arg(long)]
     pub keep: bool,

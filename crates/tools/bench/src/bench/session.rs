@@ -88,6 +88,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
             .iter()
             .cloned()
             .chain(options.local.discard_archive.then(|| "--discard-archive".into()))
+            .chain(options.local.store_latency_ms.map(|ms| format!("--store-latency-ms {ms}")))
             .collect(),
         import_s,
         commit: env!("TOLLGATE_COMMIT").into(),
@@ -287,12 +288,15 @@ async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalClus
         let (key, value) = text.split_once('=').with_context(|| format!("--set {text} is not KEY=VALUE"))?;
         Ok((key.to_owned(), value.to_owned()))
     };
+    let delay = local.store_latency_ms.map(|ms| format!("archive_delay_ms={ms}"));
     let settings = [format!("trace_one_in={trace_one_in}")]
         .iter()
+        .chain(&delay)
         .chain(&local.set)
         .map(setting)
         .collect::<Result<_>>()?;
     let spec = Spec {
+        witnesses: local.witnesses,
         shards: local.shards,
         secure: local.secure,
         settings,
@@ -305,8 +309,9 @@ async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalClus
         cluster.keep_files();
     }
     eprintln!(
-        "Starting {} nodes, with {replicas} replicas of each shard, in {}",
+        "Starting {} nodes and {} witnesses, with {replicas} replicas of each shard, in {}",
         local.nodes,
+        local.witnesses,
         cluster.dir().display()
     );
     if machine::is_in_memory(cluster.dir()) {
