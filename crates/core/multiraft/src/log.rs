@@ -7,7 +7,6 @@ use raft::{Error, GetEntriesContext, RaftState, StorageError};
 use tollgate_topology::{GroupId, Membership, ReplicaId};
 
 use crate::disk::{CheckpointHeader, Disk, Entry, Position};
-use crate::io::encode;
 
 /// The most that is read from disk for one message to a follower that is catching up. Without a limit, that follower
 /// could use up all the CPU time of a leader on a small machine.
@@ -166,7 +165,7 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
             self.checkpoint_wanted.set(true);
             return Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable));
         };
-        let mut snapshot = Snapshot { data: encode(header).into(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: header.to_offer().into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (header.position.term, header.position.index);
         metadata.set_conf_state(conf_state(&header.membership));

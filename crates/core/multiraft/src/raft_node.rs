@@ -17,7 +17,11 @@ use crate::log::RaftLog;
 use crate::replica::SavedReplica;
 use crate::timeouts::MOST_DOUBLINGS;
 
-pub(crate) struct RaftNode<D: Disk>(RawNode<RaftLog<D>>);
+pub(crate) struct RaftNode<D: Disk> {
+    raw: RawNode<RaftLog<D>>,
+    /// The group has witnesses, so as a leader it commits only in [`Self::commit_marked`].
+    holds_commit: bool,
+}
 
 /// The supported interface of `RawNode`.
 impl<D: Disk> RaftNode<D> {
@@ -28,6 +32,7 @@ impl<D: Disk> RaftNode<D> {
         log: RaftLog<D>,
         applied: Position,
         membership: &Membership,
+        holds_commit: bool,
     ) -> Self {
         let config = raft::Config {
             id: saved.id.to_raft(),
@@ -51,99 +56,106 @@ impl<D: Disk> RaftNode<D> {
             HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
         let (log, logger) =
             (log.starting_with(hard_state, membership), slog::Logger::root(slog::Discard, slog::o!()));
-        Self(RawNode::new(&config, log, &logger).expect("the tuning is valid"))
+        Self { raw: RawNode::new(&config, log, &logger).expect("the tuning is valid"), holds_commit }
     }
 
     pub fn store(&self) -> &RaftLog<D> {
-        self.0.store()
+        self.raw.store()
     }
 
     pub fn mut_store(&mut self) -> &mut RaftLog<D> {
-        self.0.mut_store()
+        self.raw.mut_store()
     }
 
     pub fn step(&mut self, message: Message) {
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
-        let _ = self.0.step(message);
+        self.without_committing(|raw| _ = raw.step(message));
     }
 
     pub fn campaign(&mut self) {
         // A campaign that does not start is tried again at the next election timeout.
-        let _ = self.0.campaign();
+        let _ = self.raw.campaign();
     }
 
     pub fn propose(&mut self, entry: Vec<u8>) -> raft::Result<()> {
-        self.0.propose(Vec::new(), entry)
+        self.raw.propose(Vec::new(), entry)
+    }
+
+    /// Proposes an entry that has no data, and that is no change of membership to `raft`.
+    pub fn propose_context(&mut self, context: Vec<u8>) -> raft::Result<()> {
+        self.raw.propose(context, Vec::new())
     }
 
     /// Proposes an entry that `raft` treats as a change of membership, though only `context` says what changes.
     pub fn propose_conf_change(&mut self, context: Vec<u8>, leaves_joint: bool) -> raft::Result<()> {
         // `raft` checks only that a change is empty exactly when it ends a joint configuration.
         match leaves_joint {
-            true => self.0.propose_conf_change(context, ConfChangeV2::default()),
-            false => self.0.propose_conf_change(context, ConfChange::default()),
+            true => self.raw.propose_conf_change(context, ConfChangeV2::default()),
+            false => self.raw.propose_conf_change(context, ConfChange::default()),
         }
     }
 
     pub fn apply_conf_change(&mut self, change: &ConfChangeV2) {
-        self.0.apply_conf_change(change).expect("the leader checked the change");
+        self.without_committing(|raw| {
+            _ = raw.apply_conf_change(change).expect("the leader checked the change")
+        });
     }
 
     pub fn read_index(&mut self, context: Vec<u8>) {
-        self.0.read_index(context);
+        self.raw.read_index(context);
     }
 
     pub fn transfer_leader(&mut self, to: ReplicaId) {
-        self.0.transfer_leader(to.to_raft());
+        self.raw.transfer_leader(to.to_raft());
     }
 
     pub fn report_snapshot(&mut self, to: u64, status: SnapshotStatus) {
-        self.0.report_snapshot(to, status);
+        self.raw.report_snapshot(to, status);
     }
 
     pub fn has_ready(&self) -> bool {
-        self.0.has_ready()
+        self.raw.has_ready()
     }
 
     pub fn ready(&mut self) -> Ready {
-        self.0.ready()
+        self.raw.ready()
     }
 
     pub fn advance_append_async(&mut self, ready: Ready) {
-        self.0.advance_append_async(ready);
+        self.raw.advance_append_async(ready);
     }
 
     pub fn on_persist_ready(&mut self, number: u64) {
-        self.0.on_persist_ready(number);
+        self.without_committing(|raw| raw.on_persist_ready(number));
     }
 
     pub fn advance_apply_to(&mut self, index: u64) {
-        self.0.advance_apply_to(index);
+        self.raw.advance_apply_to(index);
     }
 }
 
 /// Reading the internals, which cannot affect safety.
 impl<D: Disk> RaftNode<D> {
     pub fn term(&self) -> u64 {
-        self.0.raft.term
+        self.raw.raft.term
     }
 
     pub fn role(&self) -> StateRole {
-        self.0.raft.state
+        self.raw.raft.state
     }
 
     pub fn leader(&self) -> Option<ReplicaId> {
-        let leader = self.0.raft.leader_id;
+        let leader = self.raw.raft.leader_id;
         (leader != INVALID_ID).then(|| ReplicaId::from_raft(leader))
     }
 
     /// Whether this replica is a voter in the membership that it has applied.
     pub fn is_voter(&self) -> bool {
-        self.0.raft.promotable()
+        self.raw.raft.promotable()
     }
 
     pub fn has_pending_conf(&self) -> bool {
-        self.0.raft.has_pending_conf()
+        self.raw.raft.has_pending_conf()
     }
 
     /// Whether a leader has a change of membership or a transfer of leadership under way.
@@ -152,62 +164,62 @@ impl<D: Disk> RaftNode<D> {
     }
 
     pub fn is_handing_over(&self) -> bool {
-        self.0.raft.lead_transferee.is_some()
+        self.raw.raft.lead_transferee.is_some()
     }
 
     /// Whether a candidate has had an answer from this voter.
     pub fn has_answered(&self, voter: u64) -> bool {
-        self.0.raft.prs().votes().contains_key(&voter)
+        self.raw.raft.prs().votes().contains_key(&voter)
     }
 
     /// Ticks since the election timer was last reset.
     pub fn election_elapsed(&self) -> usize {
-        self.0.raft.election_elapsed
+        self.raw.raft.election_elapsed
     }
 
     pub fn last_index(&self) -> u64 {
-        self.0.raft.raft_log.last_index()
+        self.raw.raft.raft_log.last_index()
     }
 
     pub fn last_position(&self) -> Position {
-        Position { term: self.0.raft.raft_log.last_term(), index: self.last_index() }
+        Position { term: self.raw.raft.raft_log.last_term(), index: self.last_index() }
     }
 
     /// The term of an entry, which may have yet to be written. `None` if the log does not hold it.
     pub fn term_at(&self, index: u64) -> Option<u64> {
-        self.0.raft.raft_log.term(index).ok().filter(|&term| term > 0)
+        self.raw.raft.raft_log.term(index).ok().filter(|&term| term > 0)
     }
 
     pub fn commit_index(&self) -> u64 {
-        self.0.raft.raft_log.committed
+        self.raw.raft.raft_log.committed
     }
 
     pub fn commit_position(&self) -> Position {
-        let (index, term) = self.0.raft.raft_log.commit_info();
+        let (index, term) = self.raw.raft.raft_log.commit_info();
         Position { term, index }
     }
 
     pub fn applied_index(&self) -> u64 {
-        self.0.raft.raft_log.applied
+        self.raw.raft.raft_log.applied
     }
 
     pub fn persisted_index(&self) -> u64 {
-        self.0.raft.raft_log.persisted
+        self.raw.raft.raft_log.persisted
     }
 
     pub fn has_entry(&self, position: Position) -> bool {
-        self.0.raft.raft_log.match_term(position.index, position.term)
+        self.raw.raft.raft_log.match_term(position.index, position.term)
     }
 
     pub fn unapplied_entries(&self) -> Vec<Entry> {
-        let log = &self.0.raft.raft_log;
+        let log = &self.raw.raft.raft_log;
         log.entries(log.applied + 1, None, GetEntriesContext::empty(false))
             .expect("unapplied entries are kept")
     }
 
     /// The hash in the stamp of an entry that has yet to be applied.
     pub fn stamped_hash(&self, index: u64) -> Option<LogHash> {
-        let unstable = &self.0.raft.raft_log.unstable;
+        let unstable = &self.raw.raft.raft_log.unstable;
         let stamp = match index.checked_sub(unstable.offset) {
             Some(offset) => Stamp::of(unstable.entries.get(offset as usize)?),
             None => Stamp::of(
@@ -219,33 +231,81 @@ impl<D: Disk> RaftNode<D> {
 
     /// The index of the first entry that this replica has made and not yet stamped.
     pub fn first_unstamped(&self) -> Option<u64> {
-        let unstable = &self.0.raft.raft_log.unstable;
+        let unstable = &self.raw.raft.raft_log.unstable;
         unstable.entries.iter().find(|entry| Stamp::of(entry).is_none()).map(|entry| entry.index)
     }
 
     /// The last index that a leader believes `member` to have stored.
     pub fn matched(&self, member: ReplicaId) -> u64 {
-        self.0.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
+        self.raw.raft.prs().get(member.to_raft()).map_or(0, |progress| progress.matched)
+    }
+
+    /// For a leader, the index that Raft alone would commit, or zero if a majority has yet to sync an entry of this term.
+    pub fn index_of_majority(&self) -> u64 {
+        let progress = self.raw.raft.prs();
+        let is_stored = |&index: &u64| {
+            progress.has_quorum(
+                &progress.iter().filter(|(_, it)| it.matched >= index).map(|(&id, _)| id).collect(),
+            )
+        };
+        let matched = progress.iter().map(|(_, it)| it.matched);
+        let index = matched.filter(|&index| index > self.commit_index()).filter(is_stored).max();
+        index.or(Some(self.commit_index())).filter(|&it| self.term_at(it) == Some(self.term())).unwrap_or(0)
     }
 
     /// The term, vote and commit index to save.
     pub fn hard_state(&self) -> HardState {
-        let hard_state = self.0.raft.hard_state();
+        let hard_state = self.raw.raft.hard_state();
         // The commit index can run ahead of the entries handed to the disk, and a restart must find all that it covers.
-        let stored = self.0.raft.raft_log.unstable.offset - 1;
+        let stored = self.raw.raft.raft_log.unstable.offset - 1;
         HardState { commit: hard_state.commit.min(stored), ..hard_state }
     }
 }
 
 /// Changing the internals.
 impl<D: Disk> RaftNode<D> {
+    /// Makes a call, and takes back whatever a leader with witnesses has committed in it.
+    ///
+    /// Safe because nobody has seen that commit index, so it is as if the acknowledgements were yet to be counted. `raft` computes
+    /// it afresh each time.
+    fn without_committing(&mut self, call: impl FnOnce(&mut RawNode<RaftLog<D>>)) {
+        let before = self.commit_index();
+        call(&mut self.raw);
+        let has_committed = self.role() == StateRole::Leader && self.commit_index() > before;
+        if self.holds_commit && has_committed && !planted(Bug::CommitUnmarked) {
+            self.raw.raft.raft_log.committed = before;
+            self.raw.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(before));
+        }
+    }
+
+    /// Has a leader commit up to an index that its witnesses have marked.
+    ///
+    /// Safe because Raft alone would have committed it already.
+    pub fn commit_marked(&mut self, index: u64) {
+        let raft = &mut self.raw.raft;
+        if index > raft.raft_log.committed {
+            raft.raft_log.commit_to(index);
+            if raft.should_bcast_commit() {
+                raft.bcast_append();
+            }
+        }
+    }
+
+    /// Has a leader send appends at once, after a time in which they were all dropped.
+    ///
+    /// Safe because a heartbeat's reply has the same effect.
+    pub fn resume_appends(&mut self) {
+        self.raw.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
+        self.raw.raft.bcast_append();
+    }
+
     /// Ticks with this election timeout, in place of the one that `raft` drew from the thread's generator, which would
     /// make simulations unrepeatable. Returns whether a timer fired.
     ///
     /// Safe because Raft's safety does not depend on timing, and our reads use a quorum, not a lease.
     pub fn tick(&mut self, election_ticks: usize) -> bool {
-        self.0.raft.set_randomized_election_timeout(election_ticks);
-        self.0.tick()
+        self.raw.raft.set_randomized_election_timeout(election_ticks);
+        self.raw.tick()
     }
 
     /// Stamps the entries from [`Self::first_unstamped`] on, and their copies in messages. That includes the empty entry with
@@ -253,7 +313,7 @@ impl<D: Disk> RaftNode<D> {
     ///
     /// Safe because `raft` does not read an entry's context, and none of these entries has been stored or sent.
     pub fn stamp_entries(&mut self, mut previous: LogHash, leader: Incarnation) {
-        let raft = &mut self.0.raft;
+        let raft = &mut self.raw.raft;
         let unstable = &mut raft.r.raft_log.unstable;
         for entry in unstable.entries.iter_mut().filter(|entry| Stamp::of(entry).is_none()) {
             previous = Stamp::put(entry, previous, leader);
@@ -273,28 +333,31 @@ impl<D: Disk> RaftNode<D> {
     /// Safe because messages may be lost.
     pub fn drop_unstamped_appends(&mut self) {
         let is_stamped = |message: &Message| message.entries.iter().all(|entry| Stamp::of(entry).is_some());
-        self.0.raft.msgs.retain(|message| message.msg_type != MessageType::MsgAppend || is_stamped(message));
+        self.raw
+            .raft
+            .msgs
+            .retain(|message| message.msg_type != MessageType::MsgAppend || is_stamped(message));
     }
 
     /// Advances the election timer without ever starting an election.
     ///
     /// Safe because it changes only timing.
     pub fn tick_without_campaigning(&mut self) {
-        self.0.raft.election_elapsed += 1;
+        self.raw.raft.election_elapsed += 1;
     }
 
     /// Winds the election timer back to at most `ticks`.
     ///
     /// Safe because it changes only timing.
     pub fn cap_election_elapsed(&mut self, ticks: usize) {
-        self.0.raft.election_elapsed = self.0.raft.election_elapsed.min(ticks);
+        self.raw.raft.election_elapsed = self.raw.raft.election_elapsed.min(ticks);
     }
 
     /// Makes a follower forget its leader, so that it no longer ignores candidates on that leader's account.
     ///
     /// Safe because ignoring them only avoids needless elections. The term and the vote stay.
     pub fn forget_leader(&mut self) {
-        self.0.raft.leader_id = INVALID_ID;
+        self.raw.raft.leader_id = INVALID_ID;
     }
 
     /// Becomes a follower with no leader, in `term` if that is later than the current term.
@@ -302,7 +365,7 @@ impl<D: Disk> RaftNode<D> {
     /// Safe because a restart has the same effect, and any message may bring a later term. The term never falls, and
     /// the vote is cleared only if it rises.
     pub fn step_down(&mut self, term: u64) {
-        self.0.raft.become_follower(term.max(self.term()), INVALID_ID);
+        self.raw.raft.become_follower(term.max(self.term()), INVALID_ID);
     }
 
     /// Uses up the vote of the current term, which an earlier start may have cast already.
@@ -310,7 +373,7 @@ impl<D: Disk> RaftNode<D> {
     /// Safe because it only withholds a vote. The vote is recorded for this replica, but is never counted: a campaign
     /// always begins a new term.
     pub fn abstain(&mut self) {
-        let raft = &mut self.0.raft;
+        let raft = &mut self.raw.raft;
         if raft.vote == INVALID_ID {
             raft.vote = raft.id;
         }
@@ -322,16 +385,16 @@ impl<D: Disk> RaftNode<D> {
     /// Safe by Raft's log matching property: two logs with the same term at an index are equal up to that index. A
     /// candidate must then step down, since its votes may not be a majority of the membership that it will apply.
     pub fn commit_to(&mut self, committed: Position) -> bool {
-        self.0.raft.raft_log.maybe_commit(committed.index, committed.term)
+        self.raw.raft.raft_log.maybe_commit(committed.index, committed.term)
     }
 
     /// Drops the entries from `index` on, unless one is known to be committed or has yet to be handed to the disk. Returns whether
     /// it did.
     ///
-    /// They may be committed all the same, so this is safe only once an operator has accepted their loss, and before this replica has
-    /// taken part in a later term.
+    /// They may be committed all the same, so this is safe only if a leader that has sealed lacks them. Without witnesses, an operator
+    /// must have accepted their loss, and this replica must not have taken part in a later term.
     pub fn drop_uncommitted_from(&mut self, index: u64) -> bool {
-        let log = &mut self.0.raft.raft_log;
+        let log = &mut self.raw.raft.raft_log;
         let may_drop = index > log.committed && log.unstable.entries.is_empty();
         if may_drop {
             log.store.drop_from(index);
@@ -346,7 +409,7 @@ impl<D: Disk> RaftNode<D> {
     /// and messages may be lost. It is needed because `raft` assumes that a follower never loses an entry that it
     /// acknowledged.
     pub fn forget_progress(&mut self, node: NodeId) {
-        let (next_index, raft) = (self.last_index() + 1, &mut self.0.raft);
+        let (next_index, raft) = (self.last_index() + 1, &mut self.raw.raft);
         raft.msgs.retain(|message| ReplicaId::from_raft(message.to).node != node);
         for (_, progress) in
             raft.mut_prs().iter_mut().filter(|(id, _)| ReplicaId::from_raft(**id).node == node)
@@ -360,7 +423,7 @@ impl<D: Disk> RaftNode<D> {
     ///
     /// Safe because it is as if those messages had been lost.
     pub fn forget_support(&mut self, replica: ReplicaId) {
-        let (id, raft) = (replica.to_raft(), &mut self.0.raft);
+        let (id, raft) = (replica.to_raft(), &mut self.raw.raft);
         raft.read_only.pending_read_index.values_mut().for_each(|read| _ = read.acks.remove(&id));
         let votes = raft.prs().votes().clone();
         raft.mut_prs().reset_votes();
@@ -376,8 +439,8 @@ impl<D: Disk> RaftNode<D> {
     /// Safe because `raft` has sent the same message already, and the network may duplicate any message.
     pub fn repeat_timeout_now(&mut self) {
         let is_caught_up = |&id: &u64| self.matched(ReplicaId::from_raft(id)) == self.last_index();
-        if let Some(successor) = self.0.raft.lead_transferee.filter(is_caught_up) {
-            self.0.raft.send_timeout_now(successor);
+        if let Some(successor) = self.raw.raft.lead_transferee.filter(is_caught_up) {
+            self.raw.raft.send_timeout_now(successor);
         }
     }
 
@@ -385,6 +448,6 @@ impl<D: Disk> RaftNode<D> {
     ///
     /// Safe because a leader may send an append at any time. The caller must be the leader.
     pub fn broadcast_commit(&mut self) {
-        self.0.raft.bcast_append();
+        self.raw.raft.bcast_append();
     }
 }

@@ -38,7 +38,7 @@ pub struct Mark {
     /// Counts the roster's marks from 1.
     pub count: u64,
     /// The sender's term once a quorum has its first seal, and until then the highest rank that it has read in this roster.
-    /// Of a quorum's marks, those of the highest rank cover all that is committed. The others may be of a history that lost.
+    /// A mark of a lower rank may be of a history that lost.
     pub rank: u64,
     pub leader: Leader,
     /// The last entry that it covers.
@@ -53,6 +53,11 @@ pub struct Mark {
 }
 
 impl Mark {
+    /// Of a quorum's marks, those with the highest cover all that is committed.
+    pub fn precedence(&self) -> (u64, u64) {
+        (self.roster.number, self.rank)
+    }
+
     pub fn number(&self) -> MarkNumber {
         MarkNumber { roster: self.roster.number, count: self.count }
     }

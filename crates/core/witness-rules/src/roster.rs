@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupId, Incarnation, WitnessId};
 
 use crate::Standing;
@@ -79,7 +80,7 @@ impl Roster {
             self.seats.iter().filter(is_filled).count()
         };
         let majority = self.seats.len() / 2 + 1;
-        seats_with(|seat, start| *seat == start.into()) >= majority
+        seats_with(|seat, start| *seat == start.into() || planted(Bug::CountAnyWitnessStart)) >= majority
             || (seats_with(|_, _| true) == self.seats.len()
                 && seats_with(|seat, start| seat.disk == start.disk) >= majority)
     }

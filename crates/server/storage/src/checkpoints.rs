@@ -38,11 +38,10 @@ struct CheckpointSummary {
     page_set: PageSet,
 }
 
-/// The header's roster comes last, and takes no bytes if there is none.
 impl BorshSerialize for CheckpointSummary {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.group, &self.header, &self.pieces, self.history_edition, self.page_set).serialize(writer)?;
-        self.header.roster.iter().try_for_each(|roster| roster.serialize(writer))
+        self.header.write_tail(writer)
     }
 }
 
@@ -50,9 +49,13 @@ impl BorshDeserialize for CheckpointSummary {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (group, header, pieces, history_edition, page_set) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let mut rest = Vec::new();
-        let roster = (reader.read_to_end(&mut rest)? > 0).then(|| borsh::from_slice(&rest)).transpose()?;
-        Ok(Self { group, header: CheckpointHeader { roster, ..header }, pieces, history_edition, page_set })
+        Ok(Self {
+            group,
+            header: CheckpointHeader::with_tail(header, reader)?,
+            pieces,
+            history_edition,
+            page_set,
+        })
     }
 }
 

@@ -1,11 +1,11 @@
 //! The host's doors to the witnesses.
 
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Asker, MarkReply, MarkRequest, WitnessId};
+use tollgate_witness_rules::{Asker, MarkReply, MarkRequest, Slot, WitnessId};
 
 use super::MultiRaft;
 use crate::disk::Disk;
-use crate::witnessing::Contacts;
+use crate::witnessing::{Answer, Contacts};
 use crate::{StateMachine, WitnessContact};
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
@@ -21,6 +21,14 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         let is_ours = reply.asker.incarnation == self.io.incarnation;
         let Some(contacts) = self.io.witnesses.as_mut().filter(|_| is_ours) else { return };
         contacts.hear(reply.from, reply.standing);
+        for Slot { group, token, mark } in reply.slots {
+            if let Some(replica) = self.replicas.get_mut(&group) {
+                replica.take_mark_answer(
+                    &mut self.io,
+                    Answer { from: reply.from, standing: reply.standing, token, mark },
+                );
+            }
+        }
     }
 
     pub fn witness_contacts(&self) -> Vec<WitnessContact> {

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId, era};
+use tollgate_witness_rules::{Roster, Seat};
 
 use super::{AppliedState, Replica};
 use crate::StateMachine;
@@ -15,7 +16,7 @@ use crate::timeouts::ALIVE_FOR;
 
 /// An entry that is about the group itself. It travels in the entry's context, after the [`Stamp`].
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) enum GroupEntry {
+pub(crate) enum GroupEntry {
     Split {
         at: u32,
         /// The leader's table. These are the starts that need not rejoin the new shard.
@@ -34,6 +35,8 @@ pub(super) enum GroupEntry {
     Remove(ReplicaId),
     /// The learner is to replace this voter instead.
     Retarget(ReplicaId),
+    /// Begins a roster, whose number is this entry's index.
+    Witnesses(Vec<Seat>),
 }
 
 impl GroupEntry {
@@ -60,6 +63,9 @@ impl<M: StateMachine> AppliedState<M> {
             self.lineage.note_change(&self.membership);
         }
         self.hashes.push(entry);
+        if self.roster.is_some() {
+            self.hashes.release(entry.index);
+        }
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
@@ -105,6 +111,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             match change {
                 Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
+                Some(GroupEntry::Witnesses(seats)) => {
+                    state.roster = Some(Roster { number: entry.index, seats });
+                    // The earlier witnesses may be gone by the next start.
+                    self.save(io);
+                }
                 Some(change) => self.change_membership(io, change),
                 None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
             }
@@ -181,7 +192,9 @@ pub(super) fn changed(membership: &mut Membership, change: GroupEntry, at: Posit
             membership.leaving = None;
             steps
         }
-        GroupEntry::Split { .. } | GroupEntry::CloseSplit => unreachable!("a split keeps the members"),
+        GroupEntry::Split { .. } | GroupEntry::CloseSplit | GroupEntry::Witnesses(_) => {
+            unreachable!("these keep the members")
+        }
     };
     let single = |(change_type, id): (_, ReplicaId)| ConfChangeSingle {
         change_type,

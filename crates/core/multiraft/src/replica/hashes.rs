@@ -14,6 +14,7 @@ use super::reported::is_vote;
 use crate::disk::{Disk, Entry};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
+use crate::witnessing::Forked;
 use crate::{StateMachine, Superseded};
 
 /// How a replica's applied log stands to a mark.
@@ -110,6 +111,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let index = match message.msg_type {
             MessageType::MsgAppend if message.entries.is_empty() => message.index,
             MessageType::MsgAppendResponse if !message.reject => message.index,
+            MessageType::MsgHeartbeat if self.witnessing.is_some() => message.commit,
             MessageType::MsgHeartbeatResponse => self.raft.last_index(),
             _ if is_vote(message) => self.raft.last_index(),
             _ => return None,
@@ -124,6 +126,26 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether this log has an entry at that term and index, and yet another history.
     pub(super) fn differs_at(&self, (position, hash): HashedPosition) -> bool {
         self.raft.has_entry(position) && self.hash_at(position.index).is_some_and(|own| own != hash)
+    }
+
+    /// Whether to give Raft the message, in a cluster without witnesses.
+    pub(super) fn admit_without_witnesses(
+        &mut self,
+        io: &mut HostContext<D>,
+        message: &Message,
+        compared: Option<HashedPosition>,
+        reported: &[HashedPosition],
+    ) -> Result<bool, Forked> {
+        if self.recovery.forbids(message) {
+            return Ok(false);
+        }
+        if self.is_contradicted_by(message) || self.differs_from_leader(message, compared) {
+            return Err(Forked);
+        }
+        Ok(!self.has_forgotten_entries(io, message)
+            && self.agrees_with_follower(io, message, compared)
+            && !self.replaces_reported(message)
+            && self.agrees_with_reported(io, message, compared, reported))
     }
 
     /// Whether an append would build on another history than its leader's.

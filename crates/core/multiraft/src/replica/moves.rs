@@ -90,6 +90,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
+        let roster = self.state().and_then(|state| Some(state.roster.as_ref()?.number));
         let silent_voter_on =
             |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
         match step {
@@ -127,6 +128,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     reached("move: a voter dropped");
                     self.propose_change(GroupEntry::Remove(dead));
                 }
+            }
+            ChangeKind::Witnesses { from, to } if roster == Some(from) => {
+                return self.propose_roster(io, Some(to));
             }
             ChangeKind::Lead(_) if self.stays_for_old_tail(io) => {}
             ChangeKind::Lead(node) => {

@@ -34,6 +34,9 @@ pub(super) struct OutageWatch {
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn stated_reach(&self, io: &HostContext<D>) -> ArchiveReach {
+        if self.witnessing.is_some() {
+            return if self.is_fit_to_lead() { ArchiveReach::Sound } else { ArchiveReach::Down };
+        }
         let OutageWatch { stalled_since, gave_up, .. } = self.outage;
         if self.is_serving() && stalled_since.is_some_and(|since| io.now >= since + SEEK_ARCHIVE_AFTER) {
             ArchiveReach::Stalled
@@ -51,7 +54,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn reach_of(&self, member: ReplicaId) -> ArchiveReach {
+    pub(super) fn reach_of(&self, member: ReplicaId) -> ArchiveReach {
         self.outage.stated.get(&member.node).map_or(ArchiveReach::Unknown, |&(reach, _)| reach)
     }
 

@@ -177,7 +177,7 @@ fn track(oldest: &mut Option<(u64, Now)>, reached: u64, applied: u64, now: Now) 
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn holds_answers(&self) -> bool {
-        self.state().is_some_and(|state| state.machine.holds_answers())
+        self.state().is_some_and(|state| state.roster.is_none() && state.machine.holds_answers())
     }
 
     pub(super) fn begin_releasing(&mut self, io: &HostContext<D>) {
@@ -355,6 +355,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         token: u64,
         confirmed_by: &[ReplicaId],
     ) -> bool {
+        if let Some(witnessing) = &self.witnessing {
+            return witnessing.confirms_read(self.raft.applied_index());
+        }
         let Some(releaser) = &self.releaser else { return true };
         let is_unanimous = self.other_voters().all(|id| confirmed_by.contains(&id));
         (is_unanimous && (releaser.open_to_shortcut(io).token > token || releaser.last_clear > token))
@@ -595,6 +598,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn is_stalled(&self, io: &HostContext<D>) -> bool {
+        if let Some(witnessing) = &self.witnessing {
+            return self.is_serving() && witnessing.stalled_by(io.now).is_some();
+        }
         let (Some(releaser), Some(serving)) = (self.releaser(), self.lifecycle.serving()) else {
             return false;
         };

@@ -11,6 +11,7 @@ use super::release::MAX_UNRELEASED_ENTRIES;
 use super::{Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
+use crate::witnessing::Witnessing;
 use crate::{ReplicaTuning, StateMachine};
 
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
@@ -111,6 +112,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let token = io.token();
             let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
+            self.witnessing.iter_mut().for_each(Witnessing::begin_read);
             serving.read = Some(ReadBatch {
                 context,
                 token,

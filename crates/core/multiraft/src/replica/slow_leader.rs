@@ -82,7 +82,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// much to apply.
     pub(super) fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
         let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
-        let may_lead = self.is_active() && !self.recovery.is_fenced() && !io.stopping && !is_behind;
+        let may_lead = self.is_active() && self.is_fit_to_lead() && !io.stopping && !is_behind;
         io.slowness.filter(|_| may_lead)
     }
 

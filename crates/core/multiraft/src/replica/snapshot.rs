@@ -144,6 +144,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// Whether the checkpoint is of another history, as far as lineages and hashes show.
     pub(super) fn has_forked_from_snapshot(&self, io: &HostContext<D>, header: &CheckpointHeader) -> bool {
+        if self.witnessing.is_some() {
+            return self.has_forked_from(io, &header.lineage);
+        }
         // The checkpoint must contain what is applied here, and the whole of a log that ends in its own term. It has the hash
         // of each entry that it has yet to release.
         let last = self.raft.last_position();

@@ -1,7 +1,298 @@
 //! A replica's dealings with its witnesses.
+//!
+//! **An entry commits when a majority of the voters has synced it, and a quorum of witnesses has then synced its mark.** So every
+//! applied entry is final, whatever any replica forgets.
+//!
+//! - [`marker`] is the leader's part, on which that rests.
+//! - [`screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
+//! - [`fence`] and [`startup`] keep a replica that lacks a committed entry from getting in the way of one that has it.
+//!
+//! Each part owns its state, and sees the log only through a [`LogView`]. [`Witnessing`] carries out their decisions in Raft.
 
+mod canvass;
 mod contacts;
+mod fence;
+mod log_view;
+mod marker;
+mod screen;
+mod startup;
 mod status;
 
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{GroupId, Now, Position};
+use tollgate_witness_rules::{Roster, Seat, WitnessSet};
+
+pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
+use self::fence::Fence;
+pub(crate) use self::log_view::LogView;
+use self::marker::{Marker, Progress};
+use self::screen::{Verdict, screen};
+pub(crate) use self::startup::Startup;
 pub use self::status::{WitnessContact, WitnessWait, WitnessingStatus};
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::raft_node::RaftNode;
+use crate::replica::{AppliedState, HashedPosition};
+use crate::timeouts::{REPORT_REFUSAL_AFTER, STALLED_AFTER};
+
+/// A replica's Raft, and its state unless it is uninitialized.
+pub(crate) type Member<'a, M, D> = (&'a mut RaftNode<D>, Option<&'a AppliedState<M>>);
+
+pub(crate) struct Witnessing {
+    group: GroupId,
+    startup: Startup,
+    fence: Fence,
+    /// It may outlast its term until the next call that is given Raft.
+    marker: Option<Marker>,
+    /// Whether a quorum was answering at the last tick.
+    reaches_quorum: bool,
+    /// Since when it has been fenced, or has reached no quorum.
+    unfit_since: Option<Now>,
+    /// The first entry of a term that this replica won and never sealed, and where its log would end without such entries.
+    unsent: Option<(Position, Position)>,
+}
+
+impl Witnessing {
+    pub fn new(group: GroupId, startup: Startup) -> Self {
+        Self {
+            group,
+            startup,
+            fence: Fence::default(),
+            marker: None,
+            reaches_quorum: false,
+            unfit_since: None,
+            unsent: None,
+        }
+    }
+
+    pub fn startup(&self) -> &Startup {
+        &self.startup
+    }
+
+    pub fn startup_mut(&mut self) -> &mut Startup {
+        &mut self.startup
+    }
+
+    fn marker<D: Disk>(&mut self, raft: &RaftNode<D>) -> Option<&mut Marker> {
+        self.marker.take_if(|marker| raft.role() != StateRole::Leader || marker.term() != raft.term());
+        self.marker.as_mut()
+    }
+
+    /// Sends whatever mark is due. Raft's new entries must have been stamped.
+    pub fn poll<M: StateMachine, D: Disk>(
+        &mut self,
+        link: (&mut Contacts, Now),
+        (raft, state): Member<M, D>,
+    ) {
+        let Some(log) = LogView::of(raft, state) else { return };
+        if state.is_some_and(|state| self.startup.note_applied(state.applied)) {
+            tracing::info!(group = %self.group, "this replica is current as of this process's start");
+        }
+        if let Some(marker) = self.marker(raft) {
+            marker.poll(link, &log);
+        } else if raft.role() == StateRole::Leader {
+            let index = raft.last_index() - 1;
+            let before = Position { term: raft.term_at(index).expect("a log has a base"), index };
+            self.startup.hear_leader(log.last());
+            self.unsent = Some((log.last(), self.without_unsent(before)));
+            self.marker = Some(Marker::begin(link, self.group, &log));
+        }
+    }
+
+    pub fn tick<M: StateMachine, D: Disk>(
+        &mut self,
+        (contacts, now): (&mut Contacts, Now),
+        (raft, state): Member<M, D>,
+        has_leader: bool,
+    ) {
+        let Some(log) = LogView::of(raft, state) else { return };
+        self.reaches_quorum = false;
+        for roster in log.rosters() {
+            contacts.watch(now, roster.ids());
+            self.reaches_quorum |= contacts.reach(now, &roster);
+        }
+        match has_leader {
+            true => self.fence.follow(&log, raft.term()),
+            false => self.fence.read((contacts, now), self.group, &log),
+        }
+        let is_unfit = !self.reaches_quorum || (!has_leader && self.fence(raft).is_some());
+        self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
+        if let Some(progress) = self.marker(raft).and_then(|marker| marker.tick((contacts, now), &log)) {
+            self.carry_out(raft, progress);
+        }
+    }
+
+    pub fn take_answer<M: StateMachine, D: Disk>(
+        &mut self,
+        link: (&mut Contacts, Now),
+        (raft, state): Member<M, D>,
+        answer: Answer,
+    ) {
+        let Some(log) = LogView::of(raft, state) else { return };
+        if let Some(marker) = self.marker(raft) {
+            if let Some(progress) = marker.take(link, &log, answer) {
+                self.carry_out(raft, progress);
+            }
+        } else if let Some((committed, term)) = self.fence.take(link.1, &log, answer)
+            && raft.role() != StateRole::Leader
+            && raft.commit_to(committed)
+        {
+            reached("witnesses: a reading confirmed a commit");
+            // A candidate's votes may not be a majority of the members that it is about to apply. And a leader of a term below
+            // the one that committed a new roster would find nothing there to stop it.
+            raft.step_down(if planted(Bug::CommitWithoutTerm) { 0 } else { term });
+        }
+    }
+
+    fn carry_out<D: Disk>(&mut self, raft: &mut RaftNode<D>, progress: Progress) {
+        match progress {
+            Progress::Sealed => {
+                self.unsent = None;
+                raft.resume_appends();
+            }
+            Progress::Commit(index) => raft.commit_marked(index),
+            Progress::Refused { term } => {
+                reached("witnesses: a leader was refused");
+                tracing::warn!(group = %self.group, term, "stepping down, since the witnesses have another leader's mark");
+                raft.step_down(term);
+            }
+        }
+    }
+
+    /// Takes note that some entry at this position is said to be committed. It counts once a reading confirms it.
+    pub fn hear_of_commit<D: Disk>(&mut self, raft: &RaftNode<D>, committed: Position) {
+        if committed.index > raft.commit_index() && raft.has_entry(committed) {
+            self.fence.hear_of_commit(committed);
+        }
+    }
+
+    /// Returns whether to give Raft the message, which may have been altered.
+    pub fn admit<M: StateMachine, D: Disk>(
+        &self,
+        (raft, state): Member<M, D>,
+        message: &mut Message,
+        compared: Option<HashedPosition>,
+    ) -> Result<bool, Forked> {
+        if message.term < raft.term() {
+            return Ok(true);
+        }
+        match screen(LogView::of(raft, state).as_ref(), message, compared) {
+            Verdict::Take => Ok(self.may_lead(raft) || self.admit_while_unfit(raft, message)),
+            Verdict::Ignore => Ok(false),
+            Verdict::DropFrom(index) => {
+                reached("witnesses: a follower had another entry at its leader's position");
+                // A write under way would pass for that of the new entries.
+                Ok(raft.persisted_index() == raft.last_index() && raft.drop_uncommitted_from(index))
+            }
+            Verdict::ForceElection => {
+                reached("witnesses: a replica forced an election");
+                raft.step_down(message.term + 1);
+                Ok(false)
+            }
+            Verdict::Forked => Err(Forked),
+        }
+    }
+
+    fn admit_while_unfit<D: Disk>(&self, raft: &RaftNode<D>, message: &mut Message) -> bool {
+        if !matches!(message.msg_type, MessageType::MsgRequestVote | MessageType::MsgRequestPreVote) {
+            return message.msg_type != MessageType::MsgTimeoutNow;
+        }
+        let (own, theirs) = (raft.last_position(), Position { term: message.log_term, index: message.index });
+        if theirs < self.least_to_elect(raft).max(self.startup.fence()) {
+            // `raft` refuses a log behind its own by itself.
+            return theirs < own;
+        }
+        if theirs < own && !planted(Bug::FenceBesideOwnLog) {
+            reached("witnesses: a replica voted for a log behind its own");
+            (message.log_term, message.index) = (own.term, own.index);
+        }
+        true
+    }
+
+    fn without_unsent(&self, last: Position) -> Position {
+        self.unsent.filter(|&(unsent, _)| unsent == last).map_or(last, |(_, before)| before)
+    }
+
+    /// Where a candidate's log must end, going by this log and the witnesses.
+    pub fn least_to_elect<D: Disk>(&self, raft: &RaftNode<D>) -> Position {
+        self.fence.position().unwrap_or(self.without_unsent(raft.last_position())).max(raft.commit_position())
+    }
+
+    /// An entry that this log lacks, though the witnesses or a partner have it.
+    pub fn fence<D: Disk>(&self, raft: &RaftNode<D>) -> Option<Position> {
+        self.fence.position().or(Some(self.startup.fence()).filter(|&it| it > raft.last_position()))
+    }
+
+    pub fn may_lead<D: Disk>(&self, raft: &RaftNode<D>) -> bool {
+        self.reaches_quorum && self.fence(raft).is_none()
+    }
+
+    pub fn may_send(&self, message: &Message) -> bool {
+        !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
+            || self.marker.as_ref().is_some_and(|marker| marker.term() == message.term && marker.is_sealed())
+            || planted(Bug::SendUnsealed)
+    }
+
+    pub fn begin_read(&mut self) {
+        self.marker.iter_mut().for_each(Marker::begin_read);
+    }
+
+    /// Whether the reads that were closed at the last [`Self::begin_read`] may be answered from a state at `applied`.
+    pub fn confirms_read(&self, applied: u64) -> bool {
+        self.marker.as_ref().and_then(Marker::read_index).is_some_and(|index| index <= applied)
+            || planted(Bug::ReadWithoutWitnesses)
+    }
+
+    /// The roster for whose quorum this leader has waited so long that it should refuse requests.
+    pub fn stalled_by(&self, now: Now) -> Option<&Roster> {
+        let marker = self.marker.as_ref()?;
+        (now >= marker.waits_since()? + STALLED_AFTER).then(|| marker.roster())
+    }
+
+    /// The seats that a leader should log, if it is `ordered` to take other witnesses or one of its own has restarted.
+    pub fn next_seats<M: StateMachine, D: Disk>(
+        &self,
+        (contacts, now): (&mut Contacts, Now),
+        log: &LogView<M, D>,
+        ordered: Option<WitnessSet>,
+    ) -> Option<Vec<Seat>> {
+        let roster = log.applied_roster();
+        let seats = match ordered {
+            Some(witnesses) => {
+                contacts.watch(now, witnesses.iter());
+                contacts.seats(now, roster, witnesses.iter())?
+            }
+            None => contacts.seats(now, roster, roster.ids()).filter(|_| !planted(Bug::NoRenewal))?,
+        };
+        let next = Roster { seats, ..*roster };
+        let is_due = next != *roster && next.seats.len() == roster.seats.len() && contacts.reach(now, &next);
+        (is_due && self.is_sealed_in(roster) && log.unapplied_rosters().next().is_none())
+            .then_some(next.seats)
+    }
+
+    fn is_sealed_in(&self, roster: &Roster) -> bool {
+        self.marker.as_ref().is_some_and(|marker| marker.is_sealed() && marker.roster() == roster)
+    }
+
+    pub fn status<D: Disk>(
+        &self,
+        (contacts, now): (&Contacts, Now),
+        raft: &RaftNode<D>,
+        roster: &Roster,
+    ) -> WitnessingStatus {
+        let is_unfit = self.unfit_since.is_some_and(|since| now >= since + REPORT_REFUSAL_AFTER);
+        let lacked = self.fence(raft).filter(|_| is_unfit && self.reaches_quorum).map(WitnessWait::Lacks);
+        let silent = self.stalled_by(now).or(is_unfit.then_some(roster));
+        WitnessingStatus {
+            roster: roster.clone(),
+            is_roster_marked: self.is_sealed_in(roster),
+            wait: lacked.or_else(|| silent.map(|roster| contacts.why_no_quorum(now, roster))),
+        }
+    }
+}
+
+/// A leader has committed another entry where this replica has a committed one.
+pub(crate) struct Forked;

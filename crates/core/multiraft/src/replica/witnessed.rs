@@ -1,0 +1,118 @@
+//! Joins [`Witnessing`](crate::witnessing::Witnessing) to the rest of a replica: its messages, its members and its proposals.
+//!
+//! In a cluster without witnesses nothing here has any effect.
+
+use std::collections::BTreeSet;
+
+use raft::StateRole;
+use tollgate_probe::reached;
+use tollgate_topology::{Membership, ReplicaId, WitnessSet};
+
+use super::{GroupEntry, Replica};
+use crate::archive_contact::ArchiveReach;
+use crate::disk::Disk;
+use crate::io::{HostContext, encode};
+use crate::message::{MessageBody, Payload};
+use crate::witnessing::{Answer, LogView};
+use crate::{StateMachine, WitnessingStatus};
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    pub fn take_mark_answer(&mut self, io: &mut HostContext<D>, answer: Answer) {
+        let is_alive = !self.is_removed() && !self.has_forked();
+        if let (Some(witnessing), Some(contacts), true) = (&mut self.witnessing, &mut io.witnesses, is_alive)
+        {
+            witnessing.take_answer((contacts, io.now), (&mut self.raft, self.lifecycle.state()), answer);
+            self.stop_serving_if_deposed(io);
+        }
+    }
+
+    pub(super) fn poll_witnessing(&mut self, io: &mut HostContext<D>) {
+        if let (Some(witnessing), Some(contacts)) = (&mut self.witnessing, &mut io.witnesses) {
+            witnessing.poll((contacts, io.now), (&mut self.raft, self.lifecycle.state()));
+        }
+    }
+
+    pub(super) fn tick_witnessing(&mut self, io: &mut HostContext<D>) {
+        let (Some(witnessing), Some(contacts)) = (&mut self.witnessing, &mut io.witnesses) else { return };
+        // A replica that cannot campaign never forgets a dead leader.
+        let has_leader =
+            self.raft.leader().is_some() && self.raft.election_elapsed() <= io.tuning.election_ticks;
+        witnessing.tick((contacts, io.now), (&mut self.raft, self.lifecycle.state()), has_leader);
+        let must_give_way = match self.raft.role() {
+            StateRole::Leader => {
+                witnessing.stalled_by(io.now).is_some_and(|roster| !contacts.reach(io.now, roster))
+                    && self.other_voters().any(|voter| self.reach_of(voter) == ArchiveReach::Sound)
+            }
+            StateRole::Candidate | StateRole::PreCandidate => !witnessing.may_lead(&self.raft),
+            StateRole::Follower => false,
+        };
+        if must_give_way {
+            reached("witnesses: a leader or candidate gave way");
+            self.raft.step_down(self.raft.term());
+        }
+        self.stop_serving_if_deposed(io);
+        self.propose_roster(io, None);
+        self.ask_partners(io, has_leader);
+        self.try_join(io);
+    }
+
+    pub(super) fn witnessing_status(&self, io: &HostContext<D>) -> Option<WitnessingStatus> {
+        let (contacts, roster) = (io.witnesses.as_ref()?, self.state()?.roster.as_ref()?);
+        Some(self.witnessing.as_ref()?.status((contacts, io.now), &self.raft, roster))
+    }
+
+    /// Returns whether it has proposed one.
+    pub(super) fn propose_roster(&mut self, io: &mut HostContext<D>, ordered: Option<WitnessSet>) -> bool {
+        let may_propose = self.is_serving() && !self.raft.is_changing();
+        let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
+        let (Some(witnessing), Some(contacts), Some(log)) = (&self.witnessing, &mut io.witnesses, log) else {
+            return false;
+        };
+        let Some(seats) = witnessing.next_seats((contacts, io.now), &log, ordered) else { return false };
+        tracing::info!(group = %self.group, ?seats, "proposing a roster");
+        self.raft.propose_context(encode(&GroupEntry::Witnesses(seats))).is_ok()
+    }
+
+    /// The voters that have yet to answer this start.
+    pub(super) fn awaited_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let is_awaited = |&id: &ReplicaId| self.witnessing.as_ref().is_some_and(|it| it.startup().awaits(id));
+        self.newest_membership().voters().filter(|&id| id != self.id).filter(is_awaited)
+    }
+
+    /// Asks at the start, and whenever there is no leader. The answers also tell of commits that no leader is left to announce, and
+    /// nodes outside the group tell if it has moved on.
+    fn ask_partners(&mut self, io: &mut HostContext<D>, has_leader: bool) {
+        let (is_silent, mut asked) = (self.is_silent(io), BTreeSet::from_iter(self.awaited_voters()));
+        let Some(startup) = self.witnessing.as_mut().map(|it| it.startup_mut()) else { return };
+        if is_silent || !startup.tick(io.tuning.tick) {
+            return;
+        }
+        let request =
+            Payload::RecoveryRequest { round: startup.round(), committed: self.raft.commit_position() };
+        asked.extend(startup.senders());
+        if !has_leader {
+            let members = self.newest_membership();
+            asked.extend(members.members.iter().map(|it| it.id).filter(|&id| id != self.id));
+            for node in Vec::from_iter(io.non_members.iter().copied().filter(|&it| members.on(it).is_none()))
+            {
+                io.send(node, self.group, MessageBody::MembershipQuery(Membership::default()));
+            }
+        }
+        asked.into_iter().for_each(|id| self.send_once_saved(io, id, request.clone()));
+    }
+
+    pub(super) fn try_join(&mut self, io: &HostContext<D>) {
+        let have_all_answered =
+            self.newest_membership().includes(self.id) && self.awaited_voters().next().is_none();
+        let Some(term) = self.witnessing.as_mut().and_then(|it| it.startup_mut().try_join(have_all_answered))
+        else {
+            return;
+        };
+        self.raft.step_down(term);
+        self.raft.abstain();
+        if !have_all_answered {
+            reached("witnesses: a replica started without a partner");
+            self.campaign_eagerly(io);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Reading the witnesses while a replica has no leader.
+//!
+//! A log is *clear* if a quorum's marks would count for it, so that it could be sealed. Otherwise the lowest mark that would make
+//! it clear is its *fence*. A fenced replica does not campaign, and compares candidates with the fence instead of its own log, which
+//! may be of a history that has lost. A replica that gets no quorum, or has no state and so no roster, votes as in Raft.
+//!
+//! Seals keep every election safe, so a fence only saves useless ones. Safety rests on a reading in one place: others tell of
+//! commits by position alone, and a position may have been written twice. But a clear log contains all that was committed
+//! when its reading began.
+
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{GroupId, Now, Position};
+use tollgate_witness_rules::Mark;
+
+use super::canvass::Canvass;
+use super::{Answer, Contacts, LogView};
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::replica::HashedPosition;
+use crate::timeouts::{LONGEST_READING, PAUSE_BETWEEN_READINGS};
+
+#[derive(Default)]
+pub(crate) struct Fence {
+    lacked: Option<HashedPosition>,
+    /// The highest position of this log at which some entry is said to be committed.
+    hearsay: Position,
+    reading: Option<Reading>,
+}
+
+struct Reading {
+    canvass: Canvass,
+    /// What had been heard when it began.
+    hearsay: Position,
+    has_quorum: bool,
+    ends: Now,
+}
+
+impl Fence {
+    pub fn position(&self) -> Option<Position> {
+        self.lacked.map(|(position, _)| position).filter(|_| !planted(Bug::NoFence))
+    }
+
+    pub fn hear_of_commit(&mut self, position: Position) {
+        self.hearsay = self.hearsay.max(position);
+    }
+
+    /// Call it at each tick without a leader.
+    pub fn read<M: StateMachine, D: Disk>(
+        &mut self,
+        (contacts, now): (&mut Contacts, Now),
+        group: GroupId,
+        log: &LogView<M, D>,
+    ) {
+        let ended = self.reading.take_if(|it| now >= it.ends || it.hearsay < self.hearsay);
+        if ended.is_some_and(|it| now >= it.ends && !it.has_quorum) {
+            self.lacked = None;
+        }
+        let reading = self.reading.get_or_insert_with(|| Reading {
+            canvass: Canvass::begin((contacts, now), group, log.witnesses(), None),
+            hearsay: self.hearsay,
+            has_quorum: false,
+            ends: now + LONGEST_READING,
+        });
+        if !reading.has_quorum || !reading.canvass.is_complete() {
+            reading.canvass.repeat((contacts, now), None);
+        }
+    }
+
+    /// Call it at each tick with a leader of `term`. The fence stays until that leader has got somewhere, since its seal may fail.
+    pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
+        self.reading = None;
+        let has_committed = log.seems_to_have(Position { term, index: log.commit_index() });
+        self.lacked.take_if(|&mut lacked| has_committed || log.contains(lacked));
+    }
+
+    /// Returns a position that is now known to be committed in this very log, and a term no lower than the one that committed it.
+    pub fn take<M: StateMachine, D: Disk>(
+        &mut self,
+        now: Now,
+        log: &LogView<M, D>,
+        answer: Answer,
+    ) -> Option<(Position, u64)> {
+        let reading = self.reading.as_mut()?;
+        if !reading.canvass.take(answer) {
+            return None;
+        }
+        let canvass = &reading.canvass;
+        if canvass.is_complete() {
+            reading.ends = reading.ends.min(now + PAUSE_BETWEEN_READINGS);
+        }
+        if let Some(marked) = clear_up_to(canvass, log, |mark| log.covers(mark)) {
+            (reading.has_quorum, self.lacked) = (true, None);
+            let term = canvass.marks().map(|mark| mark.leader.term).max()?;
+            return (reading.hearsay.index <= marked).then_some((reading.hearsay, term));
+        }
+        let would_do = |fence: &&Mark| {
+            clear_up_to(canvass, log, |mark| mark.position <= fence.position || log.covers(mark)).is_some()
+        };
+        let fence =
+            canvass.marks().filter(|it| !log.covers(it)).filter(would_do).min_by_key(|it| it.position)?;
+        reached("witnesses: a replica was fenced");
+        (reading.has_quorum, self.lacked) = (true, Some((fence.position, fence.hash)));
+        None
+    }
+}
+
+/// If a log that `covers` these marks is clear, the highest index of it that the newest roster has marked.
+fn clear_up_to<M: StateMachine, D: Disk>(
+    canvass: &Canvass,
+    log: &LogView<M, D>,
+    covers: impl Fn(&Mark) -> bool,
+) -> Option<u64> {
+    let own = log.committed_roster();
+    let roster = canvass.marks().map(|mark| &mark.roster).chain([&own]).max_by_key(|it| it.number)?;
+    let covered = canvass.marks().filter(|mark| mark.roster.number == roster.number && covers(mark));
+    let marked = covered.clone().map(|mark| mark.position.index).max();
+    let (number, precedence) = (covered.clone().map(Mark::number).max(), covered.map(Mark::precedence).max());
+    let is_outdone = |mark: &Mark| {
+        mark.roster.number < roster.number
+            || Some(mark.number()) < number
+            || Some(mark.precedence()) < precedence
+    };
+    let has_roster = marked.is_some() || log.rosters().any(|it| it == *roster);
+    (has_roster && canvass.has_quorum(roster, |mark| mark.is_none_or(|it| is_outdone(it) || covers(it))))
+        .then(|| marked.unwrap_or(0))
+}
