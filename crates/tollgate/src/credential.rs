@@ -27,8 +27,7 @@ pub enum CredentialCommand {
         /// `metrics` reads a node's metrics, and `admin` does everything
         #[arg(long, value_delimiter = ',', default_value = "pay")]
         scope: Vec<Scope>,
-        /// Let the feed and look-ups show it only the payments of these addresses or keys, separated by commas.
-        /// An address does not cover the addresses of its invoices
+        /// Let the feed and look-ups show it only the payments of these addresses or keys, separated by commas
         #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = Address::parse_or_key)]
         owner: Vec<Address>,
         /// How long it lasts, such as 90days [default: until it is revoked]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tollgate_client::ConnectArgs;
 use tollgate_client::feed::{Accepted, FeedCursor, FeedReader, IdRange, OwnerFilter};
-use tollgate_payment::{Address, Output, SignedPayment};
+use tollgate_payment::{Address, Output, Payee, SignedPayment, owners_in};
 
 /// How often the cursor is saved, and progress reported.
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -22,9 +22,10 @@ const REPORT_EVERY: Duration = Duration::from_secs(1);
   tollgate feed --cursor feed.cursor --json       go on from where the last run stopped
   tollgate feed --since 1h --until now --json     the last hour, and then exit")]
 pub struct Args {
-    /// Only payments from or to these addresses or keys, separated by commas. Each invoice has an address of its own
-    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = Address::parse_or_key)]
-    owner: Vec<Address>,
+    /// Only payments from or to these addresses or keys, separated by commas. For a payment request, only those that
+    /// settle it [default: all that the token may see]
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',', value_parser = parse_owner)]
+    owner: Vec<Payee>,
     /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<IdRange>,
@@ -71,14 +72,21 @@ async fn print_feed(args: Args) -> Result<()> {
         Start::Present => FeedCursor::at_present(range, unix_us(SystemTime::now())),
         Start::After(time) => FeedCursor::new(range, time),
     });
-    let owners = OwnerFilter::of(args.owner.iter().map(|address| address.0));
-    let mut reader = FeedReader::new(args.to.endpoints()?, cursor, owners)?;
+    let owners = OwnerFilter::of(args.owner.iter().map(|owner| owner.address().0));
+    let mut reader = FeedReader::new(args.to.endpoints()?, cursor, owners)?.within_token();
+    let has_requests = args.owner.iter().any(|owner| matches!(owner, Payee::Request(_)));
+    let is_wanted = |payment: &Accepted| !has_requests || args.owner.iter().any(|it| concerns(payment, it));
     let (mut out, until) = (BufWriter::new(std::io::stdout()), args.until.unwrap_or(u64::MAX));
     let (mut reported_at, mut reported_time, mut last_trouble) = (Instant::now(), 0, None);
     let mut ages_us = Vec::new();
     loop {
         let (payments, now) = (reader.next().await?, unix_us(SystemTime::now()));
-        for payment in payments.iter().filter(|payment| payment.timestamp <= until) {
+        for owner in &args.owner {
+            if let (Payee::Request(request), Some(ledger)) = (owner, reader.cursor().ledger()) {
+                ensure!(request.ledger() == ledger, "{request} is not for this ledger, which is {ledger}");
+            }
+        }
+        for payment in payments.iter().filter(|payment| payment.timestamp <= until && is_wanted(payment)) {
             match args.count {
                 true => ages_us.push(now.saturating_sub(payment.timestamp)),
                 false => writeln!(out, "{}", describe(payment, args.json)?)?,
@@ -107,6 +115,14 @@ async fn print_feed(args: Args) -> Result<()> {
             }
             last_trouble = reader.trouble().map(String::from);
         }
+    }
+}
+
+fn concerns(payment: &Accepted, owner: &Payee) -> bool {
+    match owner {
+        Payee::Address(address) => owners_in(&payment.signed).any(|owner| owner == address.0),
+        Payee::Request(request) => SignedPayment::decode(payment.signed.clone())
+            .is_ok_and(|signed| request.is_settled_by(signed.payment())),
     }
 }
 
@@ -145,8 +161,15 @@ fn load_cursor(path: &Path) -> Result<Option<FeedCursor>> {
     let context = || format!("cannot read the cursor in {}", path.display());
     match std::fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        bytes => FeedCursor::from_bytes(&bytes.with_context(context)?).map(Some).with_context(context),
+        bytes => decode_cursor(&bytes.with_context(context)?).map(Some).with_context(context),
     }
+}
+
+/// Protobuf skips unknown fields, so another kind of file could pass for a new cursor, and would then be replaced.
+fn decode_cursor(bytes: &[u8]) -> Result<FeedCursor> {
+    let cursor = FeedCursor::from_bytes(bytes)?;
+    ensure!(cursor.ledger().is_some() || cursor.to_bytes() == bytes, "this is not a cursor");
+    Ok(cursor)
 }
 
 /// A crash leaves the old cursor or the new one.
@@ -157,6 +180,10 @@ fn save_cursor(path: &Path, cursor: &FeedCursor) -> Result<()> {
 
 fn unix_us(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+fn parse_owner(text: &str) -> Result<Payee> {
+    Ok(Address::parse_or_key(text).map(Payee::Address).or_else(|_| text.parse())?)
 }
 
 fn parse_start(text: &str) -> Result<Start> {

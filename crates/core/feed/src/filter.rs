@@ -44,9 +44,7 @@ impl OwnerFilter {
     /// The filter is never narrowed to fit, since its reader would take the feed for complete.
     pub fn check_within(&self, permitted: &BTreeSet<PublicKey>) -> Result<(), FeedError> {
         let why = match (permitted.is_empty(), self.keys.is_empty()) {
-            (false, true) => {
-                "the credential may see only some owners, so name those that you want. The key of an invoice is another owner"
-            }
+            (false, true) => "the credential may see only some owners, so name those that you want",
             (false, false) if !self.keys.is_subset(permitted) => {
                 "the credential may not see all of these owners"
             }

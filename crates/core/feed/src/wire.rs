@@ -95,6 +95,7 @@ impl From<&FeedRequest> for v1::FeedRequest {
             cursor: Some(cursor.into()),
             owners: owners.keys.iter().map(|key| key.0.to_vec().into()).collect(),
             owner_range: write_range(owners.range),
+            token_owners: false,
         }
     }
 }

@@ -20,7 +20,7 @@ pub struct Draft {
     pub expiry: Expiry,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
-    /// For the payer's own use.
+    /// What the payment is for, such as the reference of a [`PaymentRequest`](crate::PaymentRequest).
     pub reference: Vec<u8>,
 }
 

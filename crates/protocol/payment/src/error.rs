@@ -16,6 +16,12 @@ pub enum ParseError {
     CoinId,
     #[error("an amount is a whole number from 1 to {}", u64::MAX)]
     Amount,
+    #[error(
+        "a payment request is tollgate:ADDRESS?amount=N&reference=TEXT&ledger=ID; in a shell, put it in quotes"
+    )]
+    Request,
+    #[error("an invoice's name, which is its reference, is text of 1 to {MAX_REFERENCE_BYTES} bytes")]
+    Reference,
 }
 
 /// A broken rule that shows in the payment alone. Sending the same bytes again cannot help.

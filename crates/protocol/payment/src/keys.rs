@@ -77,8 +77,10 @@ impl SecretKey {
         Self { seed: *seed, key, public }
     }
 
-    /// Derives the key for one invoice. Nothing else is paid to that key, so a coin that it owns was paid for that
-    /// invoice.
+    /// Derives a key for one invoice, which nobody else can link to this key.
+    ///
+    /// **The name is part of the secret:** if it is lost, so are the coins of the derived key. A token or a filter for
+    /// this key does not cover them either. A [`PaymentRequest`](crate::PaymentRequest) has neither drawback.
     pub fn for_invoice(&self, invoice: &str) -> Self {
         let hmac = Hmac::<Sha256>::new_from_slice(&self.seed).expect("HMAC takes a key of any length");
         Self::from_seed(

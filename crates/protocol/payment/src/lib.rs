@@ -13,6 +13,7 @@ mod keys;
 mod messages;
 mod packing;
 mod payment;
+mod request;
 mod signed;
 mod verify;
 
@@ -31,5 +32,6 @@ pub use payment::{
     Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
     owners_in,
 };
+pub use request::{Payee, PaymentRequest};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

@@ -213,6 +213,11 @@ impl Payment {
         Input { coin: self.id.coin(index), owner, amount }
     }
 
+    /// The coins that it creates, one for each output.
+    pub fn coins(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
+        (0..self.output_count()).map(|index| self.spend(index))
+    }
+
     pub fn input_sum(&self) -> u64 {
         self.inputs().map(|input| input.amount.get()).sum()
     }

@@ -41,8 +41,13 @@ impl Feed for FeedService {
         let caller = self.service.authorize_reader(token.as_deref(), Scope::Feed)?;
         let places = request.get_ref().cursor.as_ref().map_or(0, |cursor| cursor.places.len());
         meter(&request).charge(places * BYTES_PER_PLACE)?;
-        let request = FeedRequest::try_from(request.into_inner())?;
-        request.owners.check_within(&self.service.visible_owners(token.as_deref())?)?;
+        let (wants_token_owners, visible) =
+            (request.get_ref().token_owners, self.service.visible_owners(token.as_deref())?);
+        let mut request = FeedRequest::try_from(request.into_inner())?;
+        if wants_token_owners && request.owners.keys.is_empty() {
+            request.owners.keys.clone_from(&visible);
+        }
+        request.owners.check_within(&visible)?;
         let shares = self.calls.take((), 1).zip(self.calls_of_client.take(caller.client, 1));
         let shares =
             shares.ok_or_else(|| Status::resource_exhausted("this node has too many readers of the feed"))?;

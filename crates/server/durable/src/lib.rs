@@ -5,7 +5,7 @@
 //! Whatever the project must find again after a crash is written through this crate.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -61,6 +61,16 @@ impl<'a> Draft<'a> {
 /// Writes a whole file in place of any older one.
 pub fn write(path: &Path, readers: Readers, bytes: impl AsRef<[u8]>) -> io::Result<()> {
     Draft::new(path, readers)?.with(bytes)?.replace()
+}
+
+/// The first text of the file that writing to `path` would destroy, by which a command can tell whether that file is
+/// its own. It is empty if there is no such file.
+pub fn head(path: &Path) -> io::Result<String> {
+    let mut head = Vec::new();
+    if path.is_file() {
+        File::open(path)?.take(1024).read_to_end(&mut head)?;
+    }
+    Ok(String::from_utf8_lossy(&head).into())
 }
 
 /// Creates a folder, and those above it, unless they exist.

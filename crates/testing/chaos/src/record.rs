@@ -216,6 +216,12 @@ pub struct Recorder {
 
 impl Recorder {
     pub fn create(path: &Path) -> Result<Self> {
+        let old = tollgate_durable::head(path)?;
+        ensure!(
+            old.is_empty() || old.as_bytes().starts_with(MAGIC),
+            "{} exists, and is not a record",
+            path.display()
+        );
         let file = File::create(path).with_context(|| format!("creating {}", path.display()))?;
         let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
         file.write_all(MAGIC)?;

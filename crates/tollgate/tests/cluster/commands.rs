@@ -1,127 +1,35 @@
-//! `import`, `bench` and `vouch`, as a user runs them.
+//! `bench` and `vouch`, as a user runs them.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde_json::Value;
-use tollgate_client::CoinState;
 use tollgate_local::Spec;
 
-use crate::support::{EXPIRY, TestCluster, eventually, to};
+use crate::support::{EXPIRY, TestCluster, eventually};
 
 const FORTY_OWNERS: &str = "--coins 800 --rate 200 --seconds 2 --warm-up 1 --json";
 
 /// A command that runs in the cluster's folder, as its admin.
-fn tollgate(cluster: &TestCluster, args: &str) -> Command {
+pub fn tollgate(cluster: &TestCluster, args: &str) -> Command {
     let mut command = cluster.local.command();
     command.current_dir(cluster.local.dir()).args(args.split(' '));
     command
 }
 
-/// Writes a file with a coin of Alice's for each amount, and returns the command that imports it.
-fn import_rows(cluster: &TestCluster, file: &str, amounts: &[u64], flags: &str) -> Command {
-    let rows: String =
-        amounts.iter().map(|amount| format!("{},{amount}\n", cluster.alice.public())).collect();
-    fs::write(cluster.local.dir().join(file), rows).unwrap();
-    tollgate(cluster, &format!("import {file}{flags}"))
+/// What a command says as it fails.
+#[track_caller]
+pub fn refusal_of(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert!(!output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    String::from_utf8(output.stderr).unwrap()
 }
 
-fn json_of(mut command: Command) -> Value {
+pub fn json_of(mut command: Command) -> Value {
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
-}
-
-#[tokio::test]
-async fn importing_twice_mints_once_and_a_bad_file_mints_nothing() {
-    let cluster = TestCluster::start().await;
-    let path = |name| cluster.local.dir().join(name);
-    let rows: String = (0..1001).map(|row| format!("{},{}\n", cluster.alice.public(), 1 + row % 2)).collect();
-    fs::write(path("good.csv"), &rows).unwrap();
-    fs::write(path("bad.csv"), rows + "nobody,5\n").unwrap();
-
-    let refusal = tollgate(&cluster, "import bad.csv --set all").output().unwrap();
-    assert!(!refusal.status.success());
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("line 1002: that is not an address"));
-    assert_eq!(cluster.audit().await.minted, 0);
-
-    let import = || {
-        assert_eq!(json_of(tollgate(&cluster, "import good.csv --set all --json"))["total"], "1501");
-        fs::read_to_string(path("good.coins.csv")).unwrap()
-    };
-    let ids = std::thread::scope(|scope| {
-        let rival = scope.spawn(import);
-        let ids = import();
-        assert_eq!(rival.join().unwrap(), ids);
-        ids
-    });
-    fs::remove_file(path("good.coins.csv")).unwrap();
-    assert_eq!(import(), ids);
-
-    let audit = cluster.audit().await;
-    assert_eq!((audit.minted, audit.coins), (1501, 1001));
-    for row in ids.lines().skip(1) {
-        let [_, amount, coin] = row.split(',').collect::<Vec<_>>()[..] else { panic!("{row}") };
-        let output = to(&cluster.alice, amount.parse().unwrap());
-        let coin = tollgate_payment::Input {
-            coin: coin.parse().unwrap(),
-            owner: output.owner,
-            amount: output.amount,
-        };
-        assert_eq!(cluster.via(0).coin(coin).await.unwrap(), CoinState::Unspent(output));
-    }
-}
-
-#[tokio::test]
-async fn a_row_is_minted_once_whatever_its_place_and_its_neighbours() {
-    let cluster = TestCluster::start().await;
-    let import = async |amounts: &[u64], set: &str| {
-        json_of(import_rows(&cluster, "rows.csv", amounts, &format!(" --json --set {set}")));
-        let ids = fs::read_to_string(cluster.local.dir().join("rows.coins.csv")).unwrap();
-        (cluster.audit().await.minted, BTreeSet::from_iter(ids.lines().skip(1).map(String::from)))
-    };
-    let first = import(&[1, 10, 10, 100], "one").await;
-    assert_eq!((first.0, first.1.len()), (121, 4));
-    assert_eq!(import(&[10, 100, 1, 10], "one").await, first);
-
-    let (minted, ids) = import(&[1000, 10, 10, 10, 1], "one").await;
-    assert_eq!((minted, ids.intersection(&first.1).count()), (1131, 3));
-    assert_eq!(import(&[10], "another").await.0, 1141);
-}
-
-#[tokio::test]
-async fn a_file_that_shares_only_some_rows_with_an_earlier_one_needs_the_name_of_its_set() {
-    let cluster = TestCluster::start().await;
-    let import = async |amounts: &[u64], flags: &str| {
-        let output = import_rows(&cluster, "rows.csv", amounts, flags).output().unwrap();
-        (output.status.success(), cluster.audit().await.minted)
-    };
-    assert_eq!(import(&[1, 10], " --set first").await, (true, 11));
-    assert_eq!(import(&[1, 10, 100], " --set first").await, (true, 111), "a file that has grown");
-    assert_eq!(import(&[1000], " --set first").await, (true, 1111), "a file that shares no row");
-    assert_eq!(import(&[10, 10_000], "").await, (false, 1111), "the row of 10 may be another coin");
-    assert_eq!(import(&[10, 10_000], " --set second").await, (true, 11_121));
-    assert_eq!(import(&[100], "").await, (false, 11_121), "a file whose every row may be another coin");
-    assert_eq!(import(&[100], " --set first").await, (true, 11_121));
-}
-
-/// The feed shows the same as if the second file were the first one grown, or had been interrupted.
-#[tokio::test]
-async fn a_second_file_with_every_row_of_the_first_is_refused_or_minted_whole() {
-    let cluster = TestCluster::start().await;
-    json_of(import_rows(&cluster, "north.csv", &[10], " --json --set default"));
-    for flags in ["", " --set="] {
-        let refusal = import_rows(&cluster, "south.csv", &[10, 100], flags).output().unwrap();
-        assert!(!refusal.status.success(), "a row was left out");
-        let advice = String::from_utf8_lossy(&refusal.stderr);
-        assert!(advice.contains("--set") && (!flags.is_empty() || advice.contains("`default`")));
-        assert_eq!(cluster.audit().await.minted, 10);
-    }
-    json_of(import_rows(&cluster, "south.csv", &[10, 100], " --json --check"));
-    json_of(import_rows(&cluster, "south.csv", &[10, 100], " --json --set south"));
-    assert_eq!(cluster.audit().await.minted, 120);
 }
 
 #[test]
@@ -186,6 +94,11 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
     assert!(
         tollgate(&cluster, "bench report 1.json sum.json --out report").output().unwrap().status.success()
     );
+    fs::write(cluster.local.dir().join("README.md"), "precious").unwrap();
+    for args in ["--out README.md", "merge 1.json 2.json --out README.md", "report 1.json --out ."] {
+        assert!(refusal_of(tollgate(&cluster, &format!("bench {args}"))).contains("choose another --out"));
+    }
+    assert_eq!(fs::read_to_string(cluster.local.dir().join("README.md")).unwrap(), "precious");
     assert!(cluster.local.dir().join("report/latency-against-load-retail-3-nodes.svg").exists());
     cluster.audit().await;
 }

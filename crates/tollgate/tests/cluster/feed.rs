@@ -312,3 +312,34 @@ async fn a_reader_that_is_up_to_date_does_not_wait_for_a_hung_archive_once_its_s
     };
     timeout(PATIENCE, reading).await.expect("the feed goes on");
 }
+
+#[tokio::test]
+async fn a_reader_fails_if_no_endpoints_settings_can_work_and_goes_on_if_one_can() {
+    let (secure, plain) = (Spec { secure: true, ..Spec::new(1) }, Spec::new(1));
+    let (secure, plain) = tokio::join!(TestCluster::start_as(secure), TestCluster::start_as(plain));
+    let good = secure.endpoints[0].clone();
+    let wrong = [
+        (good.url().into(), "certificate"),
+        (good.url().replace("https", "http"), "write https://"),
+        (plain.endpoints[0].url().replace("http", "https"), "write http://"),
+    ];
+    let other_ca = std::fs::read(plain.local.admin_dir().join("ca.pem")).unwrap();
+    let good = good.clone().with_token(&format!("{}\n", good.token().unwrap())).unwrap();
+    let minted = secure.coins(1).await[0].coin.payment;
+    for (url, cause) in wrong {
+        let wrong = Endpoint::new(&url).unwrap().with_ca(other_ca.clone());
+        let first_payment = async |endpoints: &[Endpoint]| {
+            let mut reader =
+                FeedReader::new(endpoints.to_vec(), FeedCursor::default(), OwnerFilter::default()).unwrap();
+            loop {
+                if let Some(payment) = reader.next().await?.pop() {
+                    return Ok::<_, FeedError>(payment.id);
+                }
+            }
+        };
+        let both = [wrong, good.clone()];
+        let alone = timeout(PATIENCE, first_payment(&both[..1])).await.unwrap();
+        assert!(matches!(&alone, Err(FeedError::Invalid(why)) if why.contains(cause)), "{alone:?}");
+        assert_eq!(timeout(PATIENCE, first_payment(&both)).await.unwrap(), Ok(minted));
+    }
+}

@@ -24,7 +24,7 @@ async fn outlast(cluster: &TestCluster, near: PaymentId, expiry: Expiry) {
 async fn import(cluster: &TestCluster, ladder: Ladder, rows: u64, progress: &ProgressBar) -> Vec<Expiry> {
     let mut rows = ImportRows::new("late", vec![to(&cluster.alice, 1); rows as usize]).unwrap();
     let minter = Minter::connect(&cluster.endpoints, cluster.ledger, &cluster.issuer, progress).await;
-    ladder.mint_once(&mut minter.unwrap(), &mut rows).await.unwrap();
+    ladder.mint_once(&mut minter.unwrap(), &mut rows, |_| Ok(())).await.unwrap();
     rows.into_coins().map(|row| row.unwrap().1.payment.expiry()).collect()
 }
 

@@ -1,11 +1,14 @@
 //! `tollgate wallet`, as a shop uses it and as its customers might abuse it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::process::Command;
 
 use serde_json::Value;
+use tollgate_client::wallet::read_key;
 use tollgate_local::Spec;
+use tollgate_payment::Address;
 
+use crate::commands::tollgate;
 use crate::support::TestCluster;
 
 struct WalletCli<'a> {
@@ -22,10 +25,19 @@ impl<'a> WalletCli<'a> {
     }
 
     fn command(&self, args: &str) -> Command {
-        let mut command = self.cluster.local.command();
-        command.current_dir(self.cluster.local.dir());
-        command.args(["wallet", "--json", "--wallet", self.name]).args(args.split(' '));
-        command
+        tollgate(self.cluster, &format!("wallet --json --wallet {} --deadline 90 {args}", self.name))
+    }
+
+    /// A backup of those of the wallet's files whose names begin with `prefix`.
+    fn copy(&self, name: &'static str, prefix: &str) -> Self {
+        let [from, to] = [self.name, name].map(|name| self.cluster.local.dir().join(name));
+        fs::create_dir(&to).unwrap();
+        for file in fs::read_dir(from).unwrap().map(Result::unwrap) {
+            if file.file_name().to_str().unwrap().starts_with(prefix) {
+                fs::copy(file.path(), to.join(file.file_name())).unwrap();
+            }
+        }
+        Self { name, ..*self }
     }
 
     #[track_caller]
@@ -53,6 +65,17 @@ impl<'a> WalletCli<'a> {
     }
 }
 
+fn stdout_of(mut command: Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap().trim().into()
+}
+
+/// Returns the flag that presents the new token.
+fn issue(cluster: &TestCluster, args: &str) -> String {
+    format!("--token {}", stdout_of(tollgate(cluster, &format!("credential issue {args}"))))
+}
+
 fn told(coin: &Value) -> String {
     ["coin", "amount"].map(|field| coin[field].as_str().unwrap()).join(" ")
 }
@@ -77,19 +100,15 @@ async fn an_invoice_is_settled_only_by_a_coin_that_was_paid_for_it() {
     let [bobs, _] = bob.pay(&shop.address("address --invoice bob-1"), 250);
     let [gift, _] = bob.pay(&shop.address("address"), 250);
     for coin in [&bobs, &gift] {
-        shop.refuses(
-            &format!("receive {coin} --invoice mallory-1 --due 250"),
-            "the address that was expected",
-        );
+        shop.refuses(&format!("receive {coin} --invoice mallory-1 --due 250"), "not paid for that invoice");
     }
     shop.refuses(&format!("receive {bobs} --invoice bob-1 --due 251"), "251 is due");
     shop.refuses(&format!("receive {bobs}0 --invoice bob-1 --due 251"), "not one of that amount");
     shop.run(&format!("receive {bobs} --invoice bob-1 --due 250"));
     shop.refuses(&format!("receive {bobs} --invoice bob-1 --due 250"), "no new payment");
 
-    // It takes the invoice's key as well as the wallet's.
     shop.pay(&bob.address("address"), 1249);
-    assert_eq!(shop.run("balance")["balance"], "1");
+    assert_eq!(shop.run("balance")["balance"], "251", "the change and the gift");
 }
 
 #[cfg(target_os = "linux")]
@@ -134,4 +153,87 @@ async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
         &zeros,
     ]);
     assert!(String::from_utf8_lossy(&init.output().unwrap().stderr).contains("anybody can sign"));
+}
+
+#[tokio::test]
+async fn an_invoice_is_taken_once_and_a_request_is_paid_once_and_only_on_its_ledger() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let [shop, bob, carol] = ["shop", "bob", "carol"].map(|name| WalletCli::with_1000(&cluster, name));
+    let request = shop.address("address --invoice order-1 --due 250");
+    bob.refuses(&format!("pay {request} 25"), "an amount of 250");
+    bob.refuses(
+        &format!("pay {}", request.replace(&cluster.ledger.id.to_string(), &"0".repeat(32))),
+        "another ledger",
+    );
+    let [first, second] = [&bob, &carol].map(|payer| told(&payer.run(&format!("pay {request}"))["coins"][0]));
+    bob.refuses(&format!("pay {request}"), "already paid");
+
+    // The shop finds the coins and spends them before it is told of them.
+    shop.pay(&bob.address("address"), 1499);
+    shop.run(&format!("receive {first} --invoice order-1 --due 250"));
+    shop.refuses(&format!("receive {second} --invoice order-1 --due 250"), "already paid");
+    assert_eq!(shop.run("balance")["balance"], "1");
+}
+
+#[tokio::test]
+async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
+    let token = issue(&cluster, &format!("shop --scope pay,feed --owner {}", shop.address("new")));
+    let requests = ["a", "b"].map(|name| shop.address(&format!("address --invoice {name} {token}")));
+    let [a, b] = requests.each_ref().map(|request| bob.pay(request, 250)[0].clone());
+    shop.run(&format!("receive {a} --invoice a --due 250 {token}"));
+    assert_eq!(shop.run(&format!("balance {token}"))["balance"], "500");
+
+    let feed = |flags: &str| stdout_of(tollgate(&cluster, &format!("feed --until now {token}{flags}")));
+    let (all, one) = (feed(""), feed(&format!(" --owner {}", requests[1])));
+    assert!(all.lines().count() == 2 && all.contains(&a[..64]) && all.contains(&b[..64]), "{all}");
+    assert!(one.lines().count() == 1 && one.contains(&b[..64]), "{one}");
+}
+
+#[tokio::test]
+async fn a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let [backup, key_alone, spender] =
+        [shop.copy("backup", ""), shop.copy("key-alone", "key"), shop.copy("spender", "key")];
+    let blind_balance = format!("balance {}", issue(&cluster, "till --scope pay"));
+    let said = |report: Value| (report["balance"].as_str().unwrap().to_owned(), report["complete"] == true);
+
+    bob.pay(&shop.address("address --invoice 4f9c1e --due 250"), 250);
+    assert_eq!(said(backup.run(&blind_balance)), ("1000".into(), false));
+    let [_, change] = shop.pay(&bob.address("address"), 300);
+    for wallet in [&backup, &key_alone] {
+        wallet.refuses(&blind_balance, "the balance is not known");
+        wallet.refuses(&blind_balance, "the balance is not known");
+        assert_eq!(said(wallet.run("balance")), ("950".into(), true));
+        wallet.refuses(&format!("receive {change}"), "no new payment");
+    }
+    spender.refuses(&format!("pay {} 951", bob.address("address")), "the wallet holds 950");
+    spender.pay(&bob.address("address"), 949);
+    assert_eq!(said(shop.run("balance")), ("1".into(), true));
+}
+
+/// The record is as 657d967a wrote it, when each invoice had a key of its own.
+#[tokio::test]
+async fn the_coins_of_invoice_keys_are_kept_received_and_spent() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
+    shop.run("new");
+    let folder = cluster.local.dir().join("shop");
+    let key = read_key(&folder.join("key")).unwrap();
+    let [taken, open] = ["taken", "open"].map(|name| {
+        bob.run(&format!("pay {} 100", Address(key.for_invoice(name).public())))["coins"][0].clone()
+    });
+    let record = serde_json::json!({
+        "coins": [taken], "history": [{"event": "received", "coin": taken, "invoice": "taken"}], "in_doubt": "",
+    });
+    fs::write(folder.join(format!("{}.json", cluster.ledger.id)), record.to_string()).unwrap();
+
+    shop.refuses(&format!("receive {} --invoice taken", told(&taken)), "no new payment");
+    shop.refuses(&format!("receive {} --invoice other", told(&open)), "the address that was expected");
+    shop.run(&format!("receive {} --invoice open --due 100", told(&open)));
+    assert_eq!(shop.run("balance")["balance"], "200");
+    shop.pay(&bob.address("address"), 199);
+    assert_eq!(shop.run("balance")["balance"], "1");
 }

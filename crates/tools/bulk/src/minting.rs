@@ -13,11 +13,8 @@ use indicatif::ProgressBar;
 use rayon::prelude::*;
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
-use tollgate_client::{Endpoint, Timeouts};
-use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Ledger, Payment, PaymentId, PaymentStatus, SecretKey,
-    SignedPayment, Verdict,
-};
+use tollgate_client::{CatchUp, Client, ConnectionError, Endpoint, Timeouts};
+use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Payment, SecretKey, SignedPayment, Verdict};
 
 use crate::once::MintService;
 
@@ -36,7 +33,7 @@ const LINKS: usize = 32;
 const TICK: Duration = Duration::from_millis(2);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 
-/// A submission or a status query, by its position in the caller's list.
+/// A submission, by its position in the caller's list.
 struct MintRequest {
     position: usize,
     coins: u16,
@@ -68,6 +65,7 @@ pub struct Minter {
     endpoints: Vec<Endpoint>,
     /// It is opened when it is first read, since only an import needs it.
     feed: Option<FeedReader>,
+    catch_up: Option<CatchUp>,
     ledger: Ledger,
     issuer: SecretKey,
     most_open: usize,
@@ -90,6 +88,7 @@ impl Minter {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
             endpoints: endpoints.to_vec(),
             feed: None,
+            catch_up: None,
             ledger,
             issuer: issuer.clone(),
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
@@ -138,6 +137,9 @@ impl Minter {
             }
             let now = Instant::now();
             while recent.pop_front_if(|at| now - *at > WINDOW).is_some() {}
+            if let Some(denial @ ConnectionError::Denied(_)) = &dispatcher.setbacks.last_failure {
+                bail!("{denial}. It is safe to import again");
+            }
             if last_answer.elapsed() > GIVE_UP_AFTER {
                 let commonest = dispatcher.setbacks.retries.iter().max_by_key(|(_, count)| **count);
                 let why =
@@ -175,17 +177,9 @@ impl MintService for Minter {
         Ok(expired)
     }
 
-    async fn has_passed(&mut self, expiry: Expiry) -> Result<bool> {
-        let (sender, chunks) = crossbeam_channel::unbounded();
-        let invented = ClientRequest::Status(PaymentId([0; 32]).with_expiry(expiry));
-        { sender }.send(vec![(MintRequest { position: 0, coins: 0 }, invented)])?;
-        let mut has_passed = false;
-        let hear = |_, response| {
-            has_passed = response == ClientResponse::Status(PaymentStatus::Expired);
-            Ok(())
-        };
-        self.ask_all(chunks, hear).await?;
-        Ok(has_passed)
+    async fn present(&mut self) -> Result<u64> {
+        let catch_up = CatchUp::to_present(&Client::new(self.endpoints.clone())?).await?;
+        Ok(self.catch_up.insert(catch_up).until())
     }
 
     async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {
@@ -197,12 +191,13 @@ impl MintService for Minter {
                 OwnerFilter::default(),
             )?),
         };
+        let catch_up = self.catch_up.as_mut().context("the feed is read only towards the present")?;
         let (began, complete) = (Instant::now(), feed.complete_until());
         loop {
-            let read = feed
-                .next()
-                .await
-                .context("an import reads the whole feed, to find what is minted already")?;
+            let read = catch_up.next(feed).await;
+            let read = read.context(
+                "an import reads the whole feed, to find what is minted. It is safe to import again",
+            )?;
             if !read.is_empty() || feed.complete_until() > complete {
                 let payments =
                     read.into_iter().map(|it| Ok(SignedPayment::decode(it.signed)?.into_payment()));

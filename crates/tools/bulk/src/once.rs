@@ -10,13 +10,16 @@
 //!
 //! No timestamp is past its payment's expiry, so that mint can never be accepted at a lower rung. Runs that sign it for
 //! the same rung sign the same payment.
+//!
+//! A run succeeds only once the feed has given every row, so it notices acks that a restore has lost.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tollgate_payment::{CoinId, Draft, Expiry, Output, Payment, PaymentKind};
+use tollgate_payment::{Amount, CoinId, Draft, Expiry, Output, Payment, PaymentKind, PublicKey};
 
 /// Changing this constant or the next would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
@@ -34,19 +37,29 @@ pub trait MintService {
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     ) -> impl Future<Output = Result<Vec<usize>>>;
 
-    /// Whether the ledger time of one shard, always the same, is past `expiry`.
-    fn has_passed(&mut self, expiry: Expiry) -> impl Future<Output = Result<bool>>;
+    /// A time by which the feed has every payment that is accepted so far. The rule for rungs does not depend on it.
+    fn present(&mut self) -> impl Future<Output = Result<u64>>;
 
     /// The next payments of the whole feed, from the ledger's beginning, and the time up to which it is then complete.
     fn read_feed(&mut self) -> impl Future<Output = Result<(Vec<Payment>, u64)>>;
 }
 
-/// The rows of one run, and what has become of them. It takes 56 bytes for each.
+/// The reference of all the mints of one set.
+pub(crate) type SetReference = [u8; 32];
+
+pub(crate) fn set_reference(name: &str) -> SetReference {
+    Sha256::new().chain_update(SET_DOMAIN).chain_update(name).finalize().into()
+}
+
+/// The rows of one run, and what has become of them. It takes 64 bytes for each.
 pub struct ImportRows {
     /// In the order of their keys.
     rows: Vec<Row>,
-    /// The reference of all the set's mints.
-    set: [u8; 32],
+    set: SetReference,
+    /// How many of the rows the feed has given.
+    fed: u64,
+    missing: Vec<Output>,
+    other_sets: HashSet<SetReference>,
 }
 
 #[derive(Clone, Copy)]
@@ -57,6 +70,7 @@ struct Row {
     position: u32,
     /// The expiry with which its mint was accepted.
     expiry: Option<Expiry>,
+    is_fed: bool,
 }
 
 fn key(Output { owner, amount }: Output, copy: u64) -> ([u8; 32], u64, u64) {
@@ -64,7 +78,7 @@ fn key(Output { owner, amount }: Output, copy: u64) -> ([u8; 32], u64, u64) {
 }
 
 impl Row {
-    fn mint(&self, set: [u8; 32], expiry: Expiry) -> Result<Payment> {
+    fn mint(&self, set: SetReference, expiry: Expiry) -> Result<Payment> {
         let draft = Draft { reference: set.into(), ..Draft::mint(self.copy.into(), vec![self.output]) };
         Ok(draft.expiring(expiry).seal()?)
     }
@@ -73,14 +87,48 @@ impl Row {
 impl ImportRows {
     pub fn new(set: &str, outputs: impl IntoIterator<Item = Output>) -> Result<Self> {
         let row = |(position, output): (usize, _)| {
-            Ok(Row { output, copy: 0, position: position.try_into().context("too many rows")?, expiry: None })
+            Ok(Row {
+                output,
+                copy: 0,
+                position: position.try_into().context("too many rows")?,
+                expiry: None,
+                is_fed: false,
+            })
         };
         let mut rows: Vec<Row> = outputs.into_iter().enumerate().map(row).collect::<Result<_>>()?;
         rows.par_sort_unstable_by_key(|row| key(row.output, row.position.into()));
         for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
             identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
         }
-        Ok(Self { rows, set: Sha256::new().chain_update(SET_DOMAIN).chain_update(set).finalize().into() })
+        Ok(Self { rows, set: set_reference(set), fed: 0, missing: Vec::new(), other_sets: HashSet::new() })
+    }
+
+    /// How many of the rows are minted, as far as the feed has been read.
+    pub(crate) fn minted(&self) -> u64 {
+        self.fed
+    }
+
+    /// The set's mints that are not among these rows.
+    pub(crate) fn missing(&self) -> &[Output] {
+        &self.missing
+    }
+
+    /// The other sets in which any of these rows is minted.
+    pub(crate) fn other_sets(&self) -> &HashSet<SetReference> {
+        &self.other_sets
+    }
+
+    /// The position and amount of a row of this owner's that is not minted.
+    pub(crate) fn unminted_of(&self, owner: PublicKey) -> Option<(usize, Amount)> {
+        let row = self.rows.iter().find(|row| row.output.owner == owner && row.expiry.is_none())?;
+        Some((row.position as usize, row.output.amount))
+    }
+
+    /// Whether this set would give `coin` to the first of its rows with this output.
+    pub(crate) fn is_first_coin(&self, output: Output, coin: CoinId) -> bool {
+        let mint = Row { output, copy: 0, position: 0, expiry: None, is_fed: false }
+            .mint(self.set, coin.payment.expiry());
+        mint.is_ok_and(|mint| mint.id().coin(0) == coin)
     }
 
     /// Each row with its coin, in the order in which they were given. Every row must have been minted.
@@ -92,16 +140,25 @@ impl ImportRows {
         })
     }
 
-    /// Takes note of an accepted payment, if it is the mint of one of these rows.
+    /// Takes note of an accepted payment, if it may be an import's mint.
     fn note(&mut self, payment: &Payment) {
-        if payment.kind() == PaymentKind::Mint
-            && payment.reference() == self.set
-            && payment.output_count() == 1
-        {
-            let wanted = key(payment.output(0), payment.nonce());
-            if let Ok(at) = self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())) {
-                self.rows[at].expiry = Some(payment.expiry());
+        let Ok(set) = SetReference::try_from(payment.reference()) else { return };
+        if payment.kind() != PaymentKind::Mint || payment.output_count() != 1 {
+            return;
+        }
+        let wanted = key(payment.output(0), payment.nonce());
+        match (
+            self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())),
+            set == self.set,
+        ) {
+            (Ok(at), true) => {
+                let row = &mut self.rows[at];
+                self.fed += u64::from(!row.is_fed);
+                (row.expiry, row.is_fed) = (Some(payment.expiry()), true);
             }
+            (Ok(_), false) => _ = self.other_sets.insert(set),
+            (Err(_), true) => self.missing.push(payment.output(0)),
+            (Err(_), false) => {}
         }
     }
 }
@@ -125,16 +182,24 @@ impl Ladder {
     }
 
     /// Returns when every row has been minted, by this run or by another, and says how many had been before it began.
-    /// `service` must not have read any of the feed yet.
-    pub async fn mint_once(self, service: &mut impl MintService, rows: &mut ImportRows) -> Result<u64> {
+    /// `service` must not have read any of the feed yet. Nothing is signed until `approve` has seen what the feed holds.
+    pub async fn mint_once(
+        self,
+        service: &mut impl MintService,
+        rows: &mut ImportRows,
+        approve: impl FnOnce(&ImportRows) -> Result<()>,
+    ) -> Result<u64> {
         let mut complete = catch_up(service, rows, 0).await?;
-        let earlier = rows.rows.iter().filter(|row| row.expiry.is_some()).count() as u64;
+        approve(rows)?;
+        let earlier = rows.fed;
 
         let (mut next, mut size) = (0, SMALLEST_GROUP);
         loop {
             let left = (next..rows.rows.len()).filter(|&at| rows.rows[at].expiry.is_none());
             let group: Arc<[(usize, Row)]> = left.take(size).map(|at| (at, rows.rows[at])).collect();
-            let Some(&(first, _)) = group.first() else { return Ok(earlier) };
+            let Some(&(first, _)) = group.first() else {
+                return confirm(service, rows).await.map(|()| earlier);
+            };
             let (rung, set, signed) = (self.lowest_open_rung(complete)?, rows.set, group.clone());
             let expired =
                 service.submit((0..group.len()).map(move |at| signed[at].1.mint(set, rung))).await?;
@@ -142,8 +207,7 @@ impl Ladder {
             expired.iter().for_each(|&at| rows.rows[group[at].0].expiry = None);
             (next, size) = (first, LARGEST_GROUP.min(2 * size));
             if !expired.is_empty() {
-                let past_rung = (u64::from(rung.0) + 1) * MICROSECONDS;
-                (complete, size) = (catch_up(service, rows, past_rung).await?, SMALLEST_GROUP);
+                (complete, size) = (catch_up(service, rows, past(rung)).await?, SMALLEST_GROUP);
             }
         }
     }
@@ -157,39 +221,54 @@ impl Ladder {
 
 /// Reads the feed until it is complete up to the present and up to `at_least`, and returns how far it is complete.
 async fn catch_up(service: &mut impl MintService, rows: &mut ImportRows, at_least: u64) -> Result<u64> {
-    let mut present = None;
+    let until = at_least.max(service.present().await?);
+    read_until(service, rows, |_, complete| complete >= until).await
+}
+
+/// Reads the feed until it has given every row and whatever else was minted meanwhile.
+async fn confirm(service: &mut impl MintService, rows: &mut ImportRows) -> Result<()> {
+    let count = rows.rows.len() as u64;
+    if rows.fed < count {
+        let last_rung = rows.rows.iter().filter_map(|row| row.expiry).max().unwrap_or_default();
+        let present = service.present().await?;
+        let is_enough = |rows: &ImportRows, complete| {
+            complete >= if rows.fed == count { present } else { past(last_rung) }
+        };
+        read_until(service, rows, is_enough).await?;
+    }
+    ensure!(
+        rows.fed == count,
+        "a restore has lost {} of the mints. It is safe to import again",
+        count - rows.fed
+    );
+    Ok(())
+}
+
+async fn read_until(
+    service: &mut impl MintService,
+    rows: &mut ImportRows,
+    is_enough: impl Fn(&ImportRows, u64) -> bool,
+) -> Result<u64> {
     loop {
         let (payments, complete) = service.read_feed().await?;
         payments.iter().for_each(|payment| rows.note(payment));
-        if present.is_none() && complete > 0 {
-            present = Some(ledger_time(service, (complete / MICROSECONDS).try_into()?).await?);
-        }
-        if present.is_some_and(|present| complete >= at_least.max(present)) {
+        if is_enough(rows, complete) {
             return Ok(complete);
         }
     }
 }
 
-/// One shard's ledger time to the second, or `at_least_s` if that is later. It says only when the feed has reached the
-/// present, and safety does not depend on it.
-async fn ledger_time(service: &mut impl MintService, at_least_s: u32) -> Result<u64> {
-    let (mut low, mut high, mut reach) = (at_least_s, u32::MAX, 1u32);
-    while low < high {
-        // The answer is usually within a second or two, so the search widens from there.
-        let middle = low.midpoint(high).min(low.saturating_add(reach - 1));
-        reach = reach.saturating_mul(2);
-        if service.has_passed(Expiry(middle)).await? { low = middle + 1 } else { high = middle }
-    }
-    Ok(u64::from(low) * MICROSECONDS)
+/// A time that is later than the timestamp of every mint at this rung.
+fn past(rung: Expiry) -> u64 {
+    (u64::from(rung.0) + 1) * MICROSECONDS
 }
 
 #[cfg(test)]
 mod tests {
     use std::cell::RefCell;
-    use std::collections::HashSet;
 
     use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-    use tollgate_payment::{Amount, PaymentId, PublicKey};
+    use tollgate_payment::PaymentId;
 
     use super::*;
 
@@ -251,7 +330,7 @@ mod tests {
             outputs.shuffle(&mut self.model.borrow_mut().random);
             outputs.truncate(count);
             let mut rows = ImportRows::new("model", outputs.clone())?;
-            Ladder::new(5).mint_once(&mut self, &mut rows).await?;
+            Ladder::new(5).mint_once(&mut self, &mut rows, |_| Ok(())).await?;
             let (listed, coins): (Vec<_>, Vec<_>) = rows.into_coins().map(Result::unwrap).unzip();
             assert_eq!(listed, outputs);
             Ok(coins.into_iter().map(|coin| coin.payment).collect())
@@ -272,8 +351,8 @@ mod tests {
             Ok(expired)
         }
 
-        async fn has_passed(&mut self, expiry: Expiry) -> Result<bool> {
-            Ok(expiry.0 < self.model.borrow().times[0])
+        async fn present(&mut self) -> Result<u64> {
+            Ok(u64::from(self.model.borrow().times[0]) * MICROSECONDS)
         }
 
         async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {

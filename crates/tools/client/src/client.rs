@@ -122,10 +122,13 @@ impl Client {
             if let Some(now) = self.shared.clock.now(SystemTime::now()) {
                 return Ok(now.checked_add(self.lifetime).map_or(Expiry::MAX, Expiry::at));
             }
-            let fetch =
-                |position| async move { Ok(Connection::open(self.endpoint(position)).await?.time().await?) };
-            self.shared.clock.heard_node(self.persist(fetch).await?);
+            self.shared.clock.heard_node(self.persist(|position| self.time_at(position)).await?);
         }
+    }
+
+    /// One node's clock, in Unix seconds.
+    pub(crate) async fn time_at(&self, position: usize) -> Result<u32, TryError> {
+        Ok(Connection::open(self.endpoint(position)).await?.time().await?)
     }
 
     /// The ledger's identity, which signing needs. It is fetched once and cached.
@@ -269,6 +272,10 @@ impl Client {
 
     pub(crate) fn endpoint(&self, position: usize) -> &Endpoint {
         &self.shared.endpoints[position].0
+    }
+
+    pub(crate) fn endpoints(&self) -> impl ExactSizeIterator<Item = Endpoint> {
+        self.shared.endpoints.iter().map(|(endpoint, _)| endpoint.clone())
     }
 
     pub(crate) fn has_several_endpoints(&self) -> bool {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use tollgate_feed::FeedRequest;
 use tollgate_payment::{ClientRequest, ClientResponse, Ledger, PaymentId, PaymentLookup};
 use tollgate_proto::v1::{self, feed_client::FeedClient, tollgate_client::TollgateClient};
 use tollgate_proto::{MAX_BATCH_BYTES, Tag};
@@ -35,7 +34,9 @@ pub struct Connection {
 
 impl Connection {
     pub async fn open(endpoint: &Endpoint) -> Result<Self, ConnectionError> {
-        let channel = connect(endpoint).await.map_err(|error| ConnectionError::root_cause(&error))?;
+        let channel = connect_to(endpoint.url().into(), tls_of(endpoint))
+            .await
+            .map_err(|error| ConnectionError::root_cause(&error))?;
         let authorization = endpoint.token().map(|token| {
             let mut value: AsciiMetadataValue = format!("Bearer {token}").parse().expect("a token is ASCII");
             value.set_sensitive(true);
@@ -73,9 +74,9 @@ impl Connection {
 
     pub(crate) async fn feed(
         &self,
-        request: &FeedRequest,
+        request: v1::FeedRequest,
     ) -> Result<Streaming<v1::FeedBatch>, tonic::Status> {
-        Ok(self.feed.clone().read(self.request(v1::FeedRequest::from(request))).await?.into_inner())
+        Ok(self.feed.clone().read(self.request(request)).await?.into_inner())
     }
 
     /// Opens a stream. Keep reading its answers, or the node stops taking its requests.
@@ -95,20 +96,26 @@ impl Connection {
     }
 }
 
-async fn connect(endpoint: &Endpoint) -> Result<Channel, tonic::transport::Error> {
-    let mut settings = tonic::transport::Endpoint::from_shared(endpoint.url().to_owned())?
+pub(crate) fn tls_of(endpoint: &Endpoint) -> Option<ClientTlsConfig> {
+    endpoint.url().starts_with("https:").then(|| match endpoint.ca_pem() {
+        Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
+        None => ClientTlsConfig::new().with_native_roots(),
+    })
+}
+
+pub(crate) async fn connect_to(
+    url: String,
+    tls: Option<ClientTlsConfig>,
+) -> Result<Channel, tonic::transport::Error> {
+    let mut settings = tonic::transport::Endpoint::from_shared(url)?
         .connect_timeout(CONNECT_TIMEOUT)
         .tcp_nodelay(true)
         .http2_keep_alive_interval(PING_PERIOD)
         .max_frame_size(FRAME_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
-    if endpoint.url().starts_with("https:") {
-        let tls = ClientTlsConfig::new().timeout(TLS_TIMEOUT);
-        settings = settings.tls_config(match endpoint.ca_pem() {
-            Some(pem) => tls.ca_certificate(Certificate::from_pem(pem)),
-            None => tls.with_native_roots(),
-        })?;
+    if let Some(tls) = tls {
+        settings = settings.tls_config(tls.timeout(TLS_TIMEOUT))?;
     }
     settings.connect().await
 }

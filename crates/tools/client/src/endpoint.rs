@@ -21,6 +21,7 @@ pub struct Endpoint {
 impl Endpoint {
     /// The node's zone may follow a `#`, as in `https://pay.example.com:7400#east`.
     pub fn new(url: &str) -> Result<Self, ConfigError> {
+        let url = url.trim();
         let (url, zone) = url.split_once('#').map_or((url, None), |(url, zone)| (url, Some(zone.into())));
         let url = url.trim_end_matches('/');
         let valid = |uri: Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.path() == "/";
@@ -40,7 +41,9 @@ impl Endpoint {
         Self { ca_pem: Some(pem.into()), ..self }
     }
 
+    /// Space around the token, such as the line end of its file, is ignored.
     pub fn with_token(self, token: &str) -> Result<Self, ConfigError> {
+        let token = token.trim();
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(ConfigError::Token);
         }
@@ -131,7 +134,7 @@ impl ConnectArgs {
             flags => flags,
         };
         match credential {
-            (Some(path), _) => endpoint.with_token(read(path)?.trim()),
+            (Some(path), _) => endpoint.with_token(&read(path)?),
             (None, Some(token)) => endpoint.with_token(token),
             (None, None) => Ok(endpoint),
         }

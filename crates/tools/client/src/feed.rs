@@ -12,11 +12,16 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
 pub use tollgate_feed::{Accepted, FeedCursor, FeedError, IdRange, OwnerFilter};
 use tollgate_feed::{FeedBatch, FeedPlace, FeedRequest};
+use tollgate_proto::v1;
+use tonic::{Code, Streaming};
 
+use crate::tls_check::lasting_fault;
 use crate::{ConfigError, Connection, ConnectionError, Endpoint, dispatch::spread_order, leaders::Leaders};
 
 /// A node sends something every second, even on an idle ledger.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// The longest that looking for the cause of a failure may delay the move to another endpoint.
+const TLS_CHECK_LIMIT: Duration = Duration::from_millis(700);
 /// How often the shards are matched with their leaders again.
 const PLAN_EVERY: Duration = Duration::from_secs(1);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
@@ -32,6 +37,7 @@ pub struct FeedReader {
     leaders: Option<Arc<Leaders>>,
     cursor: FeedCursor,
     owners: OwnerFilter,
+    is_within_token: bool,
     plan_at: Instant,
     /// The source that is polled first, so that a busy one starves no other.
     turn: usize,
@@ -41,13 +47,27 @@ pub struct FeedReader {
 struct FeedSource {
     endpoint: Endpoint,
     failed_at: Option<Instant>,
+    /// Its last call showed that its settings cannot work.
+    is_unusable: bool,
     call: Option<FeedCall>,
+}
+
+enum CallError {
+    Feed(FeedError),
+    /// The endpoint's settings cannot work, though another's may.
+    Unusable(String),
+}
+
+impl From<FeedError> for CallError {
+    fn from(error: FeedError) -> Self {
+        Self::Feed(error)
+    }
 }
 
 struct FeedCall {
     /// The ranges of the places that it began with, which contain all that split from those.
     ranges: Vec<IdRange>,
-    batches: BoxStream<'static, Result<Option<FeedBatch>, FeedError>>,
+    batches: BoxStream<'static, Result<Option<FeedBatch>, CallError>>,
 }
 
 impl FeedReader {
@@ -65,9 +85,24 @@ impl FeedReader {
         let endpoints =
             Vec::from_iter(spread_order(&given, &mut rand::rng()).into_iter().map(|it| given[it].clone()));
         let leaders = (endpoints.len() > 1).then(|| Leaders::follow(&endpoints));
-        let source = |endpoint| FeedSource { endpoint, failed_at: None, call: None };
+        let source = |endpoint| FeedSource { endpoint, failed_at: None, is_unusable: false, call: None };
         let sources = endpoints.into_iter().map(source).collect();
-        Ok(Self { sources, leaders, cursor, owners, plan_at: Instant::now(), turn: 0, trouble: None })
+        Ok(Self {
+            sources,
+            leaders,
+            cursor,
+            owners,
+            is_within_token: false,
+            plan_at: Instant::now(),
+            turn: 0,
+            trouble: None,
+        })
+    }
+
+    /// If no owners are named, reads whatever the token may see. Otherwise a token for some owners is refused, so that
+    /// nobody takes its part of the feed for the whole.
+    pub fn within_token(self) -> Self {
+        Self { is_within_token: true, ..self }
     }
 
     /// The cursor, which has passed exactly the payments that [`Self::next`] has returned.
@@ -87,6 +122,8 @@ impl FeedReader {
 
     /// The next payments of one shard. It returns at least once a second, with an empty list if there are no new
     /// payments. An error is never [`FeedError::Unavailable`], so trying again will not help. It is safe to cancel.
+    ///
+    /// It fails with [`FeedError::Invalid`] if every endpoint has the wrong scheme, an untrusted certificate or no feed.
     pub async fn next(&mut self) -> Result<Vec<Accepted>, FeedError> {
         if Instant::now() >= self.plan_at {
             self.plan_at = Instant::now() + PLAN_EVERY;
@@ -95,13 +132,18 @@ impl FeedReader {
         let Ok((index, event)) = timeout_at(self.plan_at, self.next_event()).await else {
             return Ok(Vec::new());
         };
+        self.sources[index].is_unusable = matches!(event, Some(Err(CallError::Unusable(_))));
         let error = match event {
             Some(Ok(None)) => return Ok(Vec::new()),
             Some(Ok(Some(batch))) => match self.cursor.apply(&batch) {
                 Ok(()) => return Ok(batch.into_payments()),
                 Err(error) => Some(error),
             },
-            Some(Err(error)) => Some(error),
+            Some(Err(CallError::Unusable(why))) if self.sources.iter().all(|source| source.is_unusable) => {
+                Some(FeedError::Invalid(format!("{}: {why}", self.sources[index].endpoint)))
+            }
+            Some(Err(CallError::Unusable(why))) => Some(FeedError::Unavailable(why)),
+            Some(Err(CallError::Feed(error))) => Some(error),
             // Its shards have reached the end of an epoch.
             None => None,
         };
@@ -118,7 +160,7 @@ impl FeedReader {
         Ok(Vec::new())
     }
 
-    async fn next_event(&mut self) -> (usize, Option<Result<Option<FeedBatch>, FeedError>>) {
+    async fn next_event(&mut self) -> (usize, Option<Result<Option<FeedBatch>, CallError>>) {
         std::future::poll_fn(|context| {
             for _ in 0..self.sources.len() {
                 self.turn = (self.turn + 1) % self.sources.len();
@@ -171,18 +213,37 @@ impl FeedReader {
 
     fn open(&mut self, index: usize, cursor: FeedCursor, ranges: Vec<IdRange>) {
         let request = FeedRequest { cursor, owners: self.owners.clone() };
+        let request = v1::FeedRequest { token_owners: self.is_within_token, ..(&request).into() };
         let endpoint = self.sources[index].endpoint.clone();
-        let silent = |_| FeedError::Unavailable(ConnectionError::silent().to_string());
         let call = async move {
-            let connection =
-                Connection::open(&endpoint).await.map_err(|it| FeedError::Unavailable(it.to_string()))?;
-            let messages = timeout(SILENCE_LIMIT, connection.feed(&request)).await.map_err(silent)??;
-            Ok::<_, FeedError>(stream::try_unfold(messages, move |mut messages| async move {
-                let message = timeout(SILENCE_LIMIT, messages.message()).await.map_err(silent)??;
+            let opened = call(&endpoint, request).await;
+            if matches!(&opened, Err(CallError::Feed(error @ FeedError::Unavailable(_))) if *error != silence())
+                && let Ok(Some(fault)) = timeout(TLS_CHECK_LIMIT, lasting_fault(&endpoint)).await
+            {
+                return Err(CallError::Unusable(fault));
+            }
+            let batches = stream::try_unfold(opened?, move |mut messages| async move {
+                let message = timeout(SILENCE_LIMIT, messages.message()).await.map_err(|_| silence())??;
                 message.map(|message| Ok((FeedBatch::from_message(message)?, messages))).transpose()
-            }))
+            });
+            Ok(batches.map_err(CallError::Feed))
         };
         self.sources[index].call =
             Some(FeedCall { ranges, batches: stream::once(call).try_flatten().boxed() });
     }
+}
+
+async fn call(endpoint: &Endpoint, request: v1::FeedRequest) -> Result<Streaming<v1::FeedBatch>, CallError> {
+    let connection = Connection::open(endpoint).await.map_err(|it| FeedError::Unavailable(it.to_string()))?;
+    let answer = timeout(SILENCE_LIMIT, connection.feed(request)).await.map_err(|_| silence())?;
+    answer.map_err(|status| match status.code() {
+        Code::Unimplemented => {
+            CallError::Unusable("it has no feed, so it is not a node's public port".into())
+        }
+        _ => CallError::Feed(status.into()),
+    })
+}
+
+fn silence() -> FeedError {
+    FeedError::Unavailable(ConnectionError::silent().to_string())
 }

@@ -9,6 +9,7 @@
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod calls;
+mod catch_up;
 mod client;
 mod clock;
 mod connection;
@@ -19,8 +20,10 @@ pub mod feed;
 mod leaders;
 mod lookup;
 mod sweep;
+mod tls_check;
 pub mod wallet;
 
+pub use catch_up::CatchUp;
 pub use client::{Client, CoinState, PaymentState, Timeouts};
 pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod decoding;
+mod requests;
 mod rules;
 mod signatures;
 mod vectors;

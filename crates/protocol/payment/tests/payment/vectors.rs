@@ -174,6 +174,8 @@ fn the_published_vectors_are_right() {
         "invoice_keys": invoice_keys,
         "weak_keys": Vec::from_iter(signatures::small_order_encodings().into_iter().map(PublicKey)),
         "invalid_addresses": invalid_addresses(),
+        "requests": requests::valid_vectors(),
+        "invalid_requests": requests::invalid_vectors(),
         "valid": Vec::from_iter(valid_drafts().into_iter().map(valid_vector)),
         "invalid": Vec::from_iter(invalid_submissions().into_iter().map(invalid_vector)),
     });

@@ -24,10 +24,23 @@ use crate::target::unless_interrupted;
 
 pub async fn run(Args { command, options }: Args) -> Result<()> {
     match command {
-        None => conclude(&unless_interrupted(session::run(&options)).await?, &options.output),
-        Some(BenchCommand::Merge { files, output }) => conclude(&merge(&files)?, &output),
+        None => {
+            check_replaceable(&options.output)?;
+            conclude(&unless_interrupted(session::run(&options)).await?, &options.output)
+        }
+        Some(BenchCommand::Merge { files, output }) => {
+            check_replaceable(&output)?;
+            conclude(&merge(&files)?, &output)
+        }
         Some(BenchCommand::Report(args)) => report::run(args),
     }
+}
+
+fn check_replaceable(output: &OutputArgs) -> Result<()> {
+    let Some(path) = &output.out else { return Ok(()) };
+    let is_ours = tollgate_durable::head(path)?.is_empty() || Results::read(path).is_ok();
+    ensure!(is_ours, "{} holds something other than results; choose another --out", path.display());
+    Ok(())
 }
 
 fn merge(files: &[PathBuf]) -> Result<Results> {

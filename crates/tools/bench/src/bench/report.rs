@@ -5,13 +5,14 @@ use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::chart::Chart;
 use super::figures::Figures;
 use super::results::{Measurement, Results, Setup};
 use crate::display::{millis, whole};
 
+const HEADING: &str = "# Measurements\n\nWritten by `tollgate bench report`.\n";
 /// A run of this many seconds or more is also drawn over time.
 const LONG_RUN_S: usize = 120;
 /// Slower payments, and those never answered, are drawn at this height.
@@ -52,14 +53,19 @@ pub fn run(ReportArgs { files, out }: ReportArgs) -> Result<()> {
         curve.figures.sort_by_key(|figures| figures.rate);
     }
 
+    let path = out.join("README.md");
+    let old = tollgate_durable::head(&path)?;
+    ensure!(
+        old.is_empty() || old.starts_with(HEADING),
+        "{} is not a report; choose another --out",
+        path.display()
+    );
     fs::create_dir_all(&out).with_context(|| format!("cannot create {}", out.display()))?;
-    let mut report =
-        ReportWriter { folder: &out, text: "# Measurements\n\nWritten by `tollgate bench report`.\n".into() };
+    let mut report = ReportWriter { folder: &out, text: HEADING.into() };
     report.capacities(&curves)?;
     for ((name, nodes), curve) in &curves {
         report.curve(&format!("{name}, {nodes} nodes"), curve)?;
     }
-    let path = out.join("README.md");
     fs::write(&path, report.text)?;
     println!("Wrote {}.", path.display());
     Ok(())

@@ -118,6 +118,8 @@ pub struct Setbacks {
     pub failovers: u64,
     /// The number of responses that matched no open request.
     pub strays: u64,
+    /// Why a link last failed its requests.
+    pub last_failure: Option<ConnectionError>,
 }
 
 pub struct Dispatcher<P> {
@@ -446,6 +448,7 @@ impl<P: Purpose> Dispatcher<P> {
         } else if !is_cut_off {
             return;
         }
+        self.setbacks.last_failure = Some(error.clone());
         let why = TryError::Connection(error);
         for (_, call) in &mut self.calls {
             let was_out = call.out.take_if(|out| out.0 == endpoint).is_some();

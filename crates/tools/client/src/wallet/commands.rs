@@ -3,15 +3,20 @@
 use std::io::{Write, stdout};
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_payment::{
-    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Output, Payment, PaymentId, SecretKey,
+    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Output, Payee, Payment, PaymentId, PaymentRequest,
+    SecretKey,
 };
 
-use super::{Wallet, WalletEvent, read_key};
+use super::{Search, Wallet, WalletError, WalletEvent, read_key};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
+/// Only `balance` asks the ledger what the key owns.
+const ON_RECORD: &str = "on this wallet's record";
+const NO_HISTORY: &str = "note: this wallet has no history. If it had invoices with addresses of their own, \
+    their coins count only after `receive --invoice NAME`";
 const EXAMPLE: &str = "\
 Example, with `tollgate up` running in this folder:
   tollgate wallet new
@@ -20,8 +25,9 @@ Example, with `tollgate up` running in this folder:
   tollgate wallet pay <ADDRESS> 250         # prints the coin that Bob now owns
   tollgate wallet receive <COIN> 250 --wallet bob
 
-A shop gives each order an address of its own, and delivers only if `receive` succeeds:
-  tollgate wallet address --invoice order-42
+A shop gives each order a payment request, and delivers only if `receive` succeeds:
+  tollgate wallet address --invoice order-42 --due 250     # prints the request
+  tollgate wallet pay '<REQUEST>' --wallet bob
   tollgate wallet receive <COIN> 250 --invoice order-42 --due 250";
 
 #[derive(Debug, clap::Args)]
@@ -50,13 +56,16 @@ pub struct Args {
 enum WalletCommand {
     /// Make a wallet with a new key, and print its address
     New,
-    /// Print the address that others pay to
+    /// Print the address that others pay to, or a payment request for an invoice
     Address {
-        /// Print the address of one invoice, such as an order's number. Never use a name twice
+        /// Print a request to pay this invoice, such as an order's number, of up to 64 bytes. Never use a name twice
         #[arg(long, value_name = "NAME")]
         invoice: Option<String>,
+        /// The amount to request, in minor units [default: the payer chooses]
+        #[arg(long, value_name = "AMOUNT", requires = "invoice")]
+        due: Option<Amount>,
     },
-    /// List the wallet's coins, after checking them against the ledger
+    /// Find the key's coins on the ledger, and list them. Without the `feed` scope, it can only check those on record
     Balance,
     /// List the payments made, with their coins, and the coins received
     History,
@@ -79,21 +88,21 @@ enum WalletCommand {
     },
     /// Pay someone, and print the coin that they must be told of
     Pay {
-        /// The payee's address
-        address: Address,
-        /// In minor units
-        amount: Amount,
-        /// A note of up to 64 bytes, such as an invoice number, which is signed with the payment
+        /// The payee's address or payment request
+        payee: Payee,
+        /// In minor units [default: the request's]
+        amount: Option<Amount>,
+        /// A note of up to 64 bytes, which is signed with the payment. A request has its own
         #[arg(long, value_name = "TEXT")]
         reference: Option<String>,
     },
-    /// Check a coin that someone paid you, and keep it. It fails for a coin that the wallet already has
+    /// Check a coin that someone paid you, and keep it. It succeeds once for a coin, and once for an invoice
     Receive {
         /// The coin, as `PAYMENT_ID:INDEX`
         coin: CoinId,
         /// What the payer says that it is worth, in minor units
         amount: Amount,
-        /// The invoice to whose address it was paid. Without one, nothing shows who paid the coin, or for what
+        /// The invoice that it must have been paid for. Without one, nothing shows who paid the coin, or for what
         #[arg(long, value_name = "NAME")]
         invoice: Option<String>,
         /// Refuse a coin that is worth less
@@ -158,11 +167,18 @@ impl Args {
         let paid = |payment, wallet| Ok((accepted(&payment, &wallet), Some(wallet)));
         let report = match &self.command {
             WalletCommand::New => address(Wallet::create(&self.wallet)?),
-            WalletCommand::Address { invoice } => address(Wallet::address(&self.wallet, invoice.as_deref())?),
+            WalletCommand::Address { invoice: None, .. } => address(Wallet::address(&self.wallet)?),
+            WalletCommand::Address { invoice: Some(invoice), due } => {
+                let (payee, ledger) = (Wallet::address(&self.wallet)?, self.client()?.ledger().await?);
+                address(PaymentRequest::new(ledger.id, payee, *due, invoice)?)
+            }
             WalletCommand::Balance => {
                 let mut wallet = self.open().await?;
-                wallet.refresh().await?;
-                balance(&wallet)
+                let search = wallet.search().await?;
+                if wallet.history().is_empty() {
+                    eprintln!("{NO_HISTORY}");
+                }
+                balance(&wallet, &search)
             }
             WalletCommand::History => history(&self.open().await?),
             WalletCommand::Mint { amount, to, issuer } => {
@@ -174,9 +190,17 @@ impl Args {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
                 return paid(wallet.redeem(&issuer, *amount).await?, wallet);
             }
-            WalletCommand::Pay { address, amount, reference } => {
+            WalletCommand::Pay { payee: Payee::Request(request), amount, reference } => {
+                ensure!(
+                    reference.as_ref().is_none_or(|it| it == request.reference()),
+                    "a request has its own reference"
+                );
                 let mut wallet = self.open().await?;
-                let payee = Output { owner: address.0, amount: *amount };
+                return paid(wallet.pay_request(request, *amount).await?, wallet);
+            }
+            WalletCommand::Pay { payee: Payee::Address(address), amount, reference } => {
+                let mut wallet = self.open().await?;
+                let payee = Output { owner: address.0, amount: amount.ok_or(WalletError::NoAmount)? };
                 let reference = reference.as_deref().unwrap_or_default();
                 return paid(wallet.pay(&[payee], reference.as_bytes()).await?, wallet);
             }
@@ -184,7 +208,7 @@ impl Args {
                 let mut wallet = self.open().await?;
                 wallet.receive(*coin, *amount, invoice.as_deref(), *due).await?;
                 let balance = wallet.balance().to_string();
-                let text = format!("received {amount}\nbalance {balance}");
+                let text = format!("received {amount}\nbalance {balance} {ON_RECORD}");
                 WalletReport { text, json: json!({ "coin": coin, "amount": amount, "balance": balance }) }
             }
             WalletCommand::Resume => {
@@ -221,25 +245,33 @@ impl Args {
     }
 }
 
-fn address(address: Address) -> WalletReport {
-    WalletReport { text: address.to_string(), json: json!({ "address": address }) }
+fn address(address: impl ToString) -> WalletReport {
+    WalletReport { text: address.to_string(), json: json!({ "address": address.to_string() }) }
 }
 
-fn balance(wallet: &Wallet) -> WalletReport {
+fn balance(wallet: &Wallet, search: &Search) -> WalletReport {
     let (balance, in_doubt) = (wallet.balance().to_string(), wallet.in_doubt().map(Payment::id));
-    let mut lines = vec![format!("balance {balance}")];
+    let mut lines = vec![match search {
+        Search::Complete => format!("balance {balance}"),
+        Search::Incomplete(why) => {
+            format!("balance {balance} or more, since the wallet could not search for other coins: {why}")
+        }
+    }];
     lines.extend(wallet.coins().iter().map(|input| format!("  {}  {}", input.coin, input.amount)));
     lines.extend(doubt(wallet));
-    let json = json!({ "address": Address(wallet.owner()), "balance": balance, "coins": wallet.coins(), "in_doubt": in_doubt });
+    let json = json!({
+        "address": Address(wallet.owner()), "balance": balance, "complete": *search == Search::Complete,
+        "coins": wallet.coins(), "in_doubt": in_doubt,
+    });
     WalletReport { text: lines.join("\n"), json }
 }
 
 fn accepted(payment: &Payment, wallet: &Wallet) -> WalletReport {
-    let coins: Vec<_> = (0..payment.output_count()).map(|index| payment.spend(index)).collect();
+    let coins: Vec<_> = payment.coins().collect();
     let balance = wallet.balance().to_string();
     let mut lines = vec![format!("accepted {}", payment.id())];
     lines.extend(coins.iter().map(|coin| made(coin, wallet)));
-    lines.push(format!("balance {balance}"));
+    lines.push(format!("balance {balance} {ON_RECORD}"));
     let json = json!({ "id": payment.id(), "status": "accepted", "coins": coins, "balance": balance });
     WalletReport { text: lines.join("\n"), json }
 }
@@ -293,7 +325,7 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
         humantime::format_rfc3339_micros(std::time::UNIX_EPOCH + Duration::from_micros(timestamp_us)),
     );
     let inputs = Vec::from_iter(payment.inputs());
-    let outputs = Vec::from_iter((0..payment.output_count()).map(|index| payment.spend(index)));
+    let outputs = Vec::from_iter(payment.coins());
     let line = |side, Input { coin, owner, amount }: &Input| {
         format!("  {side}  {coin}  {amount}  {}", Address(*owner))
     };

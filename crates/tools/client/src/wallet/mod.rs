@@ -4,33 +4,33 @@
 //! so that neither a crash nor an impatient second try can pay twice. It goes by the ledger's answers alone: a
 //! payment in doubt stays so, however old it looks, until it is called accepted, rejected or expired.
 //!
-//! The ledger has no index by owner: a payer tells the payee the new coin's ID and amount, and the payee
-//! [receives](Wallet::receive) it. So the wallet keeps a [history](Wallet::history) with the coins of every
-//! payment that it has made.
-//!
-//! A coin's ID does not say who paid it, or for what. A payee who must know gives out the address of an
-//! invoice, whose key is derived from the wallet's and is paid for nothing else.
+//! The ledger has no index by owner, so the wallet keeps a record of its coins, and [searches](Wallet::search) the feed
+//! for those that it lacks. An invoice is a reference in a payment to the wallet's key. The [history](Wallet::history)
+//! says which coins and invoices have been [received](Wallet::receive).
 
 mod commands;
 mod files;
+mod invoices;
+mod search;
 mod selection;
 
+use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 use tollgate_payment::{
-    Address, Amount, CoinId, Draft, Input, InvalidPayment, Ledger, MAX_INPUTS, Output, Payment, PaymentId,
-    PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
+    Address, Amount, CoinId, Draft, Input, InvalidPayment, Ledger, LedgerId, MAX_INPUTS, Output, Payment,
+    PaymentId, PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
 };
 
 pub use commands::{Args, IssuerArgs, run};
 pub use files::{create_key, read_key};
+pub use search::Search;
 
-use crate::{Client, CoinState, Error};
+use crate::{Client, Error, feed::FeedError};
 
 const KEY_FILE: &str = "key";
 
@@ -46,6 +46,17 @@ pub enum WalletError {
     InUse(PathBuf),
     #[error("{needed} is needed, and the wallet holds {held}")]
     TooLittle { needed: u128, held: u128 },
+    #[error("{needed} is needed, and the wallet knows of {held}; it could not search the feed for more")]
+    TooLittleKnown {
+        needed: u128,
+        held: u128,
+        #[source]
+        why: FeedError,
+    },
+    #[error(
+        "the balance is not known: the wallet's record is empty or out of date, and it could not search the feed"
+    )]
+    UnknownBalance(#[source] FeedError),
     #[error(
         "that takes more than {MAX_INPUTS} coins; gather them first, by paying a smaller amount to yourself"
     )]
@@ -58,6 +69,20 @@ pub enum WalletError {
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
     NotNew,
+    #[error("the coin was not paid for that invoice")]
+    OtherInvoice,
+    #[error(
+        "the invoice was already paid, with the coin {0}; this coin is kept too, so refund it, and do not deliver again"
+    )]
+    InvoiceTaken(CoinId),
+    #[error("the request is for another ledger, {0}")]
+    OtherLedger(LedgerId),
+    #[error("the request is for an amount of {0}")]
+    OtherAmount(Amount),
+    #[error("say how much to pay")]
+    NoAmount,
+    #[error("this wallet has already paid that request, with payment {0}")]
+    AlreadyPaid(PaymentId),
     #[error("the coin is worth {paid}, and {due} is due")]
     Underpaid { paid: Amount, due: Amount },
     #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
@@ -96,7 +121,7 @@ pub enum WalletEvent {
 }
 
 /// What is saved for one ledger.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct Holdings {
     coins: Vec<Input>,
     #[serde(default)]
@@ -104,6 +129,25 @@ struct Holdings {
     /// The bytes of the payment in doubt, or none.
     #[serde(with = "hex")]
     in_doubt: Vec<u8>,
+    /// How far the feed has been searched.
+    #[serde(default, with = "hex")]
+    cursor: Vec<u8>,
+    /// The coins that a search found, and that can still be received, even if the wallet has spent them.
+    #[serde(default)]
+    found: BTreeSet<CoinId>,
+    /// Coins that do not count until the ledger says that they are unspent.
+    #[serde(default)]
+    unconfirmed: Vec<Input>,
+    /// Since the last complete search, a coin has proved to be spent elsewhere. Its change is not known.
+    #[serde(default)]
+    is_stale: bool,
+}
+
+impl Holdings {
+    fn keep(&mut self, coins: impl IntoIterator<Item = Input>) {
+        let mut kept: HashSet<_> = self.coins.iter().copied().collect();
+        self.coins.extend(coins.into_iter().filter(|coin| kept.insert(*coin)));
+    }
 }
 
 /// Only one program at a time can have a wallet open.
@@ -113,8 +157,7 @@ pub struct Wallet {
     ledger: Ledger,
     key: SecretKey,
     path: PathBuf,
-    coins: Vec<Input>,
-    history: Vec<WalletEvent>,
+    holdings: Holdings,
     in_doubt: Option<SignedPayment>,
     _lock: File,
 }
@@ -129,9 +172,9 @@ impl Wallet {
         create_key(&path).map(|key| Address(key.public()))
     }
 
-    /// What others pay to: the wallet's own address, or that of one invoice. Never use an invoice's name twice.
-    pub fn address(folder: &Path, invoice: Option<&str>) -> Result<Address, WalletError> {
-        Self::key(folder).map(|key| address(&key, invoice))
+    /// What others pay to.
+    pub fn address(folder: &Path) -> Result<Address, WalletError> {
+        Self::key(folder).map(|key| Address(key.public()))
     }
 
     pub async fn open(folder: &Path, client: Client) -> Result<Self, WalletError> {
@@ -139,9 +182,10 @@ impl Wallet {
         let lock = files::lock(&folder.join(KEY_FILE))?.ok_or_else(|| WalletError::InUse(folder.into()))?;
         let ledger = client.ledger().await?;
         let path = folder.join(format!("{}.json", ledger.id));
-        let Holdings { coins, history, in_doubt } = files::load(&path)?;
+        let mut holdings: Holdings = files::load(&path)?;
+        let in_doubt = std::mem::take(&mut holdings.in_doubt);
         let in_doubt = (!in_doubt.is_empty()).then(|| SignedPayment::decode(in_doubt.into())).transpose()?;
-        Ok(Self { client, ledger, key, path, coins, history, in_doubt, _lock: lock })
+        Ok(Self { client, ledger, key, path, holdings, in_doubt, _lock: lock })
     }
 
     fn key(folder: &Path) -> Result<SecretKey, WalletError> {
@@ -155,55 +199,21 @@ impl Wallet {
 
     /// They include those that a payment in doubt would spend.
     pub fn coins(&self) -> &[Input] {
-        &self.coins
+        &self.holdings.coins
     }
 
+    /// By the wallet's record, which is the key's balance only after a complete [search](Wallet::search).
     pub fn balance(&self) -> u128 {
-        selection::total(&self.coins)
+        selection::total(&self.holdings.coins)
     }
 
     /// Oldest first.
     pub fn history(&self) -> &[WalletEvent] {
-        &self.history
+        &self.holdings.history
     }
 
     pub fn in_doubt(&self) -> Option<&Payment> {
         self.in_doubt.as_ref().map(SignedPayment::payment)
-    }
-
-    /// Checks the coin with the ledger, and keeps it if it is new money, paid to the [address](Wallet::address) of
-    /// `invoice`, and worth at least `due`. It succeeds at most once for a coin, and never for the wallet's change.
-    pub async fn receive(
-        &mut self,
-        coin: CoinId,
-        amount: Amount,
-        invoice: Option<&str>,
-        due: Option<Amount>,
-    ) -> Result<(), WalletError> {
-        let coin = Input { coin, owner: address(&self.key, invoice).0, amount };
-        match self.client.coin(coin).await? {
-            CoinState::Unspent(_) => {}
-            CoinState::SpentOrMissing => return Err(WalletError::SpentOrMissing),
-            CoinState::NotFound => return Err(WalletError::NoSuchCoin),
-        }
-        // The wallet's list has every unspent coin that it has ever known, except the change of a payment in doubt.
-        if self.coins.contains(&coin) || self.in_doubt().is_some_and(|own| own.id() == coin.coin.payment) {
-            return Err(WalletError::NotNew);
-        }
-        if let Some(due) = due.filter(|due| amount < *due) {
-            return Err(WalletError::Underpaid { paid: amount, due });
-        }
-        self.coins.push(coin);
-        self.history.push(WalletEvent::Received { coin, invoice: invoice.map(String::from) });
-        self.save()
-    }
-
-    /// Forgets coins that were spent elsewhere, as by a copy of this wallet.
-    pub async fn refresh(&mut self) -> Result<(), WalletError> {
-        let states = try_join_all(self.coins.iter().map(|input| self.client.coin(*input))).await?;
-        let mut states = states.into_iter();
-        self.coins.retain(|_| states.next() != Some(CoinState::SpentOrMissing));
-        self.save()
     }
 
     /// The payment's outputs are `payees`, in order, and then any change.
@@ -250,15 +260,27 @@ impl Wallet {
     ) -> Result<Payment, WalletError> {
         self.refuse_if_in_doubt()?;
         loop {
-            let (inputs, change) = selection::choose(&self.coins, needed)?;
+            let (inputs, change) = self.choose(needed).await?;
             let change = change.map(|amount| Output { owner: self.owner(), amount });
-            let coins_before = self.coins.len();
+            let coins_before = self.holdings.coins.len();
             match self.send(draft(inputs, change), issuer).await {
                 // A coin proved to be gone. A rejection is final, so it is safe to choose again.
-                Err(WalletError::Cluster(Error::Rejected(_))) if self.coins.len() < coins_before => {}
+                Err(WalletError::Cluster(Error::Rejected(_))) if self.holdings.coins.len() < coins_before => {
+                }
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Searches for more coins if those on record are too few.
+    async fn choose(&mut self, needed: u128) -> Result<(Vec<Input>, Option<Amount>), WalletError> {
+        if self.balance() < needed
+            && let Search::Incomplete(why) = self.search().await?
+            && self.balance() < needed
+        {
+            return Err(WalletError::TooLittleKnown { needed, held: self.balance(), why });
+        }
+        selection::choose(self.coins(), needed)
     }
 
     /// A new payment that expires at once probably got its expiry from a slow clock. The client has corrected for that,
@@ -282,7 +304,7 @@ impl Wallet {
             }
             _ => None,
         };
-        let invoice_keys: Vec<_> = self.history.iter().filter_map(invoice_key).collect();
+        let invoice_keys: Vec<_> = self.holdings.history.iter().filter_map(invoice_key).collect();
         let keys: Vec<_> = issuer.into_iter().chain([&self.key]).chain(&invoice_keys).collect();
         let signed = draft.seal()?.sign(&self.ledger, &keys)?;
         self.in_doubt = Some(signed.clone());
@@ -303,6 +325,7 @@ impl Wallet {
                 input: Some(position),
             })) => {
                 self.forget(payment.input(position));
+                self.holdings.is_stale = true;
             }
             Err(Error::Rejected(_)) => {}
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
@@ -317,11 +340,11 @@ impl Wallet {
 
     /// In memory only: see [`Wallet::acknowledge`].
     fn record(&mut self, accepted: &Payment) {
-        let coins: Vec<_> = (0..accepted.output_count()).map(|index| accepted.spend(index)).collect();
+        let coins: Vec<_> = accepted.coins().collect();
         accepted.inputs().for_each(|input| self.forget(input));
-        self.coins.extend(coins.iter().filter(|coin| coin.owner == self.key.public()));
+        self.holdings.keep(accepted.coins().filter(|coin| coin.owner == self.key.public()));
         let reference = String::from_utf8_lossy(accepted.reference()).into();
-        self.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
+        self.holdings.history.push(WalletEvent::Sent { id: accepted.id(), reference, coins });
         self.in_doubt = None;
     }
 
@@ -330,18 +353,11 @@ impl Wallet {
     }
 
     fn forget(&mut self, input: Input) {
-        self.coins.retain(|kept| kept.coin != input.coin);
+        self.holdings.coins.retain(|kept| kept.coin != input.coin);
     }
 
     fn save(&self) -> Result<(), WalletError> {
         let in_doubt = self.in_doubt.as_ref().map(|signed| signed.bytes().to_vec()).unwrap_or_default();
-        files::save(
-            &self.path,
-            &Holdings { coins: self.coins.clone(), history: self.history.clone(), in_doubt },
-        )
+        files::save(&self.path, &Holdings { in_doubt, ..self.holdings.clone() })
     }
-}
-
-fn address(key: &SecretKey, invoice: Option<&str>) -> Address {
-    Address(invoice.map_or(key.public(), |invoice| key.for_invoice(invoice).public()))
 }

@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
@@ -46,6 +47,7 @@ fn client(endpoints: &[Endpoint]) -> Client {
 #[derive(Default)]
 struct StubLedger {
     accepted: HashSet<PaymentId>,
+    records: HashMap<PaymentId, Bytes>,
     unspent: HashMap<CoinId, Output>,
     /// The ledger's time, in Unix seconds.
     time: u32,
@@ -104,6 +106,7 @@ impl StubLedger {
         self.unspent
             .extend((0..).zip(payment.outputs()).map(|(index, output)| (payment.id().coin(index), output)));
         self.accepted.insert(payment.id());
+        self.records.insert(payment.id(), signed.bytes().clone());
         Verdict::Accepted
     }
 }
@@ -135,6 +138,11 @@ impl Service for StubNode {
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
         token.map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() }), |_| Err(Denied::Unknown))
+    }
+
+    fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
+        let signed = self.ledger_state.lock().records.get(&id).cloned();
+        Box::pin(async { Some(PaymentRecord { signed: signed?, timestamp_us: 1 }) })
     }
 
     fn ask(&self, _: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier) {

@@ -129,5 +129,5 @@ async fn a_wallet_is_private_locked_while_open_and_never_overwritten() {
     let second = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await;
     assert!(matches!(second, Err(WalletError::InUse(_))));
     assert!(Wallet::create(folder.path()).is_err());
-    assert_eq!(Wallet::address(folder.path(), None).unwrap().0, wallet.owner());
+    assert_eq!(Wallet::address(folder.path()).unwrap().0, wallet.owner());
 }
