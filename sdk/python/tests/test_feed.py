@@ -2,13 +2,15 @@
 
 import os
 import signal
+import socket
 import time
+from itertools import islice
 from types import SimpleNamespace
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, up
 
-from tollgate import Denied, SecretKey
+from tollgate import Denied, RequestError, SecretKey
 from tollgate.feed import Accepted, FeedReader
 
 
@@ -75,3 +77,40 @@ def test_since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead(
     assert [it.signed.payment.coins for it in read_to_now(reader(cluster, token, shop, feed.cursor))] == [
         later
     ]
+
+
+def test_a_reader_takes_the_settings_that_a_client_takes(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    shop, token_file = SecretKey.generate(), cluster.admin / "admin.token"
+    coins = cluster.mint(shop, 7)
+    monkeypatch.setenv("TOLLGATE_CA", str(cluster.admin / "ca.pem"))
+    given = FeedReader(cluster.endpoints[0], token=token_file.read_text() + "\r\n", owners=[shop.address])
+    monkeypatch.setenv("TOLLGATE_ENDPOINTS", ", ".join(f"{url}/#east" for url in cluster.endpoints))
+    monkeypatch.setenv("TOLLGATE_TOKEN_FILE", str(token_file))
+    for feed in (given, FeedReader(owners=[shop.public])):
+        assert next(it for batch in islice(feed, 200) for it in batch).signed.payment.coins == coins
+
+
+def test_settings_that_cannot_work_are_an_error(cluster: Cluster) -> None:
+    with pytest.raises(ValueError, match="visible ASCII"):
+        FeedReader(cluster.endpoints, token="two\nlines")
+    with pytest.raises(ValueError, match="no PEM certificate"):
+        FeedReader(cluster.endpoints, ca=cluster.admin / "admin.token")
+    with up() as plain:
+        for endpoints, cause in (
+            (cluster.endpoints, "certificate"),
+            ([url.replace("https", "http") for url in cluster.endpoints], "write https://"),
+            ([url.replace("http", "https") for url in plain.endpoints], "write http://"),
+        ):
+            with pytest.raises(RequestError, match=cause):
+                read_to_now(FeedReader(endpoints))
+        plain.mint(SecretKey.generate(), 1)
+        assert any(islice(FeedReader([*cluster.endpoints, plain.endpoints[0]]), 200))
+
+
+def test_an_outage_is_logged_once_and_waited_out(caplog: pytest.LogCaptureFixture) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        assert list(islice(FeedReader(f"http://127.0.0.1:{closed.getsockname()[1]}"), 4)) == [[]] * 4
+    assert caplog.text.count("no endpoint gives the feed") == 1

@@ -1,6 +1,7 @@
 """The vectors that every client shares."""
 
 import json
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from tollgate import (
     Ledger,
     Output,
     Payment,
+    PaymentRequest,
     Placement,
     SecretKey,
     SignedPayment,
@@ -92,3 +94,32 @@ def test_invalid(vector: dict[str, Any]) -> None:
     with pytest.raises(InvalidPayment) as caught:
         SignedPayment.decode(data)
     assert (caught.value.code, caught.value.input) == (vector["code"], vector["input"])
+
+
+@pytest.mark.parametrize("vector", VECTORS["requests"])
+def test_requests(vector: dict[str, Any]) -> None:
+    amount = vector["amount"] and int(vector["amount"])
+    request = PaymentRequest(vector["ledger"], vector["address"], amount, vector["reference"])
+    assert (str(request), PaymentRequest.parse(vector["request"])) == (vector["request"], request)
+    for length in range(len(vector["request"])):
+        with pytest.raises(ValueError):
+            PaymentRequest.parse(vector["request"][:length])
+
+
+@pytest.mark.parametrize("vector", VECTORS["invalid_requests"], ids=lambda vector: vector["name"])
+def test_invalid_requests(vector: dict[str, Any]) -> None:
+    with pytest.raises(ValueError):
+        PaymentRequest.parse(vector["request"])
+
+
+def test_a_request_is_settled_only_by_enough_of_anothers_money_under_its_reference() -> None:
+    alice, bob = SecretKey.generate(), SecretKey.generate()
+    coins = [Coin(CoinId("ab" * 32, 0), alice.public, 100)]
+    request = PaymentRequest(LEDGER.id, bob.address, 70, "order-42")
+    payment = request.pay(LEDGER, coins, change_to=alice.public)
+    assert request.is_settled_by(payment) and replace(request, amount=None).is_settled_by(payment)
+    assert not replace(request, amount=71).is_settled_by(payment)
+    assert not replace(request, reference="order-4").is_settled_by(payment)
+    assert not replace(request, address=alice.address, amount=30).is_settled_by(payment)
+    with pytest.raises(ValueError, match="another ledger"):
+        request.pay(replace(LEDGER, id="00" * 16), coins, change_to=alice.public)

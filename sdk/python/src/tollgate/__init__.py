@@ -19,6 +19,7 @@ from .errors import (
 )
 from .keys import Ledger, SecretKey
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
+from .request import PaymentRequest
 
 __all__ = [
     "Absent",
@@ -35,6 +36,7 @@ __all__ = [
     "Ledger",
     "Output",
     "Payment",
+    "PaymentRequest",
     "Placement",
     "Record",
     "Rejected",

@@ -8,7 +8,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from functools import partial
@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 import httpx
 
 from ._balancer import Balancer, Peer
+from ._settings import Settings
 from .errors import Denied, Expired, InDoubt, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
@@ -90,21 +91,10 @@ class _Connections:
 
 class Transport:
     def __init__(
-        self,
-        endpoints: Sequence[str],
-        token: str | None,
-        ca: str | None,
-        deadline_s: float,
-        patience_s: float,
-        links: int,
+        self, urls: list[str], settings: Settings, deadline_s: float, patience_s: float, links: int
     ) -> None:
-        urls = [endpoint.partition("#")[0].strip().rstrip("/") for endpoint in endpoints]
-        if not endpoints or not all(url.startswith(("http://", "https://")) for url in urls):
-            raise ValueError(
-                f"expected endpoints like http://host:port or https://host:port, not {endpoints}"
-            )
         self._deadline_s, self._patience_s = deadline_s, patience_s
-        self._connect = partial(_Connections, urls, links, token, ssl.create_default_context(cafile=ca))
+        self._connect = partial(_Connections, urls, links, settings.token, settings.tls)
         self._by_process = {os.getpid(): self._connect()}
 
     @property

@@ -7,11 +7,11 @@ from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
 from functools import cached_property
-from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from ._balancer import USUAL_LINKS, spread
 from ._clock import Clock
+from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport, TryError, failure, unexpected
 from .coins import sweep_link
 from .errors import (
@@ -30,8 +30,6 @@ from .keys import Ledger, SecretKey
 from .payment import DEFAULT_LIFETIME_S, Coin, CoinId, SignedPayment, check_hex
 
 T = TypeVar("T")
-
-LOCAL_ENDPOINT = "http://127.0.0.1:7400"
 
 _BATCH_PAYMENTS = 500
 _BATCH_BYTES = 1 << 20
@@ -87,18 +85,9 @@ class Client:
         patience_s: float = 4,
         in_order: bool = False,
     ) -> None:
-        if endpoints is None:
-            endpoints = os.environ.get("TOLLGATE_ENDPOINTS", LOCAL_ENDPOINT)
-        if isinstance(endpoints, str):
-            endpoints = endpoints.split(",")
-        if not in_order:
-            endpoints = spread(endpoints)
-        if token is None:
-            path = os.environ.get("TOLLGATE_TOKEN_FILE")
-            token = Path(path).read_text() if path else os.environ.get("TOLLGATE_TOKEN", "")
-        ca = os.fspath(ca) if ca else os.environ.get("TOLLGATE_CA")
-        links = 1 if in_order else USUAL_LINKS
-        self._transport = Transport(endpoints, token.strip(), ca, deadline_s, patience_s, links)
+        settings = Settings(endpoints, token, ca)
+        order, links = (settings.endpoints, 1) if in_order else (spread(settings.endpoints), USUAL_LINKS)
+        self._transport = Transport(list(map(url_of, order)), settings, deadline_s, patience_s, links)
         self._clock = Clock(self._node_time)
 
     def __enter__(self) -> Self:

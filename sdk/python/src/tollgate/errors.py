@@ -59,7 +59,10 @@ class Denied(TollgateError):
 
 
 class RequestError(TollgateError):
-    """A node could not understand the request. An earlier try may have got through, so a payment is in doubt."""
+    """A node could not understand the request, or no endpoint's settings can work.
+
+    An earlier try may have got through, so a payment is in doubt.
+    """
 
 
 class RolledBack(TollgateError):

@@ -4,8 +4,10 @@ docs/feed.md describes the protocol. This reader uses one endpoint at a time.
 """
 
 import itertools
+import logging
 import os
 import random
+import ssl
 import time
 from collections.abc import Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -18,9 +20,13 @@ from typing import Literal
 import grpc
 from google.protobuf.message import DecodeError
 
+from ._settings import Settings, host_and_port, url_of
+from .addresses import parse_address
 from .errors import Denied, RequestError, RolledBack, TollgateError
 from .payment import SignedPayment
 from .v1 import feed_pb2
+
+_log = logging.getLogger(__name__)
 
 # A node sends something every second, even on an idle ledger.
 _SILENCE_LIMIT_S = 3.0
@@ -51,6 +57,14 @@ class _Interrupted(Exception):
     """The call has failed, and another endpoint should be tried."""
 
 
+class _Unusable(_Interrupted):
+    """The endpoint's settings cannot work, though another's may."""
+
+
+def _key_of(owner: str) -> bytes:
+    return bytes.fromhex(parse_address(owner) if owner.lower().startswith("toll") else owner)
+
+
 def _read_cursor(stored: bytes) -> feed_pb2.FeedCursor:
     """A cursor that has lost its end can be a valid message, whose reader would leave out shards."""
     try:
@@ -72,15 +86,18 @@ class FeedReader:
     Iterating gives lists of payments, for ever. A list comes every second or so even if it is empty. Store
     `cursor` together with whatever you make of them: a reader that starts from it has no gap and no duplicate.
 
+    `endpoints`, `token` and `ca` are as for `Client`, with the same defaults. If every endpoint has the wrong scheme,
+    an untrusted certificate or no feed, iterating raises `RequestError`. An outage is logged as a warning.
+
     `since` (a timestamp) and `id_range` (the first and last four-byte prefix) are kept in the cursor, and are
-    ignored if one is given. `owners` are keys in hex, and must be the same for the life of a cursor.
+    ignored if one is given. `owners` are addresses or keys, and must be the same for the life of a cursor.
 
     To begin at the present, say `since="now"`. A reading of your clock would skip payments while ledger time is behind it.
     """
 
     def __init__(
         self,
-        endpoints: Sequence[str],
+        endpoints: str | Sequence[str] | None = None,
         *,
         token: str | None = None,
         ca: str | os.PathLike[str] | None = None,
@@ -89,13 +106,16 @@ class FeedReader:
         since: int | Literal["now"] = 0,
         id_range: tuple[int, int] = (0, 0xFFFF_FFFF),
     ) -> None:
-        urls = [endpoint.strip().rstrip("/") for endpoint in endpoints]
-        if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
-            raise ValueError(f"expected endpoints like https://host:port, not {endpoints}")
+        self._settings = Settings(endpoints, token, ca)
+        urls = [url_of(endpoint) for endpoint in self._settings.endpoints]
         self._endpoints = random.sample(urls, len(urls))
-        self._metadata = (("authorization", f"Bearer {token}"),) if token else ()
-        self._ca = Path(ca).read_bytes() if ca else None
-        self._owners = [bytes.fromhex(owner) for owner in owners]
+        self._metadata = (
+            (("authorization", f"Bearer {self._settings.token}"),) if self._settings.token else ()
+        )
+        # By itself, gRPC would trust its own list of authorities, and not the system's.
+        roots = self._settings.ca or ssl.get_default_verify_paths().cafile
+        self._ca = Path(roots).read_bytes() if roots else None
+        self._owners = [_key_of(owner) for owner in owners]
         wanted = feed_pb2.PrefixRange(first=id_range[0], last=id_range[1])
         if since != "now":
             self._start = feed_pb2.FeedCursor(range=wanted, since=since)
@@ -118,15 +138,22 @@ class FeedReader:
         return min((place.watermark for place in self._places.values()), default=0)
 
     def __iter__(self) -> Iterator[list[Accepted]]:
+        unusable: dict[str, bool] = dict.fromkeys(self._endpoints, False)
+        failures = 0
         for endpoint in itertools.cycle(self._endpoints):
             try:
                 with closing(self._call(endpoint)) as batches:
                     for batch in batches:
                         self._apply(batch)
-                        self.trouble = None
+                        self.trouble, failures, unusable[endpoint] = None, 0, False
                         yield [Accepted(p.id.hex(), p.serial, p.timestamp, p.signed) for p in batch.payments]
             except _Interrupted as interruption:
-                self.trouble = f"{endpoint}: {interruption}"
+                self.trouble, failures = f"{endpoint}: {interruption}", failures + 1
+                unusable[endpoint] = isinstance(interruption, _Unusable)
+                if all(unusable.values()):
+                    raise RequestError(self.trouble) from None
+                if failures == len(self._endpoints) + 1:
+                    _log.warning("no endpoint gives the feed; still trying, after %s", self.trouble)
             yield []
             time.sleep(_PAUSE_AFTER_FAILURE_S)
 
@@ -150,9 +177,10 @@ class FeedReader:
             self._places[place.range.first] = feed_pb2.FeedPlace.FromString(place.SerializeToString())
 
     def _call(self, endpoint: str) -> Generator[feed_pb2.FeedBatch, None, None]:
-        scheme, address = endpoint.split("://")
+        host, port = host_and_port(endpoint)
+        address = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
         options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
-        if scheme == "https":
+        if endpoint.startswith("https:"):
             channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(self._ca), options)
         else:
             channel = grpc.insecure_channel(address, options)
@@ -172,4 +200,13 @@ class FeedReader:
             except TimeoutError:
                 raise _Interrupted("no answer in time") from None
             except grpc.RpcError as error:
-                raise _FINAL_ERRORS.get(error.code(), _Interrupted)(error.details()) from None
+                raise self._explain(endpoint, error) from None
+
+    def _explain(self, endpoint: str, error: grpc.RpcError) -> Exception:
+        if final := _FINAL_ERRORS.get(error.code()):
+            return final(error.details())
+        if error.code() == grpc.StatusCode.UNIMPLEMENTED:
+            return _Unusable("it has no feed, so it is not a node's public port")
+        if fault := self._settings.lasting_fault(endpoint):
+            return _Unusable(fault)
+        return _Interrupted(error.details())

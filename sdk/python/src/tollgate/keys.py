@@ -61,7 +61,11 @@ class SecretKey:
         return format_address(self.public)
 
     def for_invoice(self, invoice: str) -> Self:
-        """Derives the key for one invoice. A coin that this key owns was paid for that invoice."""
+        """Derives a key for one invoice, which nobody else can link to this key.
+
+        The name is part of the secret: if it is lost, so are the coins of the derived key. A token or a filter
+        for this key does not cover them either. A `PaymentRequest` has neither drawback.
+        """
         return type(self)(
             hmac.digest(self._key.private_bytes_raw(), _INVOICE_DOMAIN + invoice.encode(), "sha256")
         )

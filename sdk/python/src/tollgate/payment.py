@@ -189,6 +189,13 @@ class Payment:
         """The coins that it creates, one for each output. They are known before it is sent."""
         return tuple(Coin(CoinId(self.id, i), out.owner, out.amount) for i, out in enumerate(self.outputs))
 
+    def paid_to(self, payee: str) -> int:
+        """What others pay to this public key. It is zero if the key owns an input, since its outputs are then change."""
+        check_hex(payee, "a public key")
+        if any(coin.owner == payee for coin in self.inputs):
+            return 0
+        return sum(output.amount for output in self.outputs if output.owner == payee)
+
     def signers(self, ledger: Ledger) -> list[str]:
         """Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed."""
         owners = list(dict.fromkeys(coin.owner for coin in self.inputs))
