@@ -3,15 +3,13 @@
 use std::error::Error;
 use std::io;
 
-use tonic::transport::ClientTlsConfig;
-
 use crate::Endpoint;
 use crate::connection::{connect_to, tls_of};
 
 /// Why no connection to this endpoint can succeed, if a TLS handshake with it shows that.
 pub(crate) async fn lasting_fault(endpoint: &Endpoint) -> Option<String> {
     let (scheme, address) = endpoint.url().split_once("://")?;
-    let tls = tls_of(endpoint).unwrap_or_else(ClientTlsConfig::new);
+    let tls = tls_of(endpoint).unwrap_or_default();
     let error = connect_to(format!("https://{address}"), Some(tls)).await.err()?;
     let mut causes = std::iter::successors(Some(&error as &(dyn Error + 'static)), |&error| error.source());
     let cause = causes.find_map(|cause| cause.downcast_ref::<io::Error>()?.get_ref()?.downcast_ref())?;

@@ -10,6 +10,8 @@ use super::{MOST_ROWS_SHOWN, listed};
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header or the first coin is looked for in this many rows.
 const MOST_TITLE_ROWS: usize = 100;
+/// Half of an address. A shorter cell was probably never meant as one.
+const SHORTEST_MISTYPED_OWNER: usize = 32;
 /// The names of the two columns, in the order of preference.
 const OWNER_NAMES: [&str; 2] = ["owner", "address"];
 const AMOUNT_NAMES: [&str; 2] = ["amount", "balance"];
@@ -149,6 +151,9 @@ impl Layout {
             [self.owner, self.amount].map(|column| row.get(column).unwrap_or_default().trim());
         let Address(owner) = match Address::parse_or_key(owner) {
             Ok(address) => address,
+            Err(_) if owner.len() < SHORTEST_MISTYPED_OWNER => {
+                bail!("that is not an address: {owner:?}; remove any row of totals, units or notes")
+            }
             Err(error) => bail!("{error} (the owner is \"{:.70}\")", owner.escape_debug().to_string()),
         };
         let amount = format
@@ -196,7 +201,7 @@ mod tests {
     #[test]
     fn every_bad_row_is_named_with_its_fault() {
         let expected = r#"4 of the rows cannot be used:
-  line 4: a public key is 64 hexadecimal digits (the owner is "abc")
+  line 4: that is not an address: "abc"; remove any row of totals, units or notes
   line 5: the amount "-1": that is not a number of digits 0 to 9, with no sign and no unit
   line 6: the amount "1.5": amounts are whole minor units, unless you give the currency's --decimals
   line 7: the amount "": that is not a number of digits 0 to 9, with no sign and no unit"#;
