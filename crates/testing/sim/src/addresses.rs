@@ -6,16 +6,16 @@ use std::{collections::BTreeSet, time::Duration};
 use tollgate_directory::{DirectoryMessage, View};
 use tollgate_lane::LaneMessage;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::NodeId;
+use tollgate_topology::{NodeId, WitnessId};
 
 use crate::event_queue::Time;
-use crate::server::{Process, SimInput};
+use crate::server::{Process, Server, SimInput};
 use crate::world::World;
 
 const SEARCH_EVERY: Duration = Duration::from_secs(1);
 
 /// What a process knows beyond its lanes' views.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct AddressBook {
     /// The nodes that have sent it a message, and so have told it their address.
     pub callers: BTreeSet<NodeId>,
@@ -40,6 +40,15 @@ impl World {
                 || process.addresses.callers.contains(&receiver)
                 || process.newest_view().node(receiver).is_some_and(|node| !node.lifecycle.is_retired())
         })
+    }
+
+    pub fn has_address_of_witness(&self, server: usize, id: WitnessId) -> bool {
+        let process = self.servers[server].process.as_ref();
+        process.is_some_and(|process| process.newest_view().witnesses.present().any(|it| it.id == id))
+    }
+
+    pub fn newest_view(&self) -> Option<&View> {
+        self.servers.iter().flat_map(Server::lanes).map(|lane| lane.view()).max_by_key(|it| it.version)
     }
 
     /// Once a second, a process that does not hear from the directory asks a member, a seed and a newcomer for their views.

@@ -60,9 +60,10 @@ impl World {
                         .rfind(|(range, _)| is_needed(range))
                         .expect("the storm counts as an outage of every range");
                     self.event_queue.now() >= *since + CLAIMS_END_WITHIN
-                        && !self
-                            .shards()
-                            .any(|(id, it)| is_needed(&it.range) && self.has_lost_its_majority(id))
+                        && !self.shards().any(|(id, it)| {
+                            is_needed(&it.range)
+                                && (self.has_lost_its_majority(id) || self.excuse_of(id).is_some())
+                        })
                 });
             if let Some((coin, holder)) = overdue.min() {
                 self.fail(&format!(

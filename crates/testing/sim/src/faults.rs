@@ -11,6 +11,7 @@ use crate::network::Cut;
 use crate::rollback_fault::RollbackFault;
 use crate::server::SimInput;
 use crate::twin_fault::TwinFault;
+use crate::witnesses::WitnessFault;
 use crate::world::{Event, World};
 
 /// While this many targeted faults are waiting for a protocol step, further faults are injected at once.
@@ -68,6 +69,15 @@ pub enum Fault {
     /// The wall clocks of one node, several or all jump by up to a year, and are later corrected.
     WallClockJump,
     WeekOff,
+    /// The machine goes back to any earlier moment, with its memory.
+    Revert,
+    /// One machine, several or all go back together by at most two seconds, with their memory.
+    ShortRevert,
+    /// The same, but only their disks go back.
+    ShortRollback,
+    /// A twin that has the machine's memory too.
+    Clone,
+    Witness(WitnessFault),
 }
 
 impl Fault {
@@ -115,6 +125,8 @@ pub enum FaultStep {
     /// The end of a graceful stop.
     Restart(usize),
     FinishRollback(RollbackFault),
+    RollBack(NodeId, usize),
+    Revert(NodeId, usize),
     WakeTwin(usize),
     Twin(TwinFault),
     Cut(Cut, Duration),
@@ -157,6 +169,13 @@ impl World {
         }
     }
 
+    /// Counts the rare branches that have been reached, without aiming a fault at them.
+    pub fn count_reached(&mut self) {
+        for (branch, count) in tollgate_probe::take_reached() {
+            *self.steps_taken.entry(branch).or_default() += count;
+        }
+    }
+
     fn strike(&mut self, fault: Fault, victim: usize) {
         let node = self.servers[victim].node.expect("the server is running");
         tracing::info!(?fault, %node, "injecting a fault");
@@ -176,9 +195,7 @@ impl World {
                 }
             }
             Fault::Rollback => {
-                let (backups, reach) =
-                    (self.servers[victim].backups.len(), self.rng.pick(&[1, 4, usize::MAX]));
-                let backup = self.rng.number(backups.saturating_sub(reach)..=backups - 1);
+                let backup = self.rng.recent(self.servers[victim].backups.len());
                 self.roll_back(victim, backup, outage);
             }
             Fault::WorstRollback => _ = self.plan_rollback_fault(victim),
@@ -261,6 +278,19 @@ impl World {
             }
             Fault::WallClockJump => self.jump_wall_clocks(victim, outage),
             Fault::WeekOff => self.switch_off_for_a_week(outage),
+            Fault::Revert if self.servers[victim].snapshots.is_empty() => {}
+            Fault::Revert => {
+                let snapshot = self.rng.recent(self.servers[victim].snapshots.len());
+                self.revert(victim, snapshot);
+            }
+            Fault::ShortRevert => self.plan_return(victim, true),
+            Fault::ShortRollback => self.plan_return(victim, false),
+            Fault::Clone => {
+                if self.clone_machine(victim).is_some() {
+                    self.later(outage, FaultStep::WakeTwin(victim));
+                }
+            }
+            Fault::Witness(fault) => self.strike_witness(fault, outage),
         }
     }
 
@@ -305,6 +335,7 @@ impl World {
         tracing::info!(node = ?server.node, "lost its disk");
         server.drive.take();
         server.backups.clear();
+        server.snapshots.clear();
         server.destroyed = server.node.take().filter(|_| for_good);
         if for_good {
             let zone = server.profile.zone.clone();
@@ -314,6 +345,7 @@ impl World {
 
     /// Copies a disk, for a rollback to come.
     pub fn back_up(&mut self, server: usize) {
+        self.take_snapshot(server);
         let server = &mut self.servers[server];
         let view = server.lanes().next().map_or(&server.view, |lane| lane.view()).clone();
         tracing::debug!(node = ?server.node, backup = server.backups.len(), "backed up");
@@ -328,6 +360,7 @@ impl World {
 
     fn separate(&mut self, inside: Vec<NodeId>, outage: Duration) {
         let mut cuts = self.around(inside, None);
+        self.divide_witnesses([&cuts[0].from, &cuts[0].to], outage);
         self.rng.shuffle(&mut cuts);
         let ways = self.rng.number(1..=2);
         cuts.into_iter().take(ways).for_each(|cut| self.cut(cut, outage));
@@ -353,6 +386,10 @@ impl World {
             FaultStep::Start(server) => self.start(server),
             FaultStep::Restart(server) => self.crash_for(server, Duration::from_millis(100)),
             FaultStep::FinishRollback(rollback_fault) => _ = self.finish_rollback_fault(rollback_fault),
+            FaultStep::RollBack(node, backup) => {
+                _ = self.server_of(node).map(|it| self.roll_back(it, backup, Duration::from_millis(100)))
+            }
+            FaultStep::Revert(node, snapshot) => _ = self.server_of(node).map(|it| self.revert(it, snapshot)),
             FaultStep::WakeTwin(server) => _ = self.wake_twin(server, None),
             FaultStep::Twin(twin_fault) => _ = self.continue_twin_fault(twin_fault),
             FaultStep::Cut(cut, outage) => self.cut(cut, outage),

@@ -9,8 +9,8 @@
 //!
 //! - `mix` draws the parameters of a run, and `script` runs its two phases;
 //! - `attacks` are scripted scenarios, for bugs that random faults are unlikely to find;
-//! - `server`, `network`, `disk` and `clock` simulate the machines, and `archive` the object store;
-//! - `workload` and `clients` send requests, `faults` injects faults, and `operator` reshapes the cluster;
+//! - `server`, `network`, `disk`, `clock` and `witnesses` simulate the machines, and `archive` the object store;
+//! - `workload` and `clients` send requests, `faults` and `reverts` inject faults, and `operator` reshapes the cluster;
 //! - `ledger_checker` checks every response, `raft_checker` every replica, `twin_checker` which starts count,
 //!   `archive_checker` every upload, `claims` how long claims last, and
 //!   `starvation` how long rivals can keep a coin from its owner.
@@ -29,6 +29,7 @@ mod damage;
 mod disk;
 mod drops;
 mod event_queue;
+mod excuses;
 mod faults;
 mod horizon;
 mod ledger_checker;
@@ -38,9 +39,11 @@ mod operator;
 mod raft_checker;
 mod release_checker;
 mod report;
+mod reverts;
 mod rng;
 mod rollback_fault;
 mod rounds;
+mod scenario;
 mod script;
 mod server;
 mod starvation;
@@ -48,13 +51,17 @@ mod time_checker;
 mod twin_checker;
 mod twin_fault;
 mod twins;
+mod unwitnessed;
 mod vouching;
 mod wall_clocks;
+mod witnesses;
 mod workload;
 mod world;
 mod zone_loss;
 
 pub use attacks::Attack;
 pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
-pub use report::{SimReport, Violation, run, run_all, run_attack, run_hostile, run_twins};
+pub use report::{SimReport, Violation, run_all};
 pub use rng::SimRng;
+pub use scenario::Scenario;
+pub use unwitnessed::{run, run_attack, run_hostile};

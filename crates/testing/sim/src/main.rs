@@ -5,7 +5,7 @@ use std::{ops::Range, process::ExitCode};
 use anyhow::{Context, ensure};
 use clap::Parser;
 use indicatif::ProgressBar;
-use tollgate_sim::{Attack, SimReport, run, run_all, run_attack, run_hostile, run_twins};
+use tollgate_sim::{Attack, Scenario, SimReport, run_all};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -26,6 +26,9 @@ struct Args {
     /// Draw hostile clients, amid many moves, splits and horizons, and only faults that lose no data.
     #[arg(long, conflicts_with_all = ["attack", "twins"])]
     hostile: bool,
+    /// Form the cluster without witnesses.
+    #[arg(long)]
+    no_witnesses: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -69,14 +72,16 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
 
+    let scenario = match args.attack {
+        Some(attack) => Scenario::Attack(attack),
+        None if args.twins => Scenario::Twins,
+        None if args.hostile => Scenario::Hostile,
+        None => Scenario::Storm,
+    };
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
     let report = run_all(args.seeds, args.stop_after, |seed| {
-        let report = match args.attack {
-            Some(attack) => run_attack(attack, seed),
-            None if args.twins => run_twins(seed),
-            None if args.hostile => run_hostile(seed),
-            None => run(seed),
-        };
+        let report =
+            if args.no_witnesses { scenario.run_without_witnesses(seed) } else { scenario.run(seed) };
         report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
         progress.inc(1);
         report
@@ -94,10 +99,12 @@ fn main() -> anyhow::Result<ExitCode> {
             "{seeds} seeds, {simulated_s} simulated seconds, {accepted} payments accepted, {faults} faults"
         );
         let SimReport { waits, waits_in_doubt, .. } = report;
-        println!(
-            "{waits} runs had a group that waited for the last resort, {waits_in_doubt} for a node's own doubt"
-        );
-        println!("{lost_majorities} runs lost a majority for good");
+        if args.no_witnesses {
+            println!(
+                "{waits} runs had a group that waited for the last resort, {waits_in_doubt} for a node's own doubt"
+            );
+        }
+        println!("{lost_majorities} runs lost a majority or a marked entry for good");
         println!("{violations} violations");
     }
     Ok(if violations == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -8,16 +8,38 @@ use std::time::Duration;
 use tollgate_directory::Settings;
 use tollgate_lane::{LaneTuning, LedgerTuning, ReplicaTuning};
 use tollgate_ledger::{SealTuning, SpoolLimits, UploadTuning};
+use tollgate_witness_rules::Roster;
 
+use crate::witnesses::{WitnessChange, WitnessFault};
 use crate::{
     faults::Fault, network::NetworkConditions, operator::OperatorAction, rng::SimRng, workload::MAX_LIFETIME,
 };
+
+/// Who may have old disks and twins, or go back with their memory.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub enum Forgetful {
+    /// A minority of each group's replicas at a time, and one witness, though not with its memory.
+    #[default]
+    Minority,
+    /// The same, but any number of replicas. A group may then lose an entry, and must refuse to go on.
+    AnyReplicas,
+    /// No replica, but any number of witnesses.
+    Witnesses,
+}
 
 #[derive(Debug)]
 pub struct Mix {
     pub replication: u8,
     pub founders: usize,
     pub zones: usize,
+    pub witnesses: usize,
+    /// The longest that a witness takes to sync.
+    pub witness_delay: Duration,
+    pub forgetful: Forgetful,
+    /// How often a witness's copy in the archive is lost together with its disk.
+    pub lost_marks_share: f64,
+    /// Machines can go back with their memory. That makes a run slower.
+    pub has_snapshots: bool,
     /// Each start of a node draws its number of lanes, up to this.
     pub max_lanes: usize,
     pub settings: Settings,
@@ -56,6 +78,11 @@ impl Mix {
             replication,
             founders: usize::from(replication) + rng.number(0..=3),
             zones: rng.pick(&[1, replication.into()]),
+            witnesses: 0,
+            witness_delay: Duration::ZERO,
+            forgetful: Forgetful::Minority,
+            lost_marks_share: 0.0,
+            has_snapshots: false,
             max_lanes: rng.pick(&[1, 1, 2, 3]),
             settings: Settings {
                 balancing: rng.chance(0.7),
@@ -85,6 +112,33 @@ impl Mix {
             directory_down: rng.chance(0.25),
             no_retry_share: rng.pick(&[0.0, 0.1, 0.5]),
         }
+    }
+
+    /// One trio or two, and perhaps a spare, with faults and changes of their own.
+    pub fn with_witnesses(mut self, rng: &mut SimRng) -> Self {
+        self.witnesses = Roster::size_for(self.replication) * rng.number(1..=2) + rng.number(0..=1);
+        (self.witness_delay, self.lost_marks_share) = (rng.millis(0.1..=30.0), 0.7);
+        let kinds = if rng.chance(0.15) { WitnessFault::WITH_DEATH } else { WitnessFault::WITH_RESTARTS };
+        self.faults.extend(rng.menu(kinds).repeat(rng.number(1..=2)).into_iter().map(Fault::Witness));
+        self.changes.retain(|it| !matches!(it, OperatorAction::Vouch));
+        self.changes.extend(rng.menu(WitnessChange::ALL).into_iter().map(OperatorAction::Witnesses));
+        self
+    }
+
+    /// Adds the faults that only witnesses withstand.
+    pub fn with_more_forgetting(mut self, rng: &mut SimRng) -> Self {
+        use {Fault::*, Forgetful::*};
+        let has_deaths = self.faults.iter().any(|it| matches!(it, Witness(WitnessFault::Death)));
+        self.forgetful =
+            rng.pick(&[Minority, Minority, Minority, Minority, AnyReplicas, AnyReplicas, Witnesses]);
+        if self.forgetful == Witnesses {
+            // A revert may go back to before a start, and so be a restart too.
+            self.faults.extend([Witness(WitnessFault::Revert); 8].into_iter().filter(|_| !has_deaths));
+        } else if rng.chance(0.7) {
+            self.has_snapshots = true;
+            self.faults.extend(rng.menu(&[ShortRevert, ShortRollback, Revert, Clone]).repeat(2));
+        }
+        self
     }
 
     /// Three replicas, so that a twin and one peer are a majority, and few faults that would disturb a twin's steps.

@@ -64,6 +64,19 @@ impl NetworkConditions {
         Self { latency: Duration::from_millis(3), jitter: Duration::from_millis(18), ..Self::steady() }
     }
 
+    /// The delay of each copy of a message that arrives.
+    pub fn draw_arrivals(&self, rng: &mut SimRng) -> Vec<Duration> {
+        if rng.chance(self.lost_share) { Vec::new() } else { self.draw_delays(rng, Duration::MAX).collect() }
+    }
+
+    fn draw_delays(&self, rng: &mut SimRng, latest: Duration) -> impl ExactSizeIterator<Item = Duration> {
+        let copies: &[f64] = if rng.chance(self.copied_share) { &[5.0, 1.0] } else { &[1.0] };
+        copies.iter().map(move |lateness| match rng.chance(lateness * self.late_share) {
+            true => rng.millis(50.0..=12_000.0).min(latest),
+            false => self.latency + rng.up_to(self.jitter),
+        })
+    }
+
     pub fn make_reliable(&mut self) {
         (self.lost_share, self.copied_share, self.late_share) = (0.0, 0.0, 0.0);
     }
@@ -126,6 +139,8 @@ pub struct Packet {
     to: NodeId,
     /// The relay that the packet must still pass through, if any.
     via: Option<NodeId>,
+    /// When it began its last hop. A packet that a script delivers has no such time.
+    sent_at: Option<Duration>,
     pub message: LaneMessage,
 }
 
@@ -145,7 +160,7 @@ impl World {
         {
             for message in parts {
                 for _ in 0..self.rng.pick(&[0, 1, 1, 1, 2, 2, 3]) {
-                    let packet = Packet { from, to, via: None, message: message.clone() };
+                    let packet = Packet { from, to, via: None, sent_at: None, message: message.clone() };
                     self.event_queue.plan(self.rng.millis(1.0..=1_500.0), Event::Arrive(packet));
                 }
             }
@@ -153,7 +168,7 @@ impl World {
         }
         let via =
             if self.mix.conditions.relayed && message.may_relay() { self.relay(from, to) } else { None };
-        self.transmit(from, Packet { from, to, via, message });
+        self.transmit(from, Packet { from, to, via, sent_at: None, message });
     }
 
     /// Picks a relay. The real mesh takes a while to notice that a relay is dead, so this may pick a dead one.
@@ -210,12 +225,9 @@ impl World {
         let conditions = self.mix.conditions;
         // Claims must end within 10 s of the storm, so a claim is never delayed past the storm. Other messages may be.
         let latest = if holds_claim(&packet.message) { self.rest_of_storm() } else { Duration::MAX };
-        let copy = self.rng.chance(conditions.copied_share).then(|| (packet.clone(), 5.0));
-        for (packet, lateness) in copy.into_iter().chain([(packet, 1.0)]) {
-            let delay = match self.rng.chance(lateness * conditions.late_share) {
-                true => self.rng.millis(50.0..=12_000.0).min(latest),
-                false => conditions.latency + self.rng.up_to(conditions.jitter),
-            };
+        let delays = conditions.draw_delays(&mut self.rng, latest);
+        let packet = Packet { sent_at: Some(self.event_queue.now()), ..packet };
+        for (packet, delay) in std::iter::repeat_n(packet, delays.len()).zip(delays) {
             self.event_queue.plan(queued + delay, Event::Arrive(packet));
         }
     }
@@ -234,6 +246,10 @@ impl World {
             }
             Some(_) => tollgate_probe::reached("network: lost with its relay"),
             None => self.reach(server, packet.from, |world| {
+                let resumed_at = world.servers[server].process.as_ref().and_then(|it| it.resumed_at);
+                if packet.sent_at.is_some() && packet.sent_at < resumed_at {
+                    return;
+                }
                 world.feed(server, packet.message.lane_key(), SimInput::Message(packet.from, packet.message));
             }),
         }

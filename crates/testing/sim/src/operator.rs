@@ -8,6 +8,7 @@ use tollgate_probe::reached;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId};
 
 use crate::server::{Server, SimInput};
+use crate::witnesses::WitnessChange;
 use crate::world::World;
 
 const MAX_SERVERS: usize = 9;
@@ -17,7 +18,7 @@ const MAX_GROUPS: usize = 10;
 /// places nothing on a draining node even if a group is short of members.
 const INTERVENE_AFTER: Duration = Duration::from_secs(30);
 /// The tag of a command whose outcome is ignored. A join command is tagged with its token instead.
-const IGNORED_TAG: u64 = 0;
+pub const IGNORED_TAG: u64 = 0;
 
 #[derive(Debug, Clone, Copy)]
 pub enum OperatorAction {
@@ -31,6 +32,7 @@ pub enum OperatorAction {
     Undrain,
     /// Vouches as far as the runbook allows, whether or not that is needed.
     Vouch,
+    Witnesses(WitnessChange),
 }
 
 impl OperatorAction {
@@ -77,6 +79,7 @@ impl World {
             OperatorAction::Drain => self.command(IGNORED_TAG, DirectoryCommand::Drain(node)),
             OperatorAction::Undrain => self.command(IGNORED_TAG, DirectoryCommand::Undrain(node)),
             OperatorAction::Vouch => self.vouch_by_the_runbook(node),
+            OperatorAction::Witnesses(change) => self.change_witnesses(change, id)?,
             OperatorAction::Drop | OperatorAction::Grow => {}
         }
         Some(())
@@ -121,13 +124,19 @@ impl World {
                 }
                 Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
-                &Server { node: Some(node), .. } if self.waits_for_the_dead(server) => {
+                &Server { node: Some(node), .. }
+                    if !self.is_witnessed() && self.waits_for_the_dead(server) =>
+                {
                     self.vouch_by_the_runbook(node)
                 }
                 _ => {}
             }
         }
-        self.referee_waits();
+        if self.is_witnessed() {
+            self.maintain_witnesses()
+        } else {
+            self.referee_waits()
+        }
         if let Some(server) = self.any_running().filter(|_| self.is_in_storm) {
             self.back_up(server);
         }

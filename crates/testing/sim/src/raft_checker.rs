@@ -13,12 +13,17 @@ use tollgate_probe::reached;
 use tollgate_topology::{GroupId, IdRange, Incarnation, Membership, NodeId, ReplicaId, Route};
 
 use crate::disk::{Drive, SimDisk};
+use crate::mix::{Forgetful, Mix};
 
 /// Replicas are compared at every index that this divides. An audit is too slow to do at each.
 const AUDIT_EVERY: u64 = 16;
 
 #[derive(Default)]
 pub struct RaftChecker {
+    pub is_witnessed: bool,
+    forgetful: Forgetful,
+    /// The groups that have ever been without a majority of disks that remember, and their new shards.
+    overstepped: BTreeSet<GroupId>,
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// Nodes with two running processes, neither of which holds everything that the node has acknowledged.
     pub twinned: BTreeSet<NodeId>,
@@ -60,6 +65,21 @@ pub struct GroupRecord {
 }
 
 impl RaftChecker {
+    pub fn new(mix: &Mix) -> Self {
+        Self { is_witnessed: mix.witnesses > 0, forgetful: mix.forgetful, ..Self::default() }
+    }
+
+    pub fn has_overstepped(&self, group: GroupId) -> bool {
+        self.overstepped.contains(&group)
+    }
+
+    /// An entry that is applied has been checked already.
+    pub fn was_on_a_majority(&self, id: GroupId, position: Position) -> bool {
+        let group = &self.groups[&id];
+        position.index <= group.applied
+            || group.memberships().any(|it| it.has_quorum(|node| self.has_synced(node, id, position)))
+    }
+
     pub fn synced(&mut self, node: NodeId, group: GroupId, Position { term, index }: Position) {
         self.synced.entry((group, index, term)).or_default().insert(node);
     }
@@ -114,7 +134,8 @@ impl RaftChecker {
                     "{id} on {node}"
                 );
             }
-            if route.leader == Some(node) {
+            // With witnesses, a voter that has forgotten may elect a second leader. That one must commit nothing.
+            if route.leader == Some(node) && (!self.is_witnessed || phase == Phase::Leading) {
                 let first = *group.leaders.entry(route.term).or_insert(node);
                 assert!(first == node, "{first} and {node} both led {id} in term {}", route.term);
             }
@@ -169,7 +190,8 @@ impl RaftChecker {
         lane: &Lane<SimDisk>,
         drive: &RefCell<Drive>,
     ) {
-        let latest = self.starts.get_mut(&node).filter(|latest| latest.incarnation == start);
+        let latest =
+            self.starts.get_mut(&node).filter(|latest| latest.incarnation == start && !self.is_witnessed);
         let Some(ObservedStart { announced, waived, hidden, .. }) = latest else {
             return;
         };
@@ -210,9 +232,9 @@ impl RaftChecker {
         let Route { group: id, range, membership, .. } = route.clone();
         let Some(group) = self.groups.get_mut(&id) else {
             // A member that lost data of the source shard may have lost data of the new shard too.
-            let source =
-                self.groups.range(..id).next_back().filter(|_| applied > 1).map(|(_, source)| source);
-            let stale = source.map(|source| source.stale.clone()).unwrap_or_default();
+            let source = self.groups.range(..id).next_back().filter(|_| applied > 1);
+            self.overstepped.extend(source.is_some_and(|it| self.overstepped.contains(it.0)).then_some(id));
+            let stale = source.map(|(_, source)| source.stale.clone()).unwrap_or_default();
             let (earlier_membership, (removed, leaders, audits)) = (membership.clone(), Default::default());
             self.groups.insert(
                 id,
@@ -248,7 +270,7 @@ impl RaftChecker {
     }
 
     /// Records that the node's disk is about to be rolled back or lost, and returns true. Returns false instead if that
-    /// would leave some group without a majority of current disks.
+    /// would leave some group without a majority of current disks, unless the run allows that.
     pub fn try_to_lose_data(&mut self, node: NodeId) -> bool {
         let tolerates_it = |group: &GroupRecord| {
             let members = &group.membership;
@@ -260,7 +282,15 @@ impl RaftChecker {
                 || members.old_voters().map(margin).sum::<i32>() > 0
                     && members.new_voters().map(margin).sum::<i32>() > 0
         };
-        let is_tolerated = self.groups.values().all(tolerates_it);
+        let mut harmed = self.groups.iter().filter(|it| !tolerates_it(it.1)).map(|it| *it.0);
+        let is_tolerated = match self.forgetful {
+            Forgetful::Minority => harmed.next().is_none(),
+            Forgetful::AnyReplicas => {
+                self.overstepped.extend(harmed);
+                true
+            }
+            Forgetful::Witnesses => false,
+        };
         for group in self.groups.values_mut().filter(|_| is_tolerated) {
             group.stale.extend(group.membership.on(node).map(|member| (member.id, None)));
             group.removed.iter_mut().for_each(|(replica, is_stale)| *is_stale |= replica.node == node);

@@ -28,6 +28,12 @@ impl SimRng {
         self.0.random_range(range)
     }
 
+    /// Draws an index below `count`, and mostly one of the last.
+    pub fn recent(&mut self, count: usize) -> usize {
+        let reach = self.pick(&[1, 4, usize::MAX]);
+        self.number(count.saturating_sub(reach)..=count - 1)
+    }
+
     /// Draws a roughly log-uniform number: each order of magnitude is as likely as any other.
     pub fn magnitude(&mut self, range: RangeInclusive<f64>) -> f64 {
         // Built from exact operations, since `powf` may round differently on another platform.

@@ -8,7 +8,7 @@ use tollgate_multiraft::ReplicaStatus;
 use tollgate_payment::{PaymentId, PaymentKind};
 use tollgate_topology::{GroupId, Membership, NodeId};
 
-use crate::server::Server;
+use crate::excuses::LOST_ENTRY;
 use crate::world::World;
 
 /// No promise sets these limits. They only distinguish a slow run from a stuck one.
@@ -40,6 +40,7 @@ impl World {
         self.cuts.extend(self.mix.directory_down.then_some(self.silence(GroupId::DIRECTORY)));
         self.clients.paused = true;
         self.was_excused = self.expect_progress().is_none();
+        self.count_reached();
     }
 
     /// Returns `None` if a group has lost its majority for good, since no progress is promised then.
@@ -145,6 +146,17 @@ impl World {
     /// # Panics
     /// With `violation` otherwise.
     pub fn give_up(&self, violation: &str) -> Option<()> {
+        if let Some((group, excuse)) =
+            self.raft_checker.groups.keys().find_map(|&it| Some((it, self.excuse_of(it)?)))
+        {
+            tracing::info!(%group, excuse);
+            if excuse == LOST_ENTRY && !self.is_loss_reported(group) && !self.has_lost_its_majority(group) {
+                self.fail(&format!("no replica reports that {group} has lost a marked entry"));
+            }
+            tollgate_probe::reached(excuse);
+            self.trace_replicas();
+            return None;
+        }
         let mut groups = self.raft_checker.groups.iter();
         let Some((id, group)) = groups.find(|(id, _)| self.has_lost_its_majority(**id)) else {
             self.fail(violation);
@@ -166,9 +178,14 @@ impl World {
     }
 
     fn trace_replicas(&self) {
-        let view =
-            self.servers.iter().flat_map(Server::lanes).map(|lane| lane.view()).max_by_key(|it| it.version);
-        for node in view.iter().flat_map(|view| &view.nodes) {
+        for witness in self.witnesses.iter().filter_map(|it| it.running()) {
+            tracing::info!(witness = ?witness.identity(), standing = ?witness.standing());
+            for (group, mark) in witness.marks() {
+                let (number, position, hash) = (mark.number(), mark.position, mark.hash);
+                tracing::info!(%group, witness = %witness.identity().id, ?number, mark.rank, mark.leader.term, ?position, ?hash);
+            }
+        }
+        for node in self.newest_view().iter().flat_map(|view| &view.nodes) {
             let exists = self.server_of(node.id).is_some();
             tracing::info!(node = %node.id, zone = node.profile.zone, lifecycle = ?node.lifecycle, exists);
         }
@@ -176,9 +193,9 @@ impl World {
             tracing::info!(group = %id, members = ?group.membership, stale = ?group.stale);
         }
         for (node, ReplicaStats { status, claims, .. }) in self.replicas() {
-            let ReplicaStatus { group, route, phase, applied, .. } = status;
+            let ReplicaStatus { group, route, phase, applied, witnessing, .. } = status;
             let route = route.map(|route| (route.range, route.membership, route.term, route.leader));
-            tracing::info!(%group, %node, ?phase, applied, claims, ?route);
+            tracing::info!(%group, %node, ?phase, applied, claims, ?route, ?witnessing);
         }
     }
 

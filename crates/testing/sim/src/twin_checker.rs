@@ -72,6 +72,9 @@ impl TwinChecker {
 
     /// Takes what the replicas of `process` have just done.
     pub fn watch(&mut self, process: Incarnation, events: Vec<Participation>, truth: &RaftChecker) {
+        if truth.is_witnessed {
+            return;
+        }
         self.check(process, events, |group| truth.groups.get(&group).map(|it| &it.membership));
     }
 

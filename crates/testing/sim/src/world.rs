@@ -10,7 +10,7 @@ use std::{
 use tollgate_directory::{Genesis, TagKey};
 use tollgate_lane::UploadOutcome;
 use tollgate_payment::{ClientRequest, Ledger, LedgerId, Payment, PublicKey};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::{GroupId, NodeId, WitnessId};
 
 use crate::archive::{SimArchive, SimUpload};
 use crate::archive_checker::ArchiveChecker;
@@ -30,6 +30,7 @@ use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::time_checker::TimeChecker;
 use crate::twin_checker::TwinChecker;
+use crate::witnesses::{SimWitness, WitnessChecker, WitnessCut, WitnessEvent};
 use crate::workload::SimWorkload;
 
 const MAINTENANCE_GAP: Duration = Duration::from_millis(250);
@@ -47,6 +48,7 @@ pub enum Event {
     ReplayRead(LaneAddress, GroupId, tollgate_topology::Now, tollgate_lane::ReplayOutcome),
     FaultStep(FaultStep),
     Horizon(Box<HorizonEvent>),
+    Witness(usize, Box<WitnessEvent>),
     Episode,
     Fault,
     Change,
@@ -59,9 +61,13 @@ pub struct World {
     pub event_queue: EventQueue<Event>,
     pub genesis: Genesis,
     pub servers: Vec<Server>,
+    pub witnesses: Vec<SimWitness>,
+    /// How many processes there have been on servers.
+    pub processes: u64,
     /// The join token of each server that has asked to join the cluster.
     pub joining: BTreeMap<usize, u64>,
     pub cuts: Vec<Cut>,
+    pub witness_cuts: Vec<WitnessCut>,
     pub tap: Option<Tap>,
     /// Whether the operator keeps the nodes' `seeds` up to date, as the deployment guide asks.
     pub has_live_seeds: bool,
@@ -75,6 +81,7 @@ pub struct World {
     pub raft_checker: RaftChecker,
     pub release_checker: ReleaseChecker,
     pub twin_checker: TwinChecker,
+    pub witness_checker: WitnessChecker,
     pub archive: SimArchive,
     pub archive_checker: ArchiveChecker,
     pub time_checker: TimeChecker,
@@ -117,11 +124,22 @@ impl World {
             mix.settings,
         )
         .expect("the mix makes a valid cluster");
-        let genesis = Genesis { seal_period_s: 1, ..genesis };
+        let mut genesis = Genesis { seal_period_s: 1, ..genesis };
+        let witness =
+            |it: usize| SimWitness::new(it, (it % mix.zones).to_string(), Some(WitnessId(it as u32 + 1)));
+        let witnesses = Vec::from_iter((0..mix.witnesses).map(witness));
+        if !witnesses.is_empty() {
+            let founders =
+                witnesses.iter().map(|it| it.profile.clone()).zip((0..).map(SimWitness::first_disk));
+            genesis = genesis.with_witnesses(founders.collect()).expect("the mix has enough witnesses");
+        }
         let founders =
             genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
         Self {
             servers: founders.collect(),
+            witnesses,
+            processes: 0,
+            raft_checker: RaftChecker::new(&mix),
             workload: SimWorkload::new(rng.fork()),
             archive: SimArchive::default(),
             archive_checker: ArchiveChecker::new(&genesis),
@@ -131,6 +149,7 @@ impl World {
             genesis,
             joining: BTreeMap::new(),
             cuts: Vec::new(),
+            witness_cuts: Vec::new(),
             tap: None,
             has_live_seeds: true,
             narrow_links: None,
@@ -138,7 +157,7 @@ impl World {
             clients: Clients::default(),
             ledger_checker: LedgerChecker::default(),
             horizon_checker: HorizonChecker::default(),
-            raft_checker: RaftChecker::default(),
+            witness_checker: WitnessChecker::default(),
             release_checker: ReleaseChecker::default(),
             twin_checker: TwinChecker::default(),
             time_checker: TimeChecker::default(),
@@ -159,6 +178,7 @@ impl World {
     }
 
     pub fn start_founders(&mut self) {
+        (0..self.witnesses.len()).for_each(|witness| self.start_witness(witness));
         for server in 0..self.servers.len() {
             self.back_up(server);
             self.start(server);
@@ -196,6 +216,7 @@ impl World {
             Event::Poll(place) => self.at(place, |world| world.poll(place)),
             Event::WorkDisk(place, queue) => self.at(place, |world| world.work_disk(place, queue)),
             Event::Horizon(event) => self.take_horizon_event(*event),
+            Event::Witness(witness, event) => _ = self.take_witness_event(witness, *event),
             Event::Ask(client_request) => self.ask(client_request),
             Event::Upload(upload) => self.receive_upload(*upload),
             Event::ReplayRead(place, group, asked, outcome) => {

@@ -314,7 +314,11 @@ impl<'a> AttackScript<'a> {
         self.vouch_for(node);
     }
 
+    /// With witnesses nobody vouches, and the script must get on without that.
     pub fn vouch_for(&mut self, node: NodeId) {
+        if self.world.is_witnessed() {
+            return;
+        }
         self.world.feed_all(self.server(node), || SimInput::Vouch(Vouch::whole_disk(WAIT_LIMIT)));
     }
 }

@@ -1,0 +1,40 @@
+//! The kinds of run.
+
+use crate::mix::Mix;
+use crate::report::{SimReport, judge};
+use crate::rng::SimRng;
+use crate::{Attack, world::World};
+
+#[derive(Debug, Clone, Copy)]
+pub enum Scenario {
+    /// Random faults of every kind.
+    Storm,
+    /// Most faults are twins.
+    Twins,
+    /// Hostile clients, amid many moves, splits and horizons.
+    Hostile,
+    /// The seed chooses only its timings and sizes.
+    Attack(Attack),
+}
+
+impl Scenario {
+    pub fn run(self, seed: u64) -> SimReport {
+        self.play(seed, |rng| match self {
+            Self::Storm => Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng),
+            Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
+            Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
+            Self::Attack(attack) => attack.witnessed_mix(rng),
+        })
+    }
+
+    pub(crate) fn play(self, seed: u64, draw: impl FnOnce(&mut SimRng) -> Mix) -> SimReport {
+        judge(seed, World::new(seed, draw), |world| match self {
+            Self::Storm | Self::Twins => world.play(),
+            Self::Hostile => {
+                world.workload.turn_hostile();
+                world.play();
+            }
+            Self::Attack(attack) => attack.play(world),
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! Checks that no loss of an applied entry could go unnoticed, whether or not one happens in this run.
+//!
+//! An entry may be marked only once a majority of the voters has synced it, and applied only once a majority of the
+//! witnesses has synced a mark that covers it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_lane::Lane;
+use tollgate_topology::{GroupId, NodeId, WitnessId};
+use tollgate_witness_rules::{Mark, MarkNumber, Record, Roster};
+
+use crate::disk::SimDisk;
+use crate::raft_checker::RaftChecker;
+
+#[derive(Default)]
+pub struct WitnessChecker {
+    /// Each group's last applied entry, and its roster there.
+    applied: BTreeMap<GroupId, (u64, Roster)>,
+    /// The highest mark that a majority of its roster has ever synced, and that its sender's own term ranks.
+    chosen: BTreeMap<GroupId, Mark>,
+    /// The marks beyond that one, with the witnesses that have ever synced them.
+    open: BTreeMap<GroupId, Vec<(Mark, BTreeSet<WitnessId>)>>,
+}
+
+impl WitnessChecker {
+    pub fn synced(&mut self, witness: WitnessId, records: &[Record], raft: &RaftChecker) {
+        for record in records {
+            let Record::Mark(group, mark) = record else { continue };
+            let (MarkNumber { roster, count }, position) = (mark.number(), mark.position);
+            tracing::debug!(%witness, %group, roster, count, mark.rank, mark.leader.term, ?position, "marked");
+            assert!(
+                raft.was_on_a_majority(*group, position),
+                "{position:?} of {group} was marked before a majority had synced it"
+            );
+            if self.chosen.get(group).is_some_and(|it| it.number() >= mark.number()) {
+                continue;
+            }
+            let open = self.open.entry(*group).or_default();
+            let mut holders =
+                open.extract_if(.., |it| it.0 == *mark).next().map(|it| it.1).unwrap_or_default();
+            holders.insert(witness);
+            if holders.len() > mark.roster.seats.len() / 2 && mark.rank == mark.leader.term {
+                open.retain(|it| it.0.number() > mark.number());
+                self.chosen.insert(*group, mark.clone());
+            } else {
+                open.push((mark.clone(), holders));
+            }
+        }
+    }
+
+    /// Looks at a lane that has just been polled. A group's first state is for its source to mark.
+    pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
+        for status in lane.statuses() {
+            let (group, Some(witnessing)) = (status.group, status.witnessing) else { continue };
+            let known =
+                self.applied.entry(group).or_insert_with(|| (status.applied, witnessing.roster.clone()));
+            if status.applied == known.0 {
+                assert_eq!(witnessing.roster, known.1, "{node} has another roster of {group} at {}", known.0);
+            } else if status.applied > known.0 {
+                *known = (status.applied, witnessing.roster);
+                assert!(
+                    self.chosen.get(&group).is_some_and(|it| it.position.index >= status.applied),
+                    "entry {} of {group} was applied before a quorum of witnesses had synced its mark",
+                    status.applied
+                );
+            }
+        }
+    }
+
+    pub fn roster(&self, group: GroupId) -> &Roster {
+        &self.applied[&group].1
+    }
+
+    pub fn has_left_founding_roster(&self, group: GroupId) -> bool {
+        self.chosen.get(&group).is_some_and(|it| it.roster.number > 0)
+    }
+
+    /// The marks that a new leader may have to contain.
+    pub fn standing_marks(&self, group: GroupId) -> impl Iterator<Item = &Mark> {
+        self.chosen.get(&group).into_iter().chain(self.open.get(&group).into_iter().flatten().map(|it| &it.0))
+    }
+}
