@@ -13,7 +13,7 @@ use tollgate_proto::{MAX_BATCH_BYTES, coin, coin_id, payment_id, v1};
 use tollgate_topology::{ClientId, Scope};
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming, server::NamedService};
-use tonic_health::ServingStatus;
+use tonic_health::{ServingStatus, server::HealthReporter};
 
 use crate::feed::FeedService;
 use crate::look_up_room::LookUpRoom;
@@ -21,6 +21,7 @@ use crate::meter::Meter;
 use crate::quota::{Quota, keep_until_end_of};
 use crate::{Caller, Limits, Service, auth::bearer_token, stream::StreamSetup};
 
+const HEALTH_PERIOD: std::time::Duration = std::time::Duration::from_secs(1);
 /// The largest payment, and its framing.
 const MAX_UNARY_BYTES: usize = MAX_SIGNED_BYTES + 16;
 /// Enough for the most owners, and a cursor of 20,000 shards.
@@ -39,13 +40,7 @@ struct Grpc {
 
 pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: CancellationToken) -> Router {
     let (reporter, health) = tonic_health::server::health_reporter();
-    let stopped = stopping.clone().cancelled_owned();
-    tokio::spawn(async move {
-        reporter.set_serving::<TollgateServer<Grpc>>().await;
-        stopped.await;
-        reporter.set_not_serving::<TollgateServer<Grpc>>().await;
-        reporter.set_service_status("", ServingStatus::NotServing).await;
-    });
+    tokio::spawn(report_health(reporter, service.clone(), stopping.clone()));
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -104,6 +99,23 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_service(&method("Ask"), taking(MAX_BATCH_BYTES))
         .merge(health)
         .merge(reflection)
+}
+
+async fn report_health(reporter: HealthReporter, service: Arc<dyn Service>, stopping: CancellationToken) {
+    let mut reported = None;
+    loop {
+        let is_stopping = stopping.is_cancelled();
+        let status = if !is_stopping && service.is_alive() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        if reported.replace(status) != Some(status) {
+            for name in [TollgateServer::<Grpc>::NAME, ""] {
+                reporter.set_service_status(name, status).await;
+            }
+        }
+        if is_stopping {
+            return;
+        }
+        stopping.run_until_cancelled(tokio::time::sleep(HEALTH_PERIOD)).await;
+    }
 }
 
 /// Bounds the calls that one address has open.

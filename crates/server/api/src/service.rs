@@ -35,6 +35,11 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
+    /// False while the service is stuck, which gRPC's health check then reports.
+    fn is_alive(&self) -> bool {
+        true
+    }
+
     /// Whether the node has yet to catch up after its start. It then opens no stream.
     fn is_starting(&self) -> bool {
         false

@@ -18,6 +18,8 @@ use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// If no replica has had a backlog for this long, the node serves clients even though it is not ready.
 const WAITING_AFTER: Duration = Duration::from_secs(1);
+/// The probes fail once a lane has taken no input for this long.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
 /// The first pass covers the node's absence, and each later one what was logged during the pass before it. A lane applies
 /// many times faster than a log grows, so what is left after these is not a backlog, but the time of the node's syncs.
 const PASSES: u8 = 3;
@@ -130,14 +132,19 @@ impl Progress {
 }
 
 impl Readiness for Progress {
+    fn is_alive(&self) -> bool {
+        self.lanes.stuck_for() < STUCK_AFTER
+    }
+
     fn is_ready(&self) -> bool {
-        self.stage() == NodeStage::Ready
+        self.stage() == NodeStage::Ready && self.is_alive()
     }
 
     fn why_not_ready(&self) -> BoxFuture<'_, Option<String>> {
         Box::pin(async {
             match self.stage() {
-                NodeStage::Ready => None,
+_ if !self.is_alive() => Some("a lane of the node is stuck".into()),
+NodeStage::Ready => None,
                 NodeStage::Loading => Some("the node is reading its replicas from disk".into()),
                 NodeStage::CatchingUp | NodeStage::Waiting => Some(self.explain_wait().await),
                 NodeStage::Stopping => Some("the node is stopping".into()),

@@ -12,7 +12,7 @@ use tollgate_archiver::feed::{self, Feed};
 use tollgate_archiver::{Archiver, find_record};
 use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
-use tollgate_operator::Tokens;
+use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
@@ -64,6 +64,10 @@ impl Service for PublicService {
     fn slowness_us(&self) -> u32 {
         self.admission.meters().slowness_us.load(Relaxed)
     }
+
+    fn is_alive(&self) -> bool {
+self.progress.is_alive()
+}
 
     fn is_starting(&self) -> bool {
         matches!(self.progress.stage(), NodeStage::Loading | NodeStage::CatchingUp)

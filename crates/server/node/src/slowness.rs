@@ -32,11 +32,13 @@ const MOST_REMEMBERED: Duration = Duration::from_millis(25);
 /// A node whose log hangs for this long exits. It would otherwise count as up and never be repaired, and would queue
 /// entries until its memory was full. This is counted in windows, so that a pause of the whole process does not count.
 const LONGEST_SYNC: Duration = Duration::from_secs(30);
+/// The same for a lane, whose turn may take seconds if it counts a large shard for an audit.
+const LONGEST_TURN: Duration = Duration::from_secs(120);
 /// The threads that a payment passes through, by the start of their names. The log's waits are part of its syncs, and the
 /// API's threads are meant to wait for the others.
 const STAGES: [&str; 3] = ["signatures", "lane", NETWORK_THREAD];
 
-/// Runs on a thread of its own until the process ends. It ends the process if the log hangs.
+/// Runs on a thread of its own until the process ends. It ends the process if the log or a lane hangs.
 pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
     let (mut lateness, mut syncs) = (RecentWindows::default(), RecentWindows::default());
     // Each thread sets its own name, and some were only just started.
@@ -55,6 +57,10 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
                 "the disk failed: a write to the log has hung for {} s",
                 LONGEST_SYNC.as_secs()
             ));
+        }
+        lanes.age_input(WINDOW);
+        if lanes.stuck_for() >= LONGEST_TURN {
+            die(format_args!("a lane has been stuck for {} s", LONGEST_TURN.as_secs()));
         }
         before = after;
         if lateness.0.len() < WINDOWS {

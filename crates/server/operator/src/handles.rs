@@ -53,6 +53,9 @@ pub trait Tokens: Send + Sync {
 }
 
 pub trait Readiness: Send + Sync {
+    /// False while a lane is stuck.
+    fn is_alive(&self) -> bool;
+
     fn is_ready(&self) -> bool;
 
     /// `None` if the node is ready. Anybody may read the reason.

@@ -111,6 +111,7 @@ impl Snapshot {
         page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
         page.gauge("clock_seconds", "Unix time by the node's wall clock", process::wall_clock().seconds())?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
+        page.counter("log_dropped_lines", "Lines that standard error did not take", process::dropped_log_lines())?;
         let slowness_s = f64::from(self.node.gauges.admission.meters().slowness_us.load(Relaxed)) / 1e6;
         page.seconds(
             "slowness_seconds",

@@ -59,10 +59,15 @@ pub fn router(node: Arc<Operator>) -> Router {
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
         .merge(coalesce::route("/v1/restartable/node", get(|node| may_restart(node, Restart::AnyNode))));
-    let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get("alive\n"));
+    let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get(alive));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::after_trying));
     guarded.merge(for_all).with_state(node).merge(console::router())
+}
+
+async fn alive(node: ThisNode) -> Result<&'static str> {
+    let stuck = || ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "stuck", "a lane of the node is stuck");
+    node.readiness.is_alive().then_some("alive\n").ok_or_else(stuck)
 }
 
 async fn ready(node: ThisNode) -> Result<&'static str> {

@@ -1,5 +1,6 @@
 //! The process and its machine: what it uses, what it may use, and how it ends when it must.
 
+mod log_queue;
 mod logging;
 
 use std::panic::{self, AssertUnwindSafe};
@@ -11,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_topology::Timestamp;
 
-pub use self::logging::{LogFormat, start_logging};
+pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
 /// supersede each other in turn.
@@ -28,13 +29,13 @@ pub fn exit_superseded(evidence: impl Display) -> ! {
          superseded this one ({evidence}). This disk is now out of date: never vouch for it, and start it again \
          only if the other process is gone"
     );
-    std::process::exit(SUPERSEDED)
+    logging::exit(SUPERSEDED)
 }
 
 /// Ends the process at once. Whatever was acknowledged is on disk, so there is nothing to tidy.
 pub fn die(reason: impl Display) -> ! {
     tracing::error!("this node is out of service: {reason}");
-    std::process::exit(1)
+    logging::exit(1)
 }
 
 /// Starts a thread that the node cannot do without.

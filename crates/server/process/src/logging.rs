@@ -1,10 +1,17 @@
-//! The log, which goes to standard error.
+//! The log, which goes to standard error through a [queue](LogQueue).
 
-use std::io::IsTerminal;
+use std::{io::IsTerminal, sync::OnceLock, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use tracing_subscriber::EnvFilter;
+
+use crate::log_queue::LogQueue;
+
+/// How long an exit waits for the last lines. The other threads run meanwhile, so it is short.
+const DRAIN_WITHIN: Duration = Duration::from_millis(500);
+
+static QUEUE: OnceLock<LogQueue> = OnceLock::new();
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,11 +26,32 @@ pub fn start_logging(format: LogFormat, level: &str) -> Result<()> {
     // corrupt. `h2`, `hyper` and `rustls` log what any stranger can send, as often as it likes.
     let filter = format!("raft_engine=error,h2=off,hyper=off,rustls=off,{level}");
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let queue = LogQueue::start(std::io::stderr()).context("cannot start a thread")?;
+    let queue = QUEUE.get_or_init(|| queue);
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || queue);
     let logs = logs.log_internal_errors(false);
     match format {
         LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
     }
     Ok(())
+}
+
+/// How many lines standard error has not taken.
+pub fn dropped_log_lines() -> u64 {
+    QUEUE.get().map_or(0, LogQueue::dropped_lines)
+}
+
+/// Ends a process that has [started its log](start_logging), as `main` would. Returning from `main` would lose the
+/// last lines, and printing the error there could block.
+pub fn finish(outcome: Result<()>) -> ! {
+    if let (Err(error), Some(queue)) = (&outcome, QUEUE.get()) {
+        queue.push(format!("error: {error:#}\n").as_bytes());
+    }
+    exit(outcome.is_err().into())
+}
+
+pub(crate) fn exit(status: i32) -> ! {
+    QUEUE.get().inspect(|queue| queue.drain(DRAIN_WITHIN));
+    std::process::exit(status)
 }

@@ -1,6 +1,6 @@
 //! The handle through which the other parts reach the lanes. Each crate sees it as a trait of its own.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::{BoxFuture, join_all};
 use tokio::sync::oneshot;
@@ -96,6 +96,16 @@ impl Lanes {
 
     pub fn hand_over(&self) {
         self.tell_all(|| LaneInput::HandOver);
+    }
+
+    /// See [`Mailbox::age`].
+    pub fn age_input(&self, time: Duration) {
+        self.0.iter().for_each(|mailbox| mailbox.age(time));
+    }
+
+    /// The longest time for which a lane has now taken no input. Each is sent some several times a second.
+    pub fn stuck_for(&self) -> Duration {
+        self.0.iter().map(Mailbox::waited).max().unwrap_or_default()
     }
 
     fn are_loaded(&self) -> bool {

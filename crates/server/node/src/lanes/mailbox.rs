@@ -30,6 +30,8 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Mail {
     is_open: bool,
+    /// For how long the input has been [seen waiting](Mailbox::age).
+    waited: Duration,
     inputs: Vec<LaneInput>,
     has_replication: bool,
     requests: usize,
@@ -45,6 +47,18 @@ impl Mailbox {
 
     pub fn is_open(&self) -> bool {
         self.mail.lock().is_open
+    }
+
+    /// Notes that the process has run for `time`. A clock would also count a pause of the whole process.
+    pub fn age(&self, time: Duration) {
+        let mut mail = self.mail.lock();
+        if mail.is_open && !mail.inputs.is_empty() {
+            mail.waited += time;
+        }
+    }
+
+    pub fn waited(&self) -> Duration {
+        self.mail.lock().waited
     }
 
     pub fn post(&self, inputs: impl IntoIterator<Item = LaneInput>) {
@@ -100,6 +114,7 @@ impl Mailbox {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
         mail.requests = 0;
+        mail.waited = Duration::ZERO;
         mail.has_replication = false;
         let overloaded_after = mail.overloaded_after.take();
         drop(mail);
