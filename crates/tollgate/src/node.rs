@@ -58,7 +58,7 @@ struct MoveDiskArgs {
 
 pub fn run(args: Args) -> Result<()> {
     match args.command {
-        None => serve(args),
+        None => tollgate_process::finish(serve(args)),
         Some(NodeCommand::New(args)) => folders::new(*args),
         Some(NodeCommand::Renew(args)) => folders::renew(args),
         Some(NodeCommand::Drain(args)) => block_on(operate::drain(args)),

@@ -27,8 +27,7 @@ const BYTES_PER_HEADER: usize = 128;
 #[derive(Clone)]
 pub(crate) struct ClientQuotas {
     connections: Quota<ClientId>,
-    /// The most connections that clients may own together, and at one address.
-    owned_in_all: usize,
+    /// The most connections that clients may own at one address.
     owned_at_address: usize,
     requests: Quota<ClientId>,
     request_bytes: Quota<ClientId>,
@@ -70,14 +69,9 @@ pub(crate) enum Refused {
 
 impl ClientQuotas {
     pub fn new(limits: Limits) -> Self {
-        // Every connection begins as an anonymous one, and there must be room for one more than those to displace them.
-        let owned = |limit: usize| {
-            limit.saturating_sub(limits.anonymous_connections + 1).max(limits.connections_per_client)
-        };
         Self {
             connections: Quota::new(limits.connections_per_client),
-            owned_in_all: owned(limits.connections),
-            owned_at_address: owned(limits.connections_per_address),
+            owned_at_address: limits.owned_of(limits.connections_per_address),
             requests: Quota::new(limits.requests_per_client),
             request_bytes: Quota::new(limits.body_bytes_per_client),
             response_bytes: Quota::new(limits.response_bytes_per_client),
@@ -106,7 +100,7 @@ impl<'a> Account<'a> {
             *owner = Some(ConnectionOwner { client: payer.client, last_token: None, _connection: share });
             self.allowance.lift();
             self.memory.set_owner(payer.client);
-            self.memory.make_room(from, self.quotas.owned_in_all, self.quotas.owned_at_address);
+            self.memory.make_room(from, self.quotas.owned_at_address);
         }
         let request = match &mut *owner {
             Some(owner) => {

@@ -43,7 +43,7 @@ const REST_FACTOR: u32 = 3;
 
 /// All anonymous connections of one server.
 pub(crate) struct AnonymousPool {
-    limit: usize,
+    limit: AtomicUsize,
     grace: Duration,
     members: Mutex<PoolMembers>,
     /// A connection runs only while it holds this lock. The value is the CPU time used since the last rest.
@@ -87,13 +87,24 @@ pub(crate) struct AllowanceSpent(pub CancellationToken);
 
 impl AnonymousPool {
     pub fn new(limit: usize, grace: Duration) -> Arc<Self> {
-        Arc::new(Self { limit, grace, members: Mutex::default(), turn: FairMutex::default() })
+        Arc::new(Self { limit: limit.into(), grace, members: Mutex::default(), turn: FairMutex::default() })
+    }
+
+    /// Closes those that are then too many.
+    pub fn set_limit(&self, limit: usize) {
+        self.limit.store(limit, Relaxed);
+        let mut members = self.members.lock();
+        while members.count > limit
+            && let Some(dropped) = members.displace_for(Ipv6Addr::UNSPECIFIED.into(), Duration::ZERO)
+        {
+            dropped.cancel();
+        }
     }
 
     /// Admits a new connection, and returns its allowance. Returns `None` if there is no room.
     pub fn admit(self: &Arc<Self>, from: IpAddr) -> Option<Arc<Allowance>> {
         let (mut members, network) = (self.members.lock(), network_of(from));
-        if members.count >= self.limit {
+        if members.count >= self.limit.load(Relaxed) {
             members.displace_for(network, self.grace)?.cancel();
         }
         members.count += 1;

@@ -105,7 +105,11 @@ async fn report_health(reporter: HealthReporter, service: Arc<dyn Service>, stop
     let mut reported = None;
     loop {
         let is_stopping = stopping.is_cancelled();
-        let status = if !is_stopping && service.is_alive() { ServingStatus::Serving } else { ServingStatus::NotServing };
+        let status = if !is_stopping && service.is_alive() {
+            ServingStatus::Serving
+        } else {
+            ServingStatus::NotServing
+        };
         if reported.replace(status) != Some(status) {
             for name in [TollgateServer::<Grpc>::NAME, ""] {
                 reporter.set_service_status(name, status).await;

@@ -23,6 +23,8 @@ pub(crate) struct MemoryPool(Arc<Mutex<PoolState>>);
 #[derive(Default)]
 struct PoolState {
     limit: usize,
+    /// The most connections that clients may own together.
+    most_owned: usize,
     open: HashMap<u64, OpenConnection>,
     opened: u64,
     /// The sum over the open connections.
@@ -67,6 +69,16 @@ impl MemoryPool {
         Self(Arc::new(Mutex::new(PoolState { limit, ..PoolState::default() })))
     }
 
+    /// Closes connections until the rest are within both.
+    pub fn set_limits(&self, bytes: usize, most_owned: usize) {
+        let mut state = self.0.lock();
+        (state.limit, state.most_owned) = (bytes, most_owned);
+        while state.open_bytes > bytes {
+            state.evict();
+        }
+        while state.keep_to(most_owned, |_| true) {}
+    }
+
     pub fn open(&self) -> Membership {
         let (mut state, evicted) = (self.0.lock(), CancellationToken::new());
         state.opened += 1;
@@ -107,9 +119,10 @@ impl PoolState {
     }
 
     /// If clients own more than `limit` of these connections, the one that has the most of them loses its oldest.
-    fn keep_to(&mut self, limit: usize, is_counted: impl Fn(&OpenConnection) -> bool) {
+    /// Returns whether one did.
+    fn keep_to(&mut self, limit: usize, is_counted: impl Fn(&OpenConnection) -> bool) -> bool {
         if self.open.len() <= limit {
-            return;
+            return false;
         }
         let mut by_client = HashMap::<_, (usize, Reverse<u64>)>::new();
         for (&number, connection) in self.open.iter().filter(|(_, it)| it.owner.is_some() && is_counted(it)) {
@@ -123,7 +136,9 @@ impl PoolState {
                 tracing::warn!(?client, "closing a connection, because clients have too many");
             }
             self.close(oldest);
+            return true;
         }
+        false
     }
 
     fn may_warn(&mut self) -> bool {
@@ -148,11 +163,12 @@ impl ConnectionMemory {
     }
 
     /// Call it once the connection has an owner. It closes another if clients now own too many, in all or at this address.
-    pub fn make_room(&self, address: IpAddr, limit_in_all: usize, limit_at_address: usize) {
+    pub fn make_room(&self, address: IpAddr, limit_at_address: usize) {
         let mut state = self.pool.0.lock();
         state.open.entry(self.number).and_modify(|it| it.address = Some(address));
         state.keep_to(limit_at_address, |it| it.address == Some(address));
-        state.keep_to(limit_in_all, |_| true);
+        let most_owned = state.most_owned;
+        state.keep_to(most_owned, |_| true);
     }
 
     pub fn charge(&self, bytes: usize) -> Charge {

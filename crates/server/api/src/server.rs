@@ -10,7 +10,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio::{sync::watch, task::JoinSet};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
@@ -34,6 +34,7 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The windows of several streams, so that one stalled stream does not block the others on its connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const PING_PERIOD: Duration = Duration::from_secs(20);
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// Accepting fails when file descriptors run out, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -133,6 +134,24 @@ impl Limits {
             ..usual
         }
     }
+
+    /// These limits, with those on connections scaled down to this many in all.
+    pub fn with_connections(self, most: usize) -> Self {
+        let connections = most.min(self.connections);
+        let scaled = |count: usize| (count * connections).div_ceil(self.connections);
+        Self {
+            connections,
+            anonymous_connections: scaled(self.anonymous_connections),
+            connections_per_client: self.connections_per_client.min(connections * 3 / 4),
+            ..self
+        }
+    }
+
+    /// How many of this many connections clients may own.
+    pub(crate) fn owned_of(&self, connections: usize) -> usize {
+        // Every connection begins as an anonymous one, and there must be room for one more than those to displace them.
+        connections.saturating_sub(self.anonymous_connections + 1).max(self.connections_per_client)
+    }
 }
 
 pub struct ApiServer {
@@ -140,12 +159,20 @@ pub struct ApiServer {
     routes: Router,
     tls: Option<TlsAcceptor>,
     limits: Limits,
+    review: Option<Box<dyn FnMut(usize) -> Limits + Send>>,
     serves_payments: bool,
 }
 
 impl ApiServer {
     pub fn new(service: Arc<dyn Service>) -> Self {
-        Self { service, routes: Router::new(), tls: None, limits: Limits::default(), serves_payments: true }
+        Self {
+            service,
+            routes: Router::new(),
+            tls: None,
+            limits: Limits::default(),
+            review: None,
+            serves_payments: true,
+        }
     }
 
     /// Serves these too. They are open to all, unless they [`require`](crate::require) a scope.
@@ -169,9 +196,15 @@ impl ApiServer {
         Self { limits, ..self }
     }
 
+    /// Takes its limits from `review`, which is told how many connections are open. The limits on all connections
+    /// together, in number and in bytes, then follow it while the server runs.
+    pub fn changing_limits(self, mut review: impl FnMut(usize) -> Limits + Send + 'static) -> Self {
+        Self { limits: review(0), review: Some(Box::new(review)), ..self }
+    }
+
     /// Serves until `stop`. Then it takes no new work, and returns once the work in flight is answered.
     pub async fn serve(self, listener: TcpListener, stop: impl Future<Output = ()>) {
-        let Self { service, routes, tls, limits, serves_payments } = self;
+        let Self { service, routes, tls, mut limits, mut review, serves_payments } = self;
         let stopping = CancellationToken::new();
         let _stop_if_dropped = stopping.drop_guard_ref();
         let with_payments = |routes: Router| {
@@ -196,11 +229,18 @@ impl ApiServer {
         let addresses = Quota::new(limits.connections_per_address);
         let anonymous = AnonymousPool::new(limits.anonymous_connections, limits.anonymous_grace);
         let mut connections = JoinSet::new();
-        let mut stop = pin!(stop);
+        context.memory.set_limits(limits.memory_bytes, limits.owned_of(limits.connections));
+        let (mut stop, mut reviews) = (pin!(stop), interval(REVIEW_PERIOD));
+        reviews.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 () = &mut stop => break,
                 Some(_) = connections.join_next() => {}
+                _ = reviews.tick() => if let Some(review) = &mut review {
+                    limits = review(connections.len());
+                    anonymous.set_limit(limits.anonymous_connections);
+                    context.memory.set_limits(limits.memory_bytes, limits.owned_of(limits.connections));
+                },
                 accepted = listener.accept(), if connections.len() < limits.connections => match accepted {
                     Ok((socket, peer)) => if let Some(share) = addresses.take(peer.ip(), 1)
                         && let Some(allowance) = anonymous.admit(peer.ip())

@@ -83,6 +83,7 @@ impl NodeArchive {
             .worker_threads(1)
             .thread_name(ARCHIVE_THREAD)
             .thread_keep_alive(IDLE_THREAD_LIFE)
+            .max_blocking_threads(tollgate_process::limits::blocking_threads())
             .enable_all()
             .build()?;
         let archive = Arc::new(Self {

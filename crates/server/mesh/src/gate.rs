@@ -9,6 +9,7 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -59,8 +60,8 @@ pub fn open<Opening: BorshDeserialize + Send + 'static>(
     let (listener, _context) = (listener.into_std()?, handshake_thread::runtime().enter());
     let gate = Arc::new(Gate {
         identity,
-        strangers: WaitingRoom::new(MAX_STRANGERS),
-        with_pass: WaitingRoom::new(MAX_HANDSHAKES),
+        strangers: WaitingRoom::default(),
+        with_pass: WaitingRoom::default(),
         next_stranger: FairMutex::new(Instant::now()),
         next_warning: Mutex::new(Instant::now()),
         runtime,
@@ -69,6 +70,11 @@ pub fn open<Opening: BorshDeserialize + Send + 'static>(
     });
     gate.spawn_on(handshake_thread::runtime(), gate.clone().accept(TcpListener::from_std(listener)?));
     Ok(())
+}
+
+/// One in `parts` of the files that the process may have open.
+fn share_of_files(parts: u64) -> usize {
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / parts) as usize
 }
 
 impl<Opening: BorshDeserialize + Send + 'static> Gate<Opening> {
@@ -80,7 +86,7 @@ impl<Opening: BorshDeserialize + Send + 'static> Gate<Opening> {
         loop {
             match listener.accept().await {
                 Ok((socket, source)) => {
-                    let seat = self.strangers.enter(source.ip());
+                    let seat = self.strangers.enter(source.ip(), MAX_STRANGERS.min(share_of_files(8)));
                     self.spawn_on(handshake_thread::runtime(), self.clone().admit(socket, source, seat));
                 }
                 // Most likely the process is out of file descriptors, which passes.
@@ -100,7 +106,7 @@ impl<Opening: BorshDeserialize + Send + 'static> Gate<Opening> {
             return;
         };
         if has_pass {
-            seat = self.with_pass.enter(source.ip());
+            seat = self.with_pass.enter(source.ip(), MAX_HANDSHAKES.min(share_of_files(16)));
         }
         match seat.wait_for(TlsSession::accept(&self.identity, socket)).await {
             Some(Ok((session, opening))) => self.clone().spawn_on(&self.runtime.clone(), async move {

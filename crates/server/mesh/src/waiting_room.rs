@@ -8,8 +8,8 @@ use tokio_util::sync::CancellationToken;
 
 /// When it is full, the address that has the most connections loses its oldest. So a newcomer always gets in, and
 /// connections that say nothing cannot lock it out.
+#[derive(Default)]
 pub struct WaitingRoom {
-    capacity: usize,
     occupants: Arc<Mutex<Occupants>>,
 }
 
@@ -30,13 +30,9 @@ pub struct Seat {
 }
 
 impl WaitingRoom {
-    pub fn new(capacity: usize) -> Self {
-        Self { capacity, occupants: Arc::default() }
-    }
-
-    pub fn enter(&self, address: IpAddr) -> Seat {
+    pub fn enter(&self, address: IpAddr, capacity: usize) -> Seat {
         let (mut occupants, evicted) = (self.occupants.lock(), CancellationToken::new());
-        if occupants.count == self.capacity {
+        while occupants.count >= capacity.max(1) {
             occupants.evict();
         }
         occupants.count += 1;
@@ -86,8 +82,8 @@ mod tests {
 
     #[test]
     fn the_address_with_the_most_connections_loses_its_oldest() {
-        let room = WaitingRoom::new(3);
-        let seats = [1, 2, 2, 3, 4].map(|host| room.enter([192, 0, 2, host].into()));
+        let room = WaitingRoom::default();
+        let seats = [1, 2, 2, 3, 4].map(|host| room.enter([192, 0, 2, host].into(), 3));
         assert_eq!(seats.each_ref().map(|it| it.evicted.is_cancelled()), [true, true, false, false, false]);
         drop(seats);
         let occupants = room.occupants.lock();

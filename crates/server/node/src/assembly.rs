@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 use tollgate_admission::{Admission, Meters, Screen, SignatureChecker};
-use tollgate_api::{ApiServer, Limits};
+use tollgate_api::ApiServer;
 use tollgate_archiver::{Archiver, ArchiverSettings, NodeArchive, Peers, feed::Feed};
 use tollgate_directory::{Genesis, JoinInfo, View};
 use tollgate_mesh::{Mesh, MeshConfig};
@@ -20,16 +20,15 @@ use tollgate_storage::Storage;
 use tollgate_topology::{Incarnation, NodeId};
 use tollgate_witness::{ClusterId, WitnessClient};
 
+use crate::config::{NodeConfig, Threads};
 use crate::confirmation::{Confirmation, TokenPolicy};
 use crate::lanes::{self, LaneShared, Lanes};
+use crate::limits::{self, MemoryLimit};
 use crate::peer_views::{self, PeerViews};
 use crate::upkeep::{self, ViewFollower};
-use crate::{catching_up::Progress, config::NodeConfig, data_dir::DataDir, tokens::Access};
+use crate::{catching_up::Progress, data_dir::DataDir, tokens::Access};
 use crate::{peer_call::PeerCall, peer_handler::PeerHandler, service::PublicService};
 use crate::{slowness, view::SharedView, voters, watch::Watch};
-
-/// The memory for unanswered requests, in units of `tollgate_flow::cost`: about 25,000 payments for each core.
-const ROOM_PER_CORE: u64 = 16 << 20;
 
 /// What a node has once it has opened its data directory.
 pub struct Member {
@@ -48,6 +47,7 @@ pub struct Running {
 
 struct Parts<'a> {
     config: &'a NodeConfig,
+    threads: Threads,
     id: NodeId,
     incarnation: Incarnation,
     genesis: Arc<Genesis>,
@@ -71,6 +71,7 @@ struct Parts<'a> {
 
 pub async fn assemble(
     config: &NodeConfig,
+    threads: Threads,
     member: Member,
     peer_listener: TcpListener,
     api_runtime: &Handle,
@@ -78,9 +79,9 @@ pub async fn assemble(
     let (credentials, saved_view) = (member.credentials.clone(), Arc::new(member.join_info.view.clone()));
     let name = member.identity.certificate().name;
     upkeep::check_profile(member.join_info.node, &config.profile(&name), &saved_view)?;
-    let parts = Parts::build(config, member, peer_listener).await?;
+    let parts = Parts::build(config, threads, member, peer_listener).await?;
     parts.start_upkeep(credentials, saved_view);
-    let (id, ledger, threads) = (parts.id, parts.genesis.ledger.id, config.threads());
+    let (id, ledger) = (parts.id, parts.genesis.ledger.id);
     tracing::info!(name, %id, %ledger, ?threads, "starting");
     parts.start_threads();
     parts.start_archiver();
@@ -92,10 +93,14 @@ pub async fn assemble(
 }
 
 impl<'a> Parts<'a> {
-    async fn build(config: &'a NodeConfig, member: Member, peer_listener: TcpListener) -> Result<Self> {
+    async fn build(
+        config: &'a NodeConfig,
+        threads: Threads,
+        member: Member,
+        peer_listener: TcpListener,
+    ) -> Result<Self> {
         let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, .. } = member;
-        let (incarnation, ledger, threads) =
-            (Incarnation(rand::random()), genesis.ledger.id, config.threads());
+        let (incarnation, ledger) = (Incarnation(rand::random()), genesis.ledger.id);
         upkeep::trust(&identity, &view);
         let (view, lanes) = (SharedView::new(view), Lanes::new(threads.lanes));
 
@@ -160,12 +165,16 @@ impl<'a> Parts<'a> {
         });
         let meters = Arc::new(Meters::default());
         Ok(Self {
-            admission: Arc::new(Admission::new(ROOM_PER_CORE * threads.cores.max(2) as u64, meters.clone())),
+            admission: Arc::new(Admission::new(
+                limits::admission_room(threads.cores, MemoryLimit::of(config)),
+                meters.clone(),
+            )),
             genesis: Arc::new(genesis),
             started: Instant::now(),
             spans: Arc::default(),
             raised: watch::Sender::default(),
             config,
+            threads,
             id,
             incarnation,
             identity,
@@ -208,13 +217,13 @@ impl<'a> Parts<'a> {
         let data_dir = DataDir(config.data_dir.clone());
         tokio::spawn(upkeep::save_view(data_dir, access.clone(), view.subscribe(), saved_view));
         tokio::spawn(identity.clone().follow(config.certificates.clone(), credentials));
-        tokio::spawn(upkeep::measure(lanes.clone(), config.memory_limit_bytes()));
-        tokio::spawn(upkeep::sweep(self.admission.clone()));
+        tokio::spawn(upkeep::measure(lanes.clone(), MemoryLimit::of(config)));
+        tokio::spawn(upkeep::sweep(self.admission.clone(), self.threads.cores, MemoryLimit::of(config)));
         tokio::spawn(upkeep::count_traffic(self.meters.clone(), lanes.clone()));
     }
 
     fn start_threads(&self) {
-        let (config, threads, screen) = (self.config, self.config.threads(), Arc::new(Screen::default()));
+        let (config, threads, screen) = (self.config, self.threads, Arc::new(Screen::default()));
         let shared = Arc::new(LaneShared {
             id: self.id,
             incarnation: self.incarnation,
@@ -273,6 +282,7 @@ impl<'a> Parts<'a> {
     }
 
     fn operator(&self) -> Operator {
+        let memory = MemoryLimit::of(self.config);
         Operator {
             id: self.id,
             identity: self.identity.clone(),
@@ -287,7 +297,7 @@ impl<'a> Parts<'a> {
             sound_replicas_call: PeerCall::SoundReplicas.encode(),
             gauges: Gauges {
                 started: self.started,
-                memory_limit_bytes: self.config.memory_limit_bytes(),
+                memory_limit_bytes: Box::new(move || memory.bytes()),
                 signature_backend: self.config.backend(),
                 admission: self.admission.clone(),
                 archiver: self.archiver.clone(),
@@ -312,20 +322,7 @@ impl<'a> Parts<'a> {
         };
         let server =
             ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator())));
-        let usual = Limits::for_memory(self.config.memory_limit_bytes());
-        if self.config.secure {
-            return server.limits(usual).tls(self.identity.api_server_config());
-        }
-        // Without credentials all callers are one client, so the limits for each client are lifted.
-        server.limits(Limits {
-            connections_per_client: usual.connections,
-            requests_per_client: usize::MAX,
-            streams_per_client: usual.connections,
-            feeds_per_client: usual.feeds,
-            stream_buffer_bytes_per_client: usize::MAX,
-            body_bytes_per_client: usize::MAX,
-            response_bytes_per_client: usize::MAX,
-            ..usual
-        })
+        let server = server.changing_limits(limits::of_clients(self.config));
+        if self.config.secure { server.tls(self.identity.api_server_config()) } else { server }
     }
 }

@@ -143,8 +143,8 @@ impl Readiness for Progress {
     fn why_not_ready(&self) -> BoxFuture<'_, Option<String>> {
         Box::pin(async {
             match self.stage() {
-_ if !self.is_alive() => Some("a lane of the node is stuck".into()),
-NodeStage::Ready => None,
+                _ if !self.is_alive() => Some("a lane of the node is stuck".into()),
+                NodeStage::Ready => None,
                 NodeStage::Loading => Some("the node is reading its replicas from disk".into()),
                 NodeStage::CatchingUp | NodeStage::Waiting => Some(self.explain_wait().await),
                 NodeStage::Stopping => Some("the node is stopping".into()),

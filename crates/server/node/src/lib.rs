@@ -29,6 +29,7 @@ mod footprint;
 mod join;
 mod lanes;
 mod life;
+mod limits;
 mod peer_call;
 mod peer_handler;
 mod peer_views;

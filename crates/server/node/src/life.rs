@@ -15,9 +15,9 @@ use tollgate_pki::{Credentials, Identity};
 use tollgate_process as process;
 
 use crate::assembly::{Member, Running, assemble};
-use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig};
+use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig, Threads};
 use crate::data_dir::{DataDir, Found};
-use crate::{join::join, lanes::Lanes, peer_call::JoinRequest, starting::Starting};
+use crate::{join::join, lanes::Lanes, limits, peer_call::JoinRequest, starting::Starting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
@@ -33,10 +33,11 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
         return crate::as_witness::run(&config, cluster, on_ready);
     }
     config.check_exposure()?;
-    let threads = config.threads();
+    let threads = limits::plan_threads(&config)?;
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads.network)
         .thread_name(NETWORK_THREAD)
+        .max_blocking_threads(process::limits::blocking_threads())
         .enable_all()
         .build()?;
     // Whatever arrives at the public port is handled here, and waits when replication needs the processors.
@@ -44,19 +45,25 @@ pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
         .worker_threads(threads.api)
         .thread_name(API_THREAD)
         .on_thread_start(process::yield_to_other_threads)
+        .max_blocking_threads(process::limits::blocking_threads())
         .enable_all()
         .build()?;
-    let ending = runtime.block_on(live(config, &api_runtime, on_ready));
+    let ending = runtime.block_on(live(config, threads, &api_runtime, on_ready));
     // The lanes run until the process exits and still use the mesh, so the runtimes must not be dropped.
     std::mem::forget((runtime, api_runtime));
     ending
 }
 
-async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()) -> Result<()> {
+async fn live(
+    config: NodeConfig,
+    threads: Threads,
+    api_runtime: &Runtime,
+    on_ready: impl FnOnce(),
+) -> Result<()> {
     let mut signals = StopSignals::catch()?;
 
     let (Running { server, progress, lanes }, api_listener) = tokio::select! {
-        started = start(&config, api_runtime) => started?,
+        started = start(&config, threads, api_runtime) => started?,
         () = signals.next() => return Ok(()),
     };
     let (close_api, api_closing) = oneshot::channel::<()>();
@@ -85,7 +92,11 @@ async fn live(config: NodeConfig, api_runtime: &Runtime, on_ready: impl FnOnce()
     Ok(())
 }
 
-async fn start(config: &NodeConfig, api_runtime: &Runtime) -> Result<(Running, std::net::TcpListener)> {
+async fn start(
+    config: &NodeConfig,
+    threads: Threads,
+    api_runtime: &Runtime,
+) -> Result<(Running, std::net::TcpListener)> {
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the node's certificate")?;
     let identity = Identity::new(&credentials)?;
@@ -129,7 +140,7 @@ async fn start(config: &NodeConfig, api_runtime: &Runtime) -> Result<(Running, s
     };
 
     let member = Member { join_info, identity, credentials, storage };
-    Ok((assemble(config, member, peer_listener, api_runtime.handle()).await?, api_listener))
+    Ok((assemble(config, threads, member, peer_listener, api_runtime.handle()).await?, api_listener))
 }
 
 /// SIGTERM and SIGINT.

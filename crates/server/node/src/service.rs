@@ -66,8 +66,8 @@ impl Service for PublicService {
     }
 
     fn is_alive(&self) -> bool {
-self.progress.is_alive()
-}
+        self.progress.is_alive()
+    }
 
     fn is_starting(&self) -> bool {
         matches!(self.progress.stage(), NodeStage::Loading | NodeStage::CatchingUp)

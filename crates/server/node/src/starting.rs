@@ -7,7 +7,7 @@ use axum::{Router, http::StatusCode, routing::get};
 use parking_lot::Mutex;
 use tokio::{net::TcpListener, runtime::Handle, sync::oneshot};
 use tollgate_admission::TaggedRequest;
-use tollgate_api::{ApiError, ApiServer, Caller, Denied, Limits, Replier, Service};
+use tollgate_api::{ApiError, ApiServer, Caller, Denied, Replier, Service};
 use tollgate_payment::Ledger;
 use tollgate_pki::Identity;
 
@@ -54,7 +54,7 @@ pub fn server_without_ledger(config: &NodeConfig, identity: &Identity, routes: R
     let server = ApiServer::new(Arc::new(NoLedger))
         .routes(routes)
         .without_payments()
-        .limits(Limits::for_memory(config.memory_limit_bytes()));
+        .changing_limits(crate::limits::of_clients(config));
     if config.secure { server.tls(identity.api_server_config()) } else { server }
 }
 

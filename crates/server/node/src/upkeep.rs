@@ -17,6 +17,7 @@ use tollgate_topology::NodeId;
 use tollgate_witness::{WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
+use crate::limits::{MemoryLimit, admission_room};
 use crate::{footprint::Footprint, lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
@@ -107,7 +108,7 @@ pub async fn save_view(
     }
 }
 
-pub async fn measure(lanes: Lanes, limit_bytes: u64) {
+pub async fn measure(lanes: Lanes, memory: MemoryLimit) {
     let mut footprint = Footprint::default();
     loop {
         let coins = lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
@@ -115,13 +116,14 @@ pub async fn measure(lanes: Lanes, limit_bytes: u64) {
             tokio::task::spawn_blocking(crate::footprint::purge);
         }
         let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
-        lanes.set_memory(MemoryUsage { used_bytes, limit_bytes });
+        lanes.set_memory(MemoryUsage { used_bytes, limit_bytes: memory.bytes() });
         sleep(MEASURE_EVERY).await;
     }
 }
 
-pub async fn sweep(admission: Arc<Admission>) {
+pub async fn sweep(admission: Arc<Admission>, cores: usize, memory: MemoryLimit) {
     loop {
+        admission.set_room(admission_room(cores, memory));
         admission.sweep(Instant::now());
         sleep(MEASURE_EVERY).await;
     }

@@ -53,7 +53,7 @@ impl Snapshot {
             uptime_s: node.gauges.started.elapsed().as_secs_f64(),
             cpu_s: process::cpu_time().as_secs_f64(),
             rss_bytes: process::resident_bytes(),
-            memory_limit_bytes: node.gauges.memory_limit_bytes,
+            memory_limit_bytes: (node.gauges.memory_limit_bytes)(),
             signature_backend: format!("{:?}", node.gauges.signature_backend).to_lowercase(),
             replicas: self.sum(|_| 1),
             leaders: self.sum(|it| (it.status.phase == Phase::Leading).into()),
@@ -111,7 +111,16 @@ impl Snapshot {
         page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
         page.gauge("clock_seconds", "Unix time by the node's wall clock", process::wall_clock().seconds())?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;
-        page.counter("log_dropped_lines", "Lines that standard error did not take", process::dropped_log_lines())?;
+        page.counter(
+            "log_dropped_lines",
+            "Lines that standard error did not take",
+            process::dropped_log_lines(),
+        )?;
+        page.gauge(
+            "spare_files",
+            "How many more files the process may open",
+            process::limits::spare_files(),
+        )?;
         let slowness_s = f64::from(self.node.gauges.admission.meters().slowness_us.load(Relaxed)) / 1e6;
         page.seconds(
             "slowness_seconds",

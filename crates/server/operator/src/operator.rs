@@ -38,7 +38,7 @@ pub struct Operator {
 /// What only the metrics read.
 pub struct Gauges {
     pub started: Instant,
-    pub memory_limit_bytes: u64,
+    pub memory_limit_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     pub signature_backend: Backend,
     pub admission: Arc<Admission>,
     pub archiver: Arc<Archiver>,

@@ -1,17 +1,18 @@
 //! The process and its machine: what it uses, what it may use, and how it ends when it must.
 
+pub mod limits;
 mod log_queue;
 mod logging;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::time::{Duration, SystemTime};
-use std::{fmt::Display, fs, path::Path, thread};
+use std::{fmt::Display, thread};
 
-use procfs::{Current, Meminfo, ProcessCGroup, process::Process};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use procfs::process::Process;
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_topology::Timestamp;
 
+pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
@@ -66,19 +67,6 @@ pub fn yield_to_other_threads() {
     }
 }
 
-/// Raises the limit on open files to its maximum. The usual 1,024 are too few for a node's clients, peers and
-/// files. Call it before starting any thread.
-pub fn allow_many_files() {
-    /// More than the public port and the mesh take. The table has eight bytes for each.
-    const RESERVED_FILES: u64 = 16 << 10;
-    let limit = getrlimit(Resource::Nofile);
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-    // Linux doubles its table of a process's files on demand. With several threads, every one that opens a file or accepts
-    // a connection then waits for tens of milliseconds. Using one high number now makes the table large once.
-    let highest = limit.maximum.unwrap_or(u64::MAX).min(RESERVED_FILES) - 1;
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
-}
-
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
@@ -88,26 +76,4 @@ pub fn resident_bytes() -> u64 {
     Process::myself()
         .and_then(|process| process.statm())
         .map_or(0, |pages| pages.resident * procfs::page_size())
-}
-
-/// The machine's memory, or the tightest limit of a control group around the process. Zero if unknown.
-pub fn available_bytes() -> u64 {
-    let groups =
-        Process::myself().and_then(|process| process.cgroups()).map_or(Vec::new(), |groups| groups.0);
-    let machine = Meminfo::current().ok().map(|memory| memory.mem_total);
-    groups.iter().flat_map(memory_limits).chain(machine).min().unwrap_or(0)
-}
-
-/// The limits of a control group and of the groups above it. Version 2 of control groups has hierarchy 0.
-fn memory_limits(group: &ProcessCGroup) -> Vec<u64> {
-    let (root, file) = match group.hierarchy {
-        0 => ("/sys/fs/cgroup", "memory.max"),
-        _ if group.controllers.iter().any(|name| name == "memory") => {
-            ("/sys/fs/cgroup/memory", "memory.limit_in_bytes")
-        }
-        _ => return Vec::new(),
-    };
-    let limit =
-        |dir: &Path| fs::read_to_string(Path::new(root).join(dir).join(file)).ok()?.trim().parse().ok();
-    Path::new(group.pathname.trim_start_matches('/')).ancestors().filter_map(limit).collect()
 }

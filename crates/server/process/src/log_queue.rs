@@ -26,7 +26,9 @@ impl LogQueue {
     pub fn start(destination: impl Write + Send + 'static) -> io::Result<Self> {
         let ((lines, queued), counts) = (mpsc::channel(), Arc::new(Counts::default()));
         let queue = Self { lines, counts: counts.clone() };
-        thread::Builder::new().name("stderr".into()).spawn(move || write_out(queued, destination, &counts))?;
+        thread::Builder::new()
+            .name("stderr".into())
+            .spawn(move || write_out(queued, destination, &counts))?;
         Ok(queue)
     }
 

@@ -42,11 +42,13 @@ pub fn dropped_log_lines() -> u64 {
     QUEUE.get().map_or(0, LogQueue::dropped_lines)
 }
 
-/// Ends a process that has [started its log](start_logging), as `main` would. Returning from `main` would lose the
-/// last lines, and printing the error there could block.
+/// Ends a server's process as `main` would. Returning from `main` would lose the log's last lines, and printing the error
+/// there could block.
 pub fn finish(outcome: Result<()>) -> ! {
-    if let (Err(error), Some(queue)) = (&outcome, QUEUE.get()) {
-        queue.push(format!("error: {error:#}\n").as_bytes());
+    match (&outcome, QUEUE.get()) {
+        (Ok(()), _) => {}
+        (Err(error), Some(queue)) => queue.push(format!("error: {error:#}\n").as_bytes()),
+        (Err(error), None) => eprintln!("error: {error:#}"),
     }
     exit(outcome.is_err().into())
 }

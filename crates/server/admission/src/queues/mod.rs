@@ -12,7 +12,8 @@
 #[cfg(test)]
 mod tests;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -60,7 +61,7 @@ pub struct Admission {
     has_work: Condvar,
     /// The zero of the queues' clock.
     began: Instant,
-    room: u64,
+    room: AtomicU64,
     account: Arc<MemoryAccount>,
     meters: Arc<Meters>,
 }
@@ -94,7 +95,12 @@ struct QueuedStream {
 impl Admission {
     pub fn new(room: u64, meters: Arc<Meters>) -> Self {
         let (state, has_work, account) = Default::default();
-        Self { state, has_work, began: Instant::now(), room, account, meters }
+        Self { state, has_work, began: Instant::now(), room: room.into(), account, meters }
+    }
+
+    /// What has been admitted stays, even if it no longer fits.
+    pub fn set_room(&self, room: u64) {
+        self.room.store(room, Relaxed);
     }
 
     /// Queues the requests for which there is memory, and tells the client to retry the rest.
@@ -222,7 +228,7 @@ impl Admission {
     /// Takes out the requests for which there is no memory. Returns the cost of the others, and those.
     fn fit(&self, stream: &AdmittedStream, requests: &mut Vec<TaggedRequest>) -> (u64, Vec<TaggedRequest>) {
         let (own, client, all) = (stream.own.held(), stream.client.held(), self.account.held());
-        let (mut total, mut excess) = (0, Vec::new());
+        let (room, mut total, mut excess) = (self.room.load(Relaxed), 0, Vec::new());
         // Look-ups go first, may use a quarter more room, and are bounded only by the client's share. So payments are
         // refused long before they are.
         for is_look_up in [true, false] {
@@ -230,7 +236,7 @@ impl Admission {
                 if request.is_look_up() != is_look_up {
                     return false;
                 }
-                let room = if is_look_up { self.room + self.room / 4 } else { self.room };
+                let room = if is_look_up { room + room / 4 } else { room };
                 let free = room.saturating_sub(all + total);
                 let fits = client + total < CLIENT_SHARE * free && (is_look_up || own + total < free);
                 total += if fits { cost(request) } else { 0 };
