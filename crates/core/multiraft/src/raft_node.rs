@@ -17,6 +17,9 @@ use crate::log::RaftLog;
 use crate::replica::SavedReplica;
 use crate::timeouts::MOST_DOUBLINGS;
 
+/// More than a replica usually takes between two writes.
+const KEPT_UNSTABLE_ENTRIES: usize = 256;
+
 pub(crate) struct RaftNode<D: Disk> {
     raw: RawNode<RaftLog<D>>,
     /// The group has witnesses, so as a leader it commits only in [`Self::commit_marked`].
@@ -68,6 +71,9 @@ impl<D: Disk> RaftNode<D> {
     }
 
     pub fn step(&mut self, message: Message) {
+        if is_stale_rejection(&self.raw.raft, &message) {
+            return;
+        }
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
         self.without_committing(|raw| _ = raw.step(message));
     }
@@ -123,6 +129,8 @@ impl<D: Disk> RaftNode<D> {
 
     pub fn advance_append_async(&mut self, ready: Ready) {
         self.raw.advance_append_async(ready);
+        // `raft` 0.7 would keep room for its largest burst for good (its pull request 589).
+        self.raw.raft.raft_log.unstable.entries.shrink_to(KEPT_UNSTABLE_ENTRIES);
     }
 
     pub fn on_persist_ready(&mut self, number: u64) {
@@ -132,6 +140,21 @@ impl<D: Disk> RaftNode<D> {
     pub fn advance_apply_to(&mut self, index: u64) {
         self.raw.advance_apply_to(index);
     }
+}
+
+/// Whether a follower's rejection describes a log without the last entry that it has acknowledged, and so was sent before
+/// that. `raft` 0.7 would go back behind that entry, and perhaps to a snapshot (its pull request 557).
+///
+/// Dropping it is safe because messages may be lost.
+fn is_stale_rejection(raft: &raft::Raft<impl Storage>, message: &Message) -> bool {
+    let is_rejection = message.msg_type == MessageType::MsgAppendResponse && message.reject;
+    let lacks = |matched| {
+        let is_older = |term| (1..term).contains(&message.log_term);
+        message.reject_hint < matched || raft.raft_log.term(matched).is_ok_and(is_older)
+    };
+    is_rejection
+        && message.term == raft.term
+        && raft.prs().get(message.from).is_some_and(|it| lacks(it.matched))
 }
 
 /// Reading the internals, which cannot affect safety.
@@ -451,3 +474,6 @@ impl<D: Disk> RaftNode<D> {
         self.raw.raft.bcast_append();
     }
 }
+
+#[cfg(test)]
+mod tests;
