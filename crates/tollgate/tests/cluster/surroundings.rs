@@ -102,13 +102,13 @@ async fn clients_and_strangers_leave_a_node_files_for_its_disk() {
     let mut cluster = one_secure_node().await;
     set_limit(cluster.local.node(0), Resource::Nofile, 1024);
     let mut streams = Vec::new();
-    for shop in 0..3 {
+    for shop in 0..5 {
         let token = issue(&cluster, format!("shop-{shop}")).await;
         let open_stream = async || {
             let mut client = TollgateClient::new(cluster.grpc(0).connect().await.ok()?);
             client.ask(with_token(&token, stream::pending())).await.ok()
         };
-        let opening = stream::iter(0..400).map(|_| eventually("a stream", open_stream));
+        let opening = stream::iter(0..250).map(|_| eventually("a stream", open_stream));
         streams.extend(opening.buffer_unordered(4).collect::<Vec<_>>().await);
     }
     let strangers = stream::iter(0..1000).then(|_| TcpStream::connect(cluster.local.node(0).peer_listen));
