@@ -1,4 +1,4 @@
-# Prometheus alert rules, for a job named `tollgate`. Each has an entry in docs/runbook.md.
+# Prometheus alert rules, for the jobs `tollgate` and `tollgate-witness`. Each has an entry in docs/runbook.md.
 # `critical` means that payments are failing or soon will; `warning` can wait for the morning.
 
 groups:
@@ -99,6 +99,42 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will refuse payments within an hour unless the archive catches up."
 
+  - name: witnesses
+    rules:
+      - alert: TollgateAwaitingWitnesses
+        expr: tollgate_replicas_awaiting_witnesses > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "Witnesses keep {{ $value }} replicas on {{ $labels.instance }} from committing or leading."
+
+      - alert: TollgateWitnessSilent
+        expr: max by (witness) (tollgate_mark_unanswered_seconds) > 5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Nodes get no answer from {{ $labels.witness }}. If another of its trio restarts, payments stop."
+
+      - alert: TollgateWitnessDown
+        expr: up{job="tollgate-witness"} == 0 or tollgate_witness_ready == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The witness {{ $labels.instance }} does not answer, or is not ready."
+
+      - alert: TollgateWitnessDiskSlow
+        expr: tollgate_witness_sync_seconds > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A sync on the witness {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+
+      - alert: TollgateWitnessCopyBehind
+        expr: tollgate_witness_archive_lag_seconds > 60
+        labels: { severity: warning }
+        annotations:
+          summary: "A store's copy of the marks of {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+
   - name: nodes
     rules:
       - alert: TollgateNodeDown
@@ -162,7 +198,7 @@ groups:
           summary: "The ledger time of shard {{ $labels.shard }} is off by {{ $value | humanizeDuration }}."
 
       - alert: TollgateCertificateExpiring
-        expr: tollgate_certificate_expiry_seconds - time() < 30 * 86400
+        expr: (tollgate_certificate_expiry_seconds or tollgate_witness_certificate_expiry_seconds) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -16,3 +16,11 @@ scrape_configs:
       - { labels: { zone: east }, targets: ["east-1.example.com:7400", "east-2.example.com:7400"] }
       - { labels: { zone: west }, targets: ["west-1.example.com:7400", "west-2.example.com:7400"] }
       - { labels: { zone: north }, targets: ["north-1.example.com:7400", "north-2.example.com:7400"] }
+
+  - job_name: tollgate-witness
+    scheme: https
+    tls_config: { ca_file: ca.pem }
+    static_configs:
+      - { labels: { zone: east }, targets: ["east-w.example.com:7400"] }
+      - { labels: { zone: west }, targets: ["west-w.example.com:7400"] }
+      - { labels: { zone: north }, targets: ["north-w.example.com:7400"] }

@@ -34,7 +34,7 @@ pub struct NewArgs {
     settings: SettingFlags,
 }
 
-/// Replace the keys and certificates in a node's folder
+/// Replace the keys and certificates in the folder of a node or witness
 ///
 /// A running node takes up node.pem, node.key, api.pem and api.key within a second of their changing, with no downtime.
 #[derive(clap::Args)]
@@ -46,7 +46,7 @@ pub struct RenewArgs {
 }
 
 #[derive(clap::Args)]
-struct AuthorityArgs {
+pub struct AuthorityArgs {
     /// The `admin` folder that `tollgate init` wrote
     #[arg(long, env = "TOLLGATE_ADMIN_DIR", value_name = "DIR", default_value = "admin")]
     admin_dir: PathBuf,
@@ -56,7 +56,20 @@ struct AuthorityArgs {
 }
 
 impl AuthorityArgs {
-    fn issue(&self, name: &str, config: &NodeConfig) -> Result<Credentials> {
+    /// The settings of a new node or witness.
+    pub fn settings_with(&self, flags: SettingFlags) -> Result<Table> {
+        let mut settings = read_table(&self.admin_dir.join(SHARED_SETTINGS))
+            .context("--admin-dir is not a folder that `tollgate init` wrote")?;
+        merge(&mut settings, flags.into_table()?);
+        // Without a zone, a node would form a zone of its own, and take a replica of every shard that it could.
+        ensure!(
+            settings.contains_key("zone"),
+            "name its --zone; in a cluster without zones, that is `default`"
+        );
+        Ok(settings)
+    }
+
+    pub fn issue(&self, name: &str, config: &NodeConfig) -> Result<Credentials> {
         let authority =
             Authority::load(&self.admin_dir).context("--admin-dir holds no certificate authority")?;
         issue(&authority, name, config, self.valid_for)
@@ -72,11 +85,7 @@ pub fn issue(authority: &Authority, name: &str, config: &NodeConfig, life: Durat
 pub fn new(args: NewArgs) -> Result<()> {
     check_name(&args.name)?;
     let folder = args.out.unwrap_or_else(|| args.name.clone().into());
-    let mut settings = read_table(&args.authority.admin_dir.join(SHARED_SETTINGS))
-        .context("--admin-dir is not a folder that `tollgate init` wrote")?;
-    merge(&mut settings, args.settings.into_table()?);
-    // Without a zone, the node would form a zone of its own, and take a replica of every shard that it could.
-    ensure!(settings.contains_key("zone"), "name its --zone; in a cluster without zones, that is `default`");
+    let settings = args.authority.settings_with(args.settings)?;
     let credentials = args.authority.issue(&args.name, &NodeConfig::from_table(settings.clone())?)?;
     write_node(&folder, &settings, &credentials)?;
     println!("Wrote {}. On its machine, run: tollgate node --config {NODE_SETTINGS}", folder.display());

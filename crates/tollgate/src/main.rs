@@ -10,6 +10,7 @@ mod operate;
 mod settings;
 mod status;
 mod up;
+mod witness;
 
 use std::process::ExitCode;
 
@@ -30,6 +31,8 @@ enum Command {
     Feed(feed::Args),
     Init(init::Args),
     Node(Box<node::Args>),
+    #[command(subcommand)]
+    Witness(Box<witness::WitnessCommand>),
     Status(status::Args),
     Audit(operate::AuditArgs),
     #[command(subcommand)]
@@ -64,6 +67,7 @@ fn run(command: Command) -> Result<()> {
         Command::Feed(args) => block_on(feed::run(args)),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(*args),
+        Command::Witness(command) => block_on(witness::run(*command)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Audit(args) => block_on(operate::audit(args)),
         Command::Credential(command) => block_on(credential::run(command)),

@@ -4,14 +4,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, Audit, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
+use tollgate_admin::{Admin, Audit, ClusterStatus, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use tollgate_topology::NodeId;
 use toml::Table;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// `node drain` stops watching once none of its endpoints has answered for this long.
+/// A command stops watching once none of its endpoints has answered for this long.
 const WATCH_PATIENCE: Duration = Duration::from_secs(120);
 /// A vouch covers no process that started more than this long after the command.
 const LIST_STARTS_WITHIN: Duration = Duration::from_secs(15);
@@ -76,14 +76,20 @@ pub async fn drain(DrainArgs { no_wait, target: NodeArgs { node, connect: to } }
     if no_wait { Ok(()) } else { watch_drain(&to, &node).await }
 }
 
-async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
+/// Prints what `progress` makes of the cluster's status whenever that changes, until it returns `None`.
+pub async fn watch(
+    to: &ConnectArgs,
+    what: &str,
+    mut progress: impl FnMut(ClusterStatus) -> Result<Option<String>>,
+) -> Result<()> {
     let admins = to.endpoints()?.into_iter().map(Admin::new).collect::<Result<Vec<_>, _>>()?;
-    let (mut asked, mut heard_at, mut id, mut shown) = (0, Instant::now(), None, None);
+    let (mut asked, mut heard_at, mut shown) = (0, Instant::now(), String::new());
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let status = match admins[asked % admins.len()].status().await {
             Err(error @ Error::Unreachable(_)) if heard_at.elapsed() > WATCH_PATIENCE => {
-                return Err(error).context("cannot reach the cluster to watch the drain, which goes on");
+                return Err(error)
+                    .context(format!("cannot reach the cluster to watch the {what}, which goes on"));
             }
             Err(error @ (Error::Unreachable(_) | Error::Refused { retry: true, .. })) => {
                 if matches!(error, Error::Refused { .. }) {
@@ -95,19 +101,27 @@ async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
             status => status?,
         };
         heard_at = Instant::now();
+        let Some(line) = progress(status)? else { return Ok(()) };
+        if line != shown {
+            println!("{line}");
+            shown = line;
+        }
+    }
+}
+
+async fn watch_drain(to: &ConnectArgs, node: &str) -> Result<()> {
+    let mut id = None;
+    let progress = |status: ClusterStatus| {
         id = id.or_else(|| find_drained(&status.nodes, node));
         let found = status.nodes.iter().find(|it| Some(it.id) == id);
         let found = found.filter(|it| !matches!(it.state, NodeState::Replaced | NodeState::Removed));
         let found = found.with_context(|| format!("{node} has been removed or replaced"))?;
         ensure!(found.state != NodeState::Active, "the drain was called off");
-        if found.state == NodeState::Drained {
-            println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
-            return Ok(());
-        }
-        if shown.replace(found.replicas) != Some(found.replicas) {
-            println!("{} replicas left", found.replicas);
-        }
-    }
+        Ok((found.state != NodeState::Drained).then(|| format!("{} replicas left", found.replicas)))
+    };
+    watch(to, "drain", progress).await?;
+    println!("{node} is empty. Switch it off; to forget it for good: tollgate node remove {node}");
+    Ok(())
 }
 
 /// A name comes before an ID, as it does at the nodes. Of several nodes with one name, it is the one that is draining.

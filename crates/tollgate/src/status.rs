@@ -7,7 +7,10 @@ use bytesize::ByteSize;
 use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
-use tollgate_admin::{Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus};
+use tollgate_admin::{
+    Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus, WitnessLifecycle,
+    WitnessStatus,
+};
 use tollgate_client::ConnectArgs;
 use tollgate_topology::NodeId;
 
@@ -18,7 +21,7 @@ const FEW_SHARDS: usize = 32;
 /// A healthy directory answers at once, and one that is electing a leader nearly always within this time.
 const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Show the cluster: nodes, shards, leaders, balance, moves and alarms
+/// Show the cluster: nodes, witnesses, shards, leaders, balance, moves and alarms
 ///
 /// If the directory does not answer, each of the endpoints is asked what it is waiting for.
 #[derive(clap::Args)]
@@ -26,10 +29,10 @@ pub struct Args {
     /// List every shard, however many there are
     #[arg(long)]
     shards: bool,
-    /// Only ask every node whether a zone may be restarted now, and fail if not
+    /// Only ask every node and witness whether a zone may be restarted now, and fail if not
     #[arg(long, conflicts_with_all = ["shards", "json"])]
     restartable: bool,
-    /// With --restartable, ask about one node instead, as a cluster with fewer than three zones must
+    /// With --restartable, ask about one node or witness instead, as a cluster with fewer than three zones must
     #[arg(long, requires = "restartable")]
     one_node: bool,
     /// Print one JSON object
@@ -75,10 +78,15 @@ pub async fn run(args: Args) -> Result<()> {
     let header =
         ["NODE", "ID", "ZONE", "ROLE", "STATE", "REPLICAS", "LEADS", "COINS", "LOAD", "MEMORY", "API"];
     print_table(header, status.nodes.iter().map(node_row));
+    if !status.witnesses.is_empty() {
+        println!();
+        let rows = status.witnesses.iter().map(|it| witness_row(it, status.groups_of(it.id)));
+        print_table(["WITNESS", "ID", "ZONE", "STATE", "GROUPS", "SYNC", "ADDRESS"], rows);
+    }
     if args.shards || status.shards.len() <= FEW_SHARDS {
         println!();
-        let rows = status.shards.iter().chain([&status.directory]).map(shard_row);
-        print_table(["SHARD", "LEADER", "REPLICAS", "COINS", "SIZE", "LOAD", "LAG"], rows);
+        let rows = status.groups().map(shard_row);
+        print_table(["SHARD", "LEADER", "REPLICAS", "COINS", "SIZE", "LOAD", "LAG", "WITNESSES"], rows);
     }
     if !status.moves.is_empty() {
         println!();
@@ -108,7 +116,7 @@ async fn find_stall(args: &Args) -> Option<PartialStatus> {
     tokio::time::sleep(DIRECTORY_PATIENCE).await;
     let silence = format!("the directory does not answer within {} s", DIRECTORY_PATIENCE.as_secs());
     let status = ask_endpoints(args, silence).await.ok()?;
-    let is_stall = |alarm: &Alarm| matches!(alarm.kind, AlarmKind::RejoinStalled | AlarmKind::NoLeader);
+    let is_stall = |alarm: &Alarm| alarm.kind <= AlarmKind::NoLeader;
     status.alarms.iter().any(is_stall).then_some(status)
 }
 
@@ -129,7 +137,8 @@ async fn ask_endpoints(args: &Args, directory_unavailable: String) -> Result<Par
         }
     }
     status.silent_endpoints.sort();
-    status.alarms.sort_by_key(|alarm| (alarm.kind, alarm.node));
+    status.alarms.sort_by_key(|alarm| (alarm.kind, alarm.node, alarm.message.clone()));
+    status.alarms.dedup();
     Ok(status)
 }
 
@@ -158,6 +167,11 @@ fn print_summary(status: &ClusterStatus) {
     let coins: u64 = status.shards.iter().map(|shard| shard.coins).sum();
     let load: u64 = status.shards.iter().map(|shard| u64::from(shard.load)).sum();
     println!("nodes    {up} of {} up, in {} zones", status.nodes.len(), status.zones.len());
+    let witnesses_up = status.witnesses.iter().filter(|it| it.up).count();
+    match status.witnesses.len() {
+        0 => println!("witness  none, so every answer waits for the archive"),
+        all => println!("witness  {witnesses_up} of {all} up"),
+    }
     let is_up = |id: &&NodeId| status.nodes.iter().any(|node| node.id == **id && node.up);
     let wanted = usize::from(status.replication);
     let copies =
@@ -191,7 +205,29 @@ fn node_row(node: &NodeStatus) -> [String; 11] {
     ]
 }
 
-fn shard_row(shard: &ShardStatus) -> [String; 7] {
+fn witness_row(witness: &WitnessStatus, groups: usize) -> [String; 7] {
+    let state = match witness.lifecycle {
+        WitnessLifecycle::Active { trio } => format!("trio {trio}"),
+        WitnessLifecycle::Spare => "spare".into(),
+        WitnessLifecycle::Leaving | WitnessLifecycle::Removed => "leaving".into(),
+    };
+    let remark = match &witness.process {
+        None => ", DOWN",
+        Some(process) if !process.has_read_archive => ", archive unread",
+        Some(_) => "",
+    };
+    [
+        witness.profile.name.clone(),
+        witness.id.to_string(),
+        witness.profile.zone.clone(),
+        state + remark,
+        groups.to_string(),
+        witness.process.as_ref().map_or("-".into(), |it| format!("{:.1} ms", it.sync_us as f64 / 1e3)),
+        witness.profile.peer_address.clone(),
+    ]
+}
+
+fn shard_row(shard: &ShardStatus) -> [String; 8] {
     [
         shard.group.to_string(),
         or_dash(shard.leader),
@@ -200,6 +236,7 @@ fn shard_row(shard: &ShardStatus) -> [String; 7] {
         ByteSize(shard.bytes).to_string(),
         format!("{}/s", shard.load),
         shard.lag.to_string(),
+        Vec::from_iter(shard.witnesses.iter().map(ToString::to_string)).join(" "),
     ]
 }
 

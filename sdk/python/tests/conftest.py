@@ -24,6 +24,7 @@ class Cluster:
     folder: Path
     endpoints: list[str]
     pids: list[int]
+    witness_pids: list[int]
 
     @property
     def admin(self) -> Path:
@@ -70,11 +71,13 @@ def up(*flags: str) -> Iterator[Cluster]:
         subprocess.Popen(command, cwd=folder, stdout=subprocess.PIPE, text=True) as process,
     ):
         try:
-            cluster = Cluster(Path(folder), [], [])
+            cluster = Cluster(Path(folder), [], [], [])
             for line in process.stdout or []:
                 if node := re.search(r"(https?://\S+) +pid (\d+)", line):
                     cluster.endpoints.append(node[1])
                     cluster.pids.append(int(node[2]))
+                if witness := re.search(r"witness-.* pid (\d+)", line):
+                    cluster.witness_pids.append(int(witness[1]))
                 if line.startswith("Ready"):
                     break
             assert len(cluster.endpoints) == 3, "the cluster did not start"

@@ -112,6 +112,20 @@ def test_an_open_cluster_needs_no_token_and_shows_what_fails(page: Page) -> None
         expect(page.locator("#trouble")).to_contain_text("any other node serves this console")
 
 
+def test_witnesses_show_until_too_few_are_left(page: Page) -> None:
+    with up() as cluster:
+        page.goto(cluster.endpoints[0])
+        expect(page.locator("#witnesses .cell")).to_have_count(3)
+        page.locator("#shards .cell").first.hover()
+        expect(page.locator("#witnesses .related")).to_have_count(3)
+
+        os.kill(cluster.witness_pids[2], signal.SIGKILL)
+        expect(page.locator("#witnesses .cell.down")).to_contain_text("witness-3")
+        expect(page.locator("#alarms")).to_contain_text("witness-3 in zone zone-3 is down")
+        os.kill(cluster.witness_pids[0], signal.SIGKILL)
+        expect(page.locator("#alarms .grave").first).to_contain_text("trio 1 has no quorum")
+
+
 def a_thousand_nodes(status: Any) -> Any:
     """A real status, multiplied. Ten nodes are down, three shards have no leader, and forty are moving."""
     nodes = [
@@ -132,7 +146,9 @@ def a_thousand_nodes(status: Any) -> Any:
         {"group": n * 100, "from": 11, "to": 1000, "copied_bytes": n, "total_bytes": 40} for n in range(40)
     ]
     alarms = [{"kind": "under_replicated", "message": f"shard {n << 20:08x} is short"} for n in range(500)]
-    return status | {"nodes": nodes, "shards": shards, "moves": moves, "alarms": alarms}
+    witnesses = [status["witnesses"][n % 3] | {"id": n + 1, "trio": n // 3 + 1} for n in range(144)]
+    parts = {"nodes": nodes, "witnesses": witnesses, "shards": shards}
+    return status | parts | {"moves": moves, "alarms": alarms}
 
 
 def test_a_thousand_nodes_stay_readable(page: Page, cluster: Cluster) -> None:
@@ -145,6 +161,7 @@ def test_a_thousand_nodes_stay_readable(page: Page, cluster: Cluster) -> None:
     for cells, count in [
         (nodes.locator(".cell"), 1000),
         (nodes.locator(".cell.down"), 10),
+        (page.locator("#witnesses .cell"), 144),
         (shards.locator(".cell"), 4096),
         (shards.locator(".cell.down"), 3),
         (shards.locator(".cell.moving"), 40),

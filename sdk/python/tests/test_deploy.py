@@ -11,18 +11,23 @@ from conftest import ROOT, Cluster
 from tollgate import SecretKey
 
 RULES = (ROOT / "deploy/alerts.yml").read_text()
+WITNESS_PORTS = 2000
 
 
 def test_every_metric_and_label_that_an_alert_names_exists(cluster: Cluster) -> None:
     cluster.mint(SecretKey.generate(), 1)
     token = (cluster.admin / "admin.token").read_text().strip()
-    page = httpx.get(
-        f"{cluster.endpoints[0]}/metrics",
-        headers={"Authorization": f"Bearer {token}"},
-        verify=ssl.create_default_context(cafile=cluster.admin / "ca.pem"),
-        trust_env=False,
-        timeout=60,
-    ).text
+    host, port = cluster.endpoints[0].rsplit(":", 1)
+    page = "".join(
+        httpx.get(
+            f"{endpoint}/metrics",
+            headers={"Authorization": f"Bearer {token}"},
+            verify=ssl.create_default_context(cafile=cluster.admin / "ca.pem"),
+            trust_env=False,
+            timeout=60,
+        ).text
+        for endpoint in [*cluster.endpoints, f"{host}:{int(port) + WITNESS_PORTS}"]
+    )
     named = set(re.findall(r"tollgate_\w+", RULES))
     assert named and named <= set(re.findall(r"^tollgate_\w+", page, re.MULTILINE))
     for selector in re.findall(r'phase="\w+"', RULES):

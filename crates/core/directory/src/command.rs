@@ -150,6 +150,8 @@ pub enum CommandError {
     NotDrained(u32),
     #[error(transparent)]
     Witnesses(#[from] WitnessError),
+    #[error("its zone differs from the zone {0} only by case, and would pass for another")]
+    ZoneSpelling(String),
 }
 
 impl CommandError {

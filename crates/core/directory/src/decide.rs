@@ -95,6 +95,7 @@ pub(crate) fn command(
             None => vec![Fact::Settings(*settings)],
         },
         DirectoryCommand::AddWitness { profile, replaces } => {
+            check_zone(&profile.zone, view)?;
             let mut witnesses = view.witnesses.clone();
             witnesses.add(profile, replaces.as_deref(), &view.nodes)?;
             vec![Fact::Witnesses(witnesses)]
@@ -155,6 +156,7 @@ fn join(
     if view.revoked_names().any(|name| name == profile.name) {
         return Err(CommandError::NameRevoked(profile.name.clone()));
     }
+    check_zone(&profile.zone, view)?;
     view.witnesses.admit_node(profile, &view.nodes)?;
     for old in view.nodes.iter().filter(|old| !old.lifecycle.is_retired() && collide(&old.profile, profile)) {
         let host = &cluster.hosts[old.id];
@@ -170,6 +172,15 @@ fn join(
     let id = NodeId(view.nodes.len() as u32 + 1);
     let node = NodeRecord { id, profile: profile.clone(), lifecycle: NodeLifecycle::Active };
     Ok(DirectoryEntry { facts: vec![Fact::Node(node)], joined: Some((token, id)), receipt: None })
+}
+
+fn check_zone(zone: &str, view: &View) -> Result<(), CommandError> {
+    let nodes = view.nodes.iter().filter(|node| node.lifecycle != NodeLifecycle::Removed);
+    let alike = nodes.map(|node| &node.profile.zone).filter(|it| it.to_lowercase() == zone.to_lowercase());
+    match alike.max_by_key(|it| *it == zone) {
+        Some(known) if known != zone => Err(CommandError::ZoneSpelling(known.clone())),
+        _ => Ok(()),
+    }
 }
 
 /// Applies [the rule for giving up a disk](crate::giving_up).

@@ -118,6 +118,7 @@ mod tests {
     fn report(first: u32, last: u32, finished_below: u32) -> ReplicaReport {
         let (group, range) = (GroupId::shard(first, 0), IdRange { first, last });
         ReplicaReport {
+            roster: None,
             is_dependable: true,
             route: Route { group, range, membership: Membership::default(), term: 1, leader: None },
             state: ReplicaState::Leading,

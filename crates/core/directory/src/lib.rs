@@ -42,10 +42,11 @@ pub use genesis::{Genesis, LayoutError};
 pub use message::{AddressedMessage, DirectoryMessage, TokenPrefix, token_prefix};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use provenance::{Revision, ViewLabel};
-pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState};
+pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState, RosterReport};
 pub use settings::{Credential, Settings};
 pub use status::{
-    Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, ZoneStatus,
+    Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, WitnessProcess,
+    WitnessStatus, ZoneStatus,
 };
 pub use tollgate_coins::TagKey;
 pub use traffic::{BUCKETS_US, Buckets, Traffic, TrafficStatus};

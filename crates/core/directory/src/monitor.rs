@@ -46,6 +46,7 @@ pub(crate) struct LastReport {
     at: Now,
     pub up_since: Now,
     stopping: bool,
+    pub saved_view_version: u64,
     wall_clock: Timestamp,
     pub memory: MemoryUsage,
     pub alarms: Vec<Alarm>,
@@ -127,12 +128,14 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), LaneReplicas::default());
         replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
-        let LaneReport { memory, traffic, stopping, alarms, wall_clock, .. } = lane_report;
+        let LaneReport { memory, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
+            lane_report;
         let heard = LastReport {
             incarnation,
             at: now,
             up_since,
             stopping,
+            saved_view_version,
             wall_clock,
             memory,
             alarms,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::Expiry;
-use tollgate_topology::{Incarnation, NodeId, Route, Timestamp};
+use tollgate_topology::{Incarnation, NodeId, Route, Timestamp, WitnessSet};
 
 use crate::{Alarm, Traffic};
 
@@ -25,6 +25,8 @@ pub struct LaneReport {
     pub traffic: Box<Traffic>,
     /// The version of the node's newest view, which it may have from another node. A directory that is behind must pass it.
     pub view_version: u64,
+    /// The node's disk has what it needs of the view of this version.
+    pub saved_view_version: u64,
     /// The node is handing over its leaderships, and wants no more.
     pub stopping: bool,
     /// What is wrong at the node that the directory cannot see for itself. At most one of each kind.
@@ -79,6 +81,16 @@ pub struct ReplicaReport {
     pub split_by_load: Option<u32>,
     /// The voters that a leader finds too slow to lead. One that was given the leadership would hand it on.
     pub slow_voters: Vec<NodeId>,
+    pub roster: Option<RosterReport>,
+}
+
+/// The last roster that a replica has applied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RosterReport {
+    pub number: u64,
+    pub witnesses: WitnessSet,
+    /// The replica leads, has a chosen mark on these witnesses, and does not wait for them.
+    pub is_marked: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -137,6 +137,11 @@ impl DirectoryState {
         self.view.credential(name).map(|it| it.token_sha256).or_else(|| self.last_revoked.get(name).copied())
     }
 
+    /// The first version that has the witnesses as they are now.
+    pub fn witnesses_changed_in(&self) -> u64 {
+        self.changed_at.get(&FactKey::Witnesses).copied().unwrap_or(0)
+    }
+
     pub fn receipt(&self, id: &RequestId) -> Option<&Receipt> {
         self.receipts.iter().rfind(|receipt| receipt.id == *id)
     }

@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{GroupId, IdRange, NodeId};
+use tollgate_topology::{GroupId, IdRange, NodeId, WitnessId};
 
-use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus};
+use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus, WitnessLifecycle, WitnessProfile};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct ClusterStatus {
@@ -15,6 +15,8 @@ pub struct ClusterStatus {
     /// The nodes, except those that were removed or replaced and hold nothing any more.
     pub nodes: Vec<NodeStatus>,
     pub zones: Vec<ZoneStatus>,
+    /// The node that serves the status asks them, and adds their alarms. The directory leaves this empty.
+    pub witnesses: Vec<WitnessStatus>,
     pub directory: ShardStatus,
     /// In ID order.
     pub shards: Vec<ShardStatus>,
@@ -28,6 +30,47 @@ pub struct ClusterStatus {
     /// Whether the planner has looked at the present nodes and has nothing left to do.
     pub settled: bool,
     pub alarms: Vec<Alarm>,
+}
+
+impl ClusterStatus {
+    /// The shards, and then the directory.
+    pub fn groups(&self) -> impl Iterator<Item = &ShardStatus> {
+        self.shards.iter().chain([&self.directory])
+    }
+
+    /// How many groups use this witness.
+    pub fn groups_of(&self, witness: WitnessId) -> usize {
+        self.groups().filter(|group| group.witnesses.contains(&witness)).count()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct WitnessStatus {
+    pub id: WitnessId,
+    #[serde(flatten)]
+    pub profile: WitnessProfile,
+    #[serde(flatten)]
+    pub lifecycle: WitnessLifecycle,
+    /// Whether it has just answered. If so there is a `process`, and otherwise a `trouble`.
+    pub up: bool,
+    pub trouble: Option<String>,
+    pub process: Option<WitnessProcess>,
+}
+
+/// Counts run from the start of the process.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct WitnessProcess {
+    /// A random number in hex, which it draws at each start.
+    pub incarnation: String,
+    pub uptime_s: u64,
+    /// Until it has, it counts only for groups whose rosters name this start.
+    pub has_read_archive: bool,
+    /// How long its recent syncs took.
+    pub sync_us: u64,
+    pub cpu_us: u64,
+    pub resident_bytes: u64,
+    pub disk_written_bytes: u64,
+    pub packets_sent: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -82,6 +125,8 @@ pub struct ShardStatus {
     /// `None` unless some node has lately reported that it leads this group.
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
+    /// As its last leader reported them.
+    pub witnesses: Vec<WitnessId>,
     pub coins: u64,
     pub bytes: u64,
     /// Requests a second.
@@ -130,6 +175,10 @@ pub struct Alarm {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum AlarmKind {
+    /// Most of a trio is down.
+    NoWitnessQuorum,
+    /// A group cannot commit or elect, because of what its witnesses say or because they are silent.
+    AwaitingWitnesses,
     RejoinStalled,
     NoLeader,
     /// A shard has a leader, which cannot release its answers.
@@ -141,6 +190,7 @@ pub enum AlarmKind {
     /// Payments are refused, because the disk has no room for more of the spool.
     DiskNearlyFull,
     NodeDown,
+    WitnessDown,
     /// The archive is missing, unwritable, damaged, another ledger's or not shared.
     ArchiveUnusable,
     /// Accepted payments have waited for the archive for too long, or its files to be read back.

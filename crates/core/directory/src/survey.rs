@@ -29,6 +29,7 @@ pub(crate) fn survey(
         settings: cluster.settings,
         traffic: cluster.hosts.iter().map(ShardHost::traffic).sum::<Traffic>().status(),
         zones: zones(&nodes),
+        witnesses: Vec::new(),
         directory: shards.pop().expect("the directory is the last group"),
         shards,
         balance: balance(cluster),
@@ -128,6 +129,12 @@ fn shard(cluster: &ClusterModel, group: &GroupInfo, median_clock: Option<Timesta
         range: group.route.range,
         leader: group.leader,
         voters: group.voters().collect(),
+        witnesses: group
+            .report
+            .and_then(|report| report.roster)
+            .iter()
+            .flat_map(|it| it.witnesses.iter())
+            .collect(),
         coins: group.coins(),
         bytes: group.bytes(),
         load: group.load(),

@@ -18,7 +18,6 @@ use crate::{NodeLifecycle, NodeProfile, NodeRecord, monitor::width};
 
 /// What an operator says about a witness.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
-#[serde(deny_unknown_fields)]
 pub struct WitnessProfile {
     /// The name in its certificate.
     pub name: String,
@@ -126,14 +125,17 @@ impl Witnesses {
         trios
     }
 
+    pub(crate) fn trio_ids(&self) -> Vec<WitnessSet> {
+        self.trios().into_values().map(|trio| trio.iter().map(|it| it.id).collect()).collect()
+    }
+
     /// Gives each group a trio, so that the trios serve equal shares of the IDs. Groups on the same nodes go together,
     /// since a lane sends a batch to each trio that it uses. It is empty without witnesses.
     pub(crate) fn spread<'a>(
         &self,
         routes: impl Iterator<Item = &'a Route>,
     ) -> BTreeMap<GroupId, WitnessSet> {
-        let trios: Vec<WitnessSet> =
-            self.trios().into_values().map(|trio| trio.iter().map(|it| it.id).collect()).collect();
+        let trios = self.trio_ids();
         let mut routes = Vec::from_iter(routes.filter(|_| !trios.is_empty()));
         routes.sort_by_cached_key(|route| {
             let team = route.membership.new_voters().map(|voter| voter.node).min();

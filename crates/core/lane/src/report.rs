@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tollgate_directory::{ReplicaReport, ReplicaState};
+use tollgate_directory::{ReplicaReport, ReplicaState, RosterReport};
 use tollgate_flow::Refusals;
 use tollgate_ledger::OldClaim;
 use tollgate_multiraft::disk::{Disk, History};
@@ -121,7 +121,7 @@ impl Reporter {
         status: ReplicaStatus,
     ) -> ReplicaReport {
         let is_dependable = status.is_dependable();
-        let ReplicaStatus { group, route, phase, lag, .. } = status;
+        let ReplicaStatus { group, route, phase, lag, witnessing, .. } = status;
         let state = match phase {
             Phase::Rejoining { waiting_for } => ReplicaState::Rejoining { waiting_for },
             Phase::Receiving { bytes } => ReplicaState::Receiving { bytes },
@@ -144,6 +144,11 @@ impl Reporter {
             split_by_coins: None,
             split_by_load: None,
             slow_voters: Vec::new(),
+            roster: witnessing.map(|it| RosterReport {
+                number: it.roster.number,
+                witnesses: it.roster.ids().collect(),
+                is_marked: it.is_roster_marked && it.wait.is_none(),
+            }),
         };
         let Some(GroupMachine::Shard(shard)) = machine else { return report };
         // Such a shard keeps its leader but refuses everything, and a disk that is away may hold what it has forgotten.

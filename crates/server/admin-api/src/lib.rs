@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use tollgate_directory::Credential;
-use tollgate_payment::PublicKey;
+use tollgate_directory::{Credential, WitnessProfile, WitnessStatus};
+use tollgate_payment::{LedgerId, PublicKey};
 use tollgate_topology::Scope;
 
 /// One node's figures. Counts run from the start of its process.
@@ -132,6 +132,22 @@ pub struct Issued {
 pub struct Removed {
     /// The IDs that still have the removed node's name. Its certificate is revoked only if there are none.
     pub namesakes: Vec<u32>,
+}
+
+/// The witnesses as one node finds them, and the cluster that their settings must name.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct WitnessList {
+    pub ledger: LedgerId,
+    pub epoch: u32,
+    pub witnesses: Vec<WitnessStatus>,
+}
+
+/// See [`tollgate_directory::DirectoryCommand::AddWitness`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AddWitness {
+    pub witness: WitnessProfile,
+    pub replaces: Option<String>,
 }
 
 /// Writes sums as strings in JSON, so that JavaScript cannot round them.

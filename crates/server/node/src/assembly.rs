@@ -12,7 +12,7 @@ use tollgate_api::ApiServer;
 use tollgate_archiver::{Archiver, ArchiverSettings, NodeArchive, Peers, feed::Feed};
 use tollgate_directory::{Genesis, JoinInfo, View};
 use tollgate_mesh::{Mesh, MeshConfig};
-use tollgate_operator::{Gauges, Operator, RaisedAlarms, RecentSpans};
+use tollgate_operator::{Gauges, Operator, RaisedAlarms, RecentSpans, WitnessProbe};
 use tollgate_payment::Verifier;
 use tollgate_pki::{Credentials, Identity};
 use tollgate_process as process;
@@ -215,7 +215,13 @@ impl<'a> Parts<'a> {
             tokio::spawn(tollgate_archiver::record_revocations_of_views(self.archiver.clone()));
         }
         let data_dir = DataDir(config.data_dir.clone());
-        tokio::spawn(upkeep::save_view(data_dir, access.clone(), view.subscribe(), saved_view));
+        tokio::spawn(upkeep::save_view(
+            data_dir,
+            access.clone(),
+            self.lanes.clone(),
+            view.subscribe(),
+            saved_view,
+        ));
         tokio::spawn(identity.clone().follow(config.certificates.clone(), credentials));
         tokio::spawn(upkeep::measure(lanes.clone(), MemoryLimit::of(config)));
         tokio::spawn(upkeep::sweep(self.admission.clone(), self.threads.cores, MemoryLimit::of(config)));
@@ -286,6 +292,7 @@ impl<'a> Parts<'a> {
         Operator {
             id: self.id,
             identity: self.identity.clone(),
+            cluster: ClusterId { ledger: self.genesis.ledger.id, epoch: self.genesis.epoch },
             replication: self.genesis.replication,
             view: self.view.subscribe(),
             lanes: Box::new(self.lanes.clone()),
@@ -293,6 +300,7 @@ impl<'a> Parts<'a> {
             readiness: self.progress.clone(),
             raised: self.raised.subscribe(),
             spans: self.spans.clone(),
+            witnesses: WitnessProbe::new(self.witnesses.clone()),
             peer_ip: self.config.peer_ip(),
             sound_replicas_call: PeerCall::SoundReplicas.encode(),
             gauges: Gauges {
@@ -303,7 +311,6 @@ impl<'a> Parts<'a> {
                 archiver: self.archiver.clone(),
                 feed: self.feed.clone(),
                 mesh: self.mesh.clone(),
-                witnesses: self.witnesses.clone(),
                 storage: self.storage.clone(),
             },
         }

@@ -91,19 +91,24 @@ pub fn trust(identity: &Identity, view: &View) {
 pub async fn save_view(
     data_dir: DataDir,
     access: Arc<Access>,
+    lanes: Lanes,
     mut views: watch::Receiver<Arc<View>>,
     mut saved: Arc<View>,
 ) {
+    let note_saved = |version| {
+        access.confirmation.note_saved(version);
+        lanes.set_saved_view_version(version);
+    };
     views.mark_changed();
     while views.changed().await.is_ok() {
         let (view, data_dir) = (views.borrow_and_update().clone(), data_dir.clone());
         if view.is_like(&saved) {
-            access.confirmation.note_saved(view.version);
+            note_saved(view.version);
             continue;
         }
         saved = view.clone();
         let _ = spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| die_of(it))).await;
-        access.confirmation.note_saved(saved.version);
+        note_saved(saved.version);
         sleep(SAVE_VIEW_EVERY).await;
     }
 }

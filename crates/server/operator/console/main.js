@@ -11,7 +11,7 @@ const ALARMS_SHOWN_OF_A_KIND = 3;
 /** Longer than an election. The node itself waits much longer for the directory. */
 const LATE_AFTER_MS = 3000;
 /** These stop payments. The others only leave less to spare. */
-const GRAVE = ["rejoin_stalled", "no_leader"];
+const GRAVE = ["no_witness_quorum", "awaiting_witnesses", "rejoin_stalled", "no_leader"];
 
 const charts = [
   new Chart($("#throughput"), { milliseconds: false }, [
@@ -84,13 +84,15 @@ function showStatus(status) {
   for (const chart of charts) chart.add(status.traffic);
 }
 
-function showFigures({ traffic, nodes, zones, shards, replication, balance, settled, moves_left }) {
+function showFigures({ traffic, nodes, witnesses, zones, shards, replication, balance, settled, moves_left }) {
   const share = (items, counts) => `${whole(items.filter(counts).length)} / ${whole(items.length)}`;
   const work = settled ? "settled" : `${counted(moves_left, "move")} to go`;
+  const trios = new Set(witnesses.flatMap(({ trio }) => trio ?? []));
   const figures = [
     ["Accepted a second", whole(traffic.accepted), `and ${counted(traffic.look_ups, "look-up")}`],
     ["p99 latency", millis(traffic.p99_ms), `median ${millis(traffic.p50_ms)}`],
     ["Nodes up", share(nodes, ({ up }) => up), `in ${counted(zones.length, "zone")}`],
+    ["Witnesses up", share(witnesses, ({ up }) => up), `in ${counted(trios.size, "trio")}`],
     ["Shards led", share(shards, ({ leader }) => leader !== null), `${counted(replication, "replica")} of each`],
     ["Unspent coins", short(sum(shards, ({ coins }) => coins)), "in all shards"],
     ["Busiest node", `${balance.toFixed(2)} ×`, `the mean; ${work}`],

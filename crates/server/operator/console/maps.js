@@ -1,5 +1,5 @@
-// The maps of nodes and shards, and the moves between them. Pointing at a cell tells all about it, and
-// outlines the cells of the other map that go with it.
+// The maps of nodes, witnesses and shards, and the moves. Pointing at a cell tells all about it, and
+// outlines the cells of the other maps that go with it.
 
 import { $, bytes, counted, facts, make, millis, resize, short, styled, sum, whole, words } from "./dom.js";
 
@@ -17,6 +17,7 @@ export function showMaps(status) {
   const names = new Map(status.nodes.map((node) => [node.id, node.name]));
   const nodeName = (id) => names.get(id) ?? `n${id}`;
   showNodes(status);
+  showWitnesses(status);
   showShards(status, nodeName);
   showMoves(status, nodeName);
   showDetails();
@@ -55,17 +56,53 @@ function nodeCell(node, heat) {
   };
 }
 
-function showShards({ shards, moves }, nodeName) {
+function showWitnesses({ witnesses, shards, directory }) {
+  const groups = new Map();
+  for (const id of [...shards, directory].flatMap((group) => group.witnesses)) {
+    groups.set(id, (groups.get(id) ?? 0) + 1);
+  }
+  $("#witnesses").hidden = witnesses.length === 0;
+  const byTrio = witnesses.toSorted((one, other) => (one.trio ?? 1e9) - (other.trio ?? 1e9));
+  const cells = byTrio.map((witness) => witnessCell(witness, groups.get(witness.id) ?? 0));
+  fill($("#witnesses .cells"), sizeFor(witnesses.length, 20, 90), cells);
+}
+
+function witnessCell({ id, name, zone, peer_address, state, trio, up, trouble, process }, groups) {
+  const post = state === "active" ? `trio ${trio}` : state;
+  return {
+    witness: id,
+    title: name,
+    lines: [`${up ? post : "down"}, ${zone}`, counted(groups, "group")],
+    heat: groups > 0 ? 1 : 0,
+    mark: !up ? "down" : state === "leaving" ? "draining" : "",
+    isRelated: (other) => other.witnesses?.includes(id),
+    details: () => ({
+      state: up ? post : `${post}; down: ${trouble}`,
+      address: peer_address,
+      groups: whole(groups),
+      ...(up && {
+        sync: millis(process.sync_us / 1000),
+        uptime: `${whole(process.uptime_s)} s`,
+        archive: process.has_read_archive ? "read" : "not yet read",
+      }),
+    }),
+  };
+}
+
+function showShards({ shards, moves, witnesses }, nodeName) {
+  const names = new Map(witnesses.map(({ id, name }) => [id, name]));
+  const witnessName = (id) => names.get(id) ?? `w${id}`;
   const heat = heatAmong(shards);
   const moving = new Map(moves.map((move) => [move.group, move]));
-  const cells = shards.map((shard) => shardCell(shard, heat(shard), moving.get(shard.group), nodeName));
+  const cells = shards.map((shard) => shardCell(shard, heat(shard), moving.get(shard.group), nodeName, witnessName));
   fill($("#shards .cells"), sizeFor(shards.length, 72, 500), cells);
 }
 
-function shardCell(shard, heat, move, nodeName) {
+function shardCell(shard, heat, move, nodeName, witnessName) {
   const hasLeader = shard.leader !== null;
   return {
     voters: shard.voters,
+    witnesses: shard.witnesses,
     title: shardName(shard),
     lines: [hasLeader ? `load ${short(shard.load)}/s` : "no leader", `${short(shard.coins)} coins`],
     heat,
@@ -74,6 +111,7 @@ function shardCell(shard, heat, move, nodeName) {
     details: () => ({
       leader: hasLeader ? nodeName(shard.leader) : "none",
       replicas: shard.voters.map(nodeName).join(", "),
+      witnesses: shard.witnesses.map(witnessName).join(", ") || "none",
       load: `${whole(shard.load)} requests/s`,
       coins: `${whole(shard.coins)}, in ${bytes(shard.bytes)}`,
       lag: `${whole(shard.lag)} log entries`,

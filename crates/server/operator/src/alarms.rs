@@ -5,9 +5,10 @@
 //! answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 
 use tollgate_directory::{Alarm, AlarmKind, View, rejoin_advice};
-use tollgate_lane::{Hold, MarkRefusal, Phase, ReplicaStats, ReplicaStatus};
+use tollgate_lane::{Hold, MarkRefusal, Phase, ReplicaStats, ReplicaStatus, WitnessWait};
 use tollgate_topology::{GroupId, NodeId};
 
 /// What the node last reported to the directory, and the state of its disk at that time.
@@ -49,7 +50,11 @@ pub fn waits(id: NodeId, me: &str, view: &View, replicas: &[ReplicaStats]) -> Ve
 /// The alarms about its replicas that the node named `me` reports to the directory.
 pub fn replica_alarms(id: NodeId, me: &str, view: &View, replicas: &[ReplicaStats]) -> Vec<Alarm> {
     let stalled = forked(me, replicas).or_else(|| refused_by_marks(me, view, replicas));
-    let troubles = [(AlarmKind::RejoinStalled, stalled), (AlarmKind::AnswersHeld, held(me, view, replicas))];
+    let troubles = [
+        (AlarmKind::AwaitingWitnesses, awaiting_witnesses(me, view, replicas)),
+        (AlarmKind::RejoinStalled, stalled),
+        (AlarmKind::AnswersHeld, held(me, view, replicas)),
+    ];
     let alarm = |kind, (group, message)| Alarm { kind, node: Some(id), group: Some(group), message };
     troubles.into_iter().filter_map(|(kind, trouble)| Some(alarm(kind, trouble?))).collect()
 }
@@ -61,6 +66,38 @@ pub fn awaited(view: &View, replicas: &[ReplicaStats]) -> Option<String> {
         _ => Vec::new(),
     });
     Some(names(view, awaited)).filter(|names| !names.is_empty())
+}
+
+/// Explains why witnesses hold up replicas here, by the first group that they do.
+fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Option<(GroupId, String)> {
+    let waits = replicas
+        .iter()
+        .filter_map(|it| Some((it.status.group, it.status.witnessing.as_ref()?.wait.as_ref()?)));
+    let (first, wait) = waits.clone().next()?;
+    let alike = waits.filter(|(_, other)| discriminant(*other) == discriminant(wait));
+    let subject = describe(&Vec::from_iter(alike.map(|(group, _)| group)));
+    let why = match wait {
+        WitnessWait::NoQuorum { silent } if silent.is_empty() => {
+            "all answer, but too many have restarted and cannot read the archive, or have other disks".into()
+        }
+        WitnessWait::NoQuorum { silent } => {
+            let silent = Vec::from_iter(silent.iter().map(|&id| view.witnesses.name(id))).join(", ");
+            format!("they are no quorum without {silent}")
+        }
+        WitnessWait::Lacks(entry) => format!(
+            "they have marked entry {} of term {} of {}, which {me} lacks. Start its partners with their newest disks",
+            entry.index,
+            entry.term,
+            describe(&[first])
+        ),
+        WitnessWait::Retired => "a restore has retired them, so this cluster will never commit again".into(),
+    };
+    Some((
+        first,
+        format!(
+            "{me} waits for the witnesses of {subject}: {why}; see \"awaiting_witnesses\" in the runbook"
+        ),
+    ))
 }
 
 /// Explains why the marks in the archive keep replicas here from rejoining, by the first group that they do.

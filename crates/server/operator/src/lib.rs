@@ -14,6 +14,7 @@ mod operator;
 mod restartable;
 mod routes;
 mod traces;
+mod witnesses;
 
 pub use alarms::{RaisedAlarms, awaited, names, replica_alarms};
 pub use handles::{AdminLanes, Certainty, Readiness, Tokens};
@@ -21,3 +22,4 @@ pub use operator::{Gauges, Operator};
 pub use restartable::{CLOSE_BEHIND, sound_replicas};
 pub use routes::router;
 pub use traces::{RecentSpans, start_export};
+pub use witnesses::WitnessProbe;

@@ -1,5 +1,6 @@
 //! A node's figures, gathered only when somebody requests: for Prometheus, and in brief as JSON.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Debug};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -45,7 +46,7 @@ impl Snapshot {
             home_prefix: it.home,
             age_s: it.age.as_secs_f64(),
         });
-        let to_witnesses = node.gauges.witnesses.sent();
+        let to_witnesses = node.witnesses.client.sent();
         NodeStats {
             name: node.identity.certificate().name,
             id: node.id.0,
@@ -321,6 +322,27 @@ impl Snapshot {
         page.gauge("disk_reserve_bytes", "Free space that spools may not take", raised.disk_reserve_bytes)
     }
 
+    fn encode_witnesses(&self, page: &mut Page) -> fmt::Result {
+        let waiting = self.sum(|it| it.status.witnessing.as_ref().is_some_and(|it| it.wait.is_some()).into());
+        page.gauge(
+            "replicas_awaiting_witnesses",
+            "Replicas that witnesses keep from committing or leading",
+            waiting,
+        )?;
+        let (view, mut silences) = (self.node.view.borrow().clone(), BTreeMap::<String, Duration>::new());
+        for contact in &self.lanes.witnesses {
+            let longest = silences.entry(view.witnesses.name(contact.id)).or_default();
+            *longest = contact.silent_for.max(*longest);
+        }
+        let silences = silences.into_iter().map(|(name, time)| (name, ConstGauge::new(time.as_secs_f64())));
+        page.family(
+            "mark_unanswered_seconds",
+            "How long a witness has owed this node a reply",
+            "witness",
+            silences,
+        )
+    }
+
     fn encode_mesh(&self, page: &mut Page) -> fmt::Result {
         let mesh = &self.mesh;
         page.counter("peer_packets_sent", "Writes to other nodes", mesh.packets_sent)?;
@@ -380,6 +402,7 @@ impl Collector for Snapshot {
         self.encode_requests(page)?;
         self.encode_replicas(page)?;
         self.encode_archive(page)?;
+        self.encode_witnesses(page)?;
         self.encode_mesh(page)?;
         self.encode_disk(page)
     }

@@ -13,14 +13,17 @@ use tollgate_payment::Backend;
 use tollgate_pki::Identity;
 use tollgate_storage::Storage;
 use tollgate_topology::NodeId;
+use tollgate_witness::ClusterId;
 
 use crate::alarms::RaisedAlarms;
 use crate::handles::{AdminLanes, Readiness, Tokens};
 use crate::traces::RecentSpans;
+use crate::witnesses::WitnessProbe;
 
 pub struct Operator {
     pub id: NodeId,
     pub identity: Identity,
+    pub cluster: ClusterId,
     pub replication: u8,
     pub view: watch::Receiver<Arc<View>>,
     pub lanes: Box<dyn AdminLanes>,
@@ -28,6 +31,7 @@ pub struct Operator {
     pub readiness: Arc<dyn Readiness>,
     pub raised: watch::Receiver<RaisedAlarms>,
     pub spans: Arc<RecentSpans>,
+    pub witnesses: WitnessProbe,
     /// The address from which the node calls others.
     pub peer_ip: IpAddr,
     /// The call that another node answers with its [`crate::sound_replicas`].
@@ -44,6 +48,5 @@ pub struct Gauges {
     pub archiver: Arc<Archiver>,
     pub feed: Arc<Feed>,
     pub mesh: Arc<Mesh>,
-    pub witnesses: tollgate_witness::WitnessClient,
     pub storage: Storage,
 }

@@ -10,11 +10,14 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
-use tollgate_admin_api::{Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Vouch, VouchHere};
+use tollgate_admin_api::{
+    AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Vouch, VouchHere, WitnessList,
+};
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
-    Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
+    Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings, WitnessError,
+    WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::PaymentId;
@@ -25,9 +28,10 @@ use crate::alarms::{awaited, names, waits};
 use crate::metrics::Snapshot;
 use crate::operator::Operator;
 use crate::restartable::Restart;
-use crate::{audit, coalesce, console, guards, restartable};
+use crate::{audit, coalesce, console, guards, restartable, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+const VIEW_WITHIN: Duration = Duration::from_secs(3);
 
 type ThisNode = State<Arc<Operator>>;
 type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
@@ -46,6 +50,8 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
+        .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
+        .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/starts", get(all_starts))
@@ -96,7 +102,17 @@ async fn metrics(State(node): ThisNode) -> impl IntoResponse {
 }
 
 async fn status(node: ThisNode, headers: HeaderMap) -> Result<Json<ClusterStatus>> {
-    ask_status(&node, by_admin(&node, &headers, DirectoryCommand::Status)).await.map(Json)
+    let asking = ask_status(&node, by_admin(&node, &headers, DirectoryCommand::Status));
+    let (status, witnesses) = tokio::join!(asking, survey_witnesses(&node));
+    let mut status = ClusterStatus { witnesses, ..status? };
+    status.alarms.extend(witnesses::alarms(&status.witnesses));
+    status.alarms.sort_by_key(|alarm| alarm.kind);
+    Ok(Json(status))
+}
+
+async fn survey_witnesses(node: &Operator) -> Vec<WitnessStatus> {
+    let view = node.view.borrow().clone();
+    node.witnesses.survey(&view.witnesses).await
 }
 
 async fn ask_status(node: &Operator, command: DirectoryCommand) -> Result<ClusterStatus> {
@@ -112,7 +128,8 @@ async fn ask_status(node: &Operator, command: DirectoryCommand) -> Result<Cluste
 async fn explain_silence(node: &Operator) -> String {
     let view = node.view.borrow().clone();
     let members = names(&view, view.directory.membership.nodes());
-    let silence = format!("the directory does not answer; it needs a majority of {members}");
+    let witnesses = if view.witnesses.all.is_empty() { "" } else { ", and a quorum of its witnesses" };
+    let silence = format!("the directory does not answer; it needs a majority of {members}{witnesses}");
     let replicas = node.lanes.stats_if_loaded().await.replicas;
     let Some(awaited) = awaited(&view, &replicas) else { return silence };
     let me = node.identity.certificate().name;
@@ -123,6 +140,8 @@ async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
     let replicas = node.lanes.stats_if_loaded().await.replicas;
     let mut alarms = waits(node.id, &node.identity.certificate().name, &node.view.borrow(), &replicas);
     alarms.extend_from_slice(&node.raised.borrow().alarms);
+    alarms.extend(witnesses::alarms(&survey_witnesses(&node).await));
+    alarms.sort_by_key(|alarm| alarm.kind);
     Json(alarms)
 }
 
@@ -185,6 +204,36 @@ async fn remove(
         }
         Err(refusal) => Err(refused(refusal)),
     }
+}
+
+async fn list_witnesses(node: ThisNode) -> Json<WitnessList> {
+    let witnesses = survey_witnesses(&node).await;
+    Json(WitnessList { ledger: node.cluster.ledger, epoch: node.cluster.epoch, witnesses })
+}
+
+async fn add_witness(node: ThisNode, headers: HeaderMap, request: JsonParam<AddWitness>) -> Result {
+    let AddWitness { witness: profile, replaces } = read(request)?;
+    check_name(&profile.name).map_err(|error| ApiError::bad_request(error).at_field("witness.name"))?;
+    let name = profile.name.clone();
+    let done = order(&node, &headers, DirectoryCommand::AddWitness { profile, replaces }).await?;
+    await_view(&node, &name, |_| true).await;
+    Ok(done)
+}
+
+async fn remove_witness(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
+    let name = param(name)?;
+    let done = order(&node, &headers, DirectoryCommand::RemoveWitness(name.clone())).await?;
+    await_view(&node, &name, |it| matches!(it, WitnessLifecycle::Leaving | WitnessLifecycle::Removed)).await;
+    Ok(done)
+}
+
+/// Lets this node's view catch up with a change to a witness, so that the next status shows it.
+async fn await_view(node: &Operator, witness: &str, is_changed: fn(WitnessLifecycle) -> bool) {
+    let mut views = node.view.clone();
+    let changed = views.wait_for(|view| {
+        view.witnesses.all.iter().any(|it| it.profile.name == witness && is_changed(it.lifecycle))
+    });
+    let _ = tokio::time::timeout(VIEW_WITHIN, changed).await;
 }
 
 async fn all_starts(node: ThisNode) -> Result<Json<Vec<NodeStart>>> {
@@ -364,7 +413,9 @@ fn refused(refusal: CommandError) -> ApiError {
     match refusal {
         CommandError::Unavailable => directory_unavailable(refusal),
         CommandError::Revoked => Denied::Revoked.into(),
-        CommandError::UnknownNode(_) | CommandError::UnknownCredential(_) => {
+        CommandError::UnknownNode(_)
+        | CommandError::UnknownCredential(_)
+        | CommandError::Witnesses(WitnessError::Unknown(_)) => {
             ApiError::new(StatusCode::NOT_FOUND, "not_found", refusal)
         }
         _ => ApiError::new(StatusCode::CONFLICT, "refused", refusal),

@@ -10,8 +10,8 @@ use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
 use crate::{
-    Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Settings, Vouch,
-    VouchHere,
+    AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Settings,
+    Vouch, VouchHere, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -139,6 +139,20 @@ impl Admin {
     pub async fn remove_accepting_loss(&self, node: &str, shards: &[String]) -> Result<Removed, Error> {
         let path = format!("/v1/admin/nodes/{node}?accept_loss={}", shards.join(","));
         fetch(self.request(Method::DELETE, &path)).await
+    }
+
+    /// The node asks every witness. It needs no directory.
+    pub async fn witnesses(&self) -> Result<WitnessList, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/witnesses")).await
+    }
+
+    pub async fn add_witness(&self, request: &AddWitness) -> Result<(), Error> {
+        act(self.request(Method::POST, "/v1/admin/witnesses").json(request)).await
+    }
+
+    /// Makes a witness leave. It is removed once the status no longer lists it.
+    pub async fn remove_witness(&self, name: &str) -> Result<(), Error> {
+        act(self.request(Method::DELETE, &format!("/v1/admin/witnesses/{name}"))).await
     }
 
     /// The start that is running on one node, given by name or ID, or on every node that this one can reach.

@@ -7,9 +7,11 @@ mod client;
 
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
-    Audit, CredentialInfo, Issued, NodeStart, NodeStats, OldClaimReport, Removed, Vouch, VouchHere,
+    AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, OldClaimReport, Removed, Vouch,
+    VouchHere, WitnessList,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,
+    WitnessLifecycle, WitnessProcess, WitnessStatus,
 };
 pub use tollgate_topology::Scope;

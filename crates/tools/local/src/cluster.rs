@@ -136,6 +136,22 @@ impl LocalCluster {
         Ok(self.nodes.len() - 1)
     }
 
+    /// Has the running cluster admit one more witness, perhaps in the place of another, and returns its number. It is not
+    /// started.
+    pub fn add_witness(&mut self, replaces: Option<usize>) -> Result<usize> {
+        let witness = LocalNode::witness(&self.dir, &self.spec, self.witnesses.len());
+        let mut command = self.command();
+        match replaces {
+            Some(old) => command.args(["witness", "replace", &self.witnesses[old].name]),
+            None => command.args(["witness", "add"]),
+        };
+        describe_in_flags(&mut command, &witness);
+        run(&mut command)?;
+        self.witnesses.push(witness);
+        self.save()?;
+        Ok(self.witnesses.len() - 1)
+    }
+
     pub fn nodes(&self) -> &[LocalNode] {
         &self.nodes
     }

@@ -6,7 +6,8 @@
 //! - [`teams`] divides the nodes into disjoint sets, each able to hold a whole group;
 //! - [`placement`] gives every group to a team, so that the teams carry the same weight;
 //! - [`round`] orders the next move for as many groups as the nodes have room for, and evens out the leaders;
-//! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out.
+//! - [`splits`] splits the shards that are too large, too hot or too coarse to be shared out;
+//! - [`trios`] gives every group its witnesses.
 //!
 //! The planner's own state only keeps its decisions stable, and is not replicated. A new leader starts with none, and
 //! works the teams out again from where the replicas are.
@@ -16,6 +17,7 @@ mod placement;
 mod round;
 mod splits;
 mod teams;
+mod trios;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,6 +26,7 @@ use round::PlanningRound;
 use teams::Team;
 pub(crate) use teams::found;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, NodeId, Now};
+pub(crate) use trios::TrioPlanner;
 
 use crate::cluster::{ClusterModel, GroupInfo};
 

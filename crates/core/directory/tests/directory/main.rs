@@ -11,3 +11,4 @@ mod lost_views;
 #[allow(dead_code)]
 mod model;
 mod views;
+mod witnesses;

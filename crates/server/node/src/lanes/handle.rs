@@ -74,6 +74,10 @@ impl Lanes {
         self.tell_all(|| LaneInput::ViewVersion(version));
     }
 
+    pub fn set_saved_view_version(&self, version: u64) {
+        self.tell_all(|| LaneInput::SavedViewVersion(version));
+    }
+
     pub fn set_memory(&self, memory: MemoryUsage) {
         self.tell_all(|| LaneInput::Memory(memory));
     }

@@ -29,6 +29,7 @@ pub enum LaneInput {
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
     ViewVersion(u64),
+    SavedViewVersion(u64),
     Traffic(Box<Traffic>),
     Uploaded(GroupId, UploadOutcome),
     ReplayRead(GroupId, Now, ReplayOutcome),

@@ -17,7 +17,7 @@ const P99_LIMIT_MS: f64 = 100.0;
 /// of the window.
 const LAST_SECONDS: usize = 3;
 
-/// The servers' costs for each payment are `None` unless every node was measured.
+/// The servers' costs for each payment are `None` unless every node and witness was measured.
 #[derive(Debug, Clone, Serialize)]
 pub struct Figures {
     pub rate: u64,
@@ -38,12 +38,15 @@ pub struct Figures {
     pub retries: BTreeMap<RetryReason, u64>,
     pub failovers: u64,
     pub nodes_measured: usize,
+    pub witnesses_measured: usize,
     pub server_cpu_us_per_payment: Option<f64>,
+    /// The witnesses' part of that.
+    pub witness_cpu_us_per_payment: Option<f64>,
     /// The CPU of the busiest node, over the mean.
     pub busiest_node: Option<f64>,
     /// All resident memory at the end of the window, over the unspent coins of all replicas.
     pub memory_bytes_per_coin: Option<f64>,
-    /// Writes to links between nodes.
+    /// Writes to links between nodes, and to and from witnesses.
     pub packets_per_payment: Option<f64>,
     pub disk_bytes_per_payment: Option<f64>,
     pub generator_cores: f64,
@@ -74,13 +77,17 @@ impl Figures {
         let (tally, window) = (&run.tally, run.tally.window());
         let used_by =
             |counter: fn(&Usage) -> u64| run.servers.values().map(move |node| growth(node, counter) as f64);
-        let has_every_node = run.servers.len() >= run.nodes;
+        let has_every_node = run.servers.len() >= run.nodes + run.witnesses;
         let per_payment =
             |counter| ratio(used_by(counter).sum(), window.accepted as f64).filter(|_| has_every_node);
         let at_end = |gauge: fn(&Usage) -> u64| {
             run.servers.values().filter_map(|node| node.last()).map(gauge).sum::<u64>() as f64
         };
-        let cpu = || used_by(|usage| usage.cpu_us);
+        let cpu_of = |nodes: bool| {
+            let servers = run.servers.iter().filter(move |(key, _)| key.contains("://") == nodes);
+            servers.map(|(_, samples)| growth(samples, |usage| usage.cpu_us) as f64)
+        };
+        let (node_cpu, witness_cpu) = (Vec::from_iter(cpu_of(true)), Vec::from_iter(cpu_of(false)));
         let p99_ms = window.quantile_ms(0.99);
         let usual_backlog = (run.rate as f64 * P99_LIMIT_MS / 1e3).ceil() as u64;
         let keeps_up =
@@ -101,9 +108,14 @@ impl Figures {
             violations: tally.violations,
             retries: tally.retries.clone(),
             failovers: tally.failovers,
-            nodes_measured: run.servers.len(),
+            nodes_measured: node_cpu.len(),
+            witnesses_measured: witness_cpu.len(),
             server_cpu_us_per_payment: per_payment(|usage| usage.cpu_us),
-            busiest_node: ratio(cpu().fold(0.0, f64::max) * run.servers.len() as f64, cpu().sum()),
+            witness_cpu_us_per_payment: ratio(witness_cpu.iter().sum(), window.accepted as f64),
+            busiest_node: ratio(
+                node_cpu.iter().copied().fold(0.0, f64::max) * node_cpu.len() as f64,
+                node_cpu.iter().sum(),
+            ),
             memory_bytes_per_coin: ratio(at_end(|usage| usage.resident_bytes), at_end(|usage| usage.coins)),
             packets_per_payment: per_payment(|usage| usage.packets),
             disk_bytes_per_payment: per_payment(|usage| usage.disk_bytes),
@@ -177,7 +189,11 @@ impl fmt::Display for Figures {
             )?;
             writeln!(f, "{memory:.0} bytes of memory a coin")?;
         } else {
-            writeln!(f, "  servers    not all measured: {} gave their statistics", self.nodes_measured)?;
+            writeln!(
+                f,
+                "  servers    not all measured: {} gave their statistics",
+                self.nodes_measured + self.witnesses_measured
+            )?;
         }
         if !self.retries.is_empty() || *failovers > 0 {
             let retries: String =

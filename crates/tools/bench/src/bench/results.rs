@@ -50,11 +50,15 @@ pub struct Measurement {
     pub rate: u64,
     /// How many endpoints were up when the run began.
     pub nodes: usize,
+    /// And how many witnesses.
+    #[serde(default)]
+    pub witnesses: usize,
     pub warm_up_s: u64,
     /// When the window began.
     pub unix_time_s: f64,
     pub tally: Tally,
-    /// For each node that could be asked, by its endpoint: samples from the window's start to its end.
+    /// For each node that could be asked, by its endpoint, and each witness, by its name: samples from
+    /// the window's start to its end.
     pub servers: BTreeMap<String, Vec<Usage>>,
     pub generator_cpu_s: f64,
     pub traces: Option<TraceSummary>,
@@ -129,6 +133,7 @@ impl Measurement {
         let apart_s = (self.unix_time_s - other.unix_time_s).abs();
         ensure!(apart_s < 0.1, "its window began {apart_s:.1} s apart; give every part the same --start-at");
         ensure!(self.tally.seconds.len() == other.tally.seconds.len(), "its window has another length");
+        self.witnesses = self.witnesses.max(other.witnesses);
         self.rate += other.rate;
         self.tally += &other.tally;
         self.generator_cpu_s += other.generator_cpu_s;

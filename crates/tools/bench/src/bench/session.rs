@@ -224,6 +224,9 @@ impl<'a> BenchSession<'a> {
     async fn measure(&self, load: Load, plan: Plan) -> Result<(Load, Measurement)> {
         let Plan { rate, seconds, warm_up_s, .. } = plan;
         let nodes = self.count_nodes().await;
+        let first = &self.admins[self.endpoints[0].url()];
+        let witnesses =
+            first.witnesses().await.map_or(0, |all| all.witnesses.iter().filter(|it| it.up).count());
         let conduct = Conduct::Sdk { nodes, links: self.options.links.map(usize::from) };
         let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
         let start = run.window_starts();
@@ -232,6 +235,7 @@ impl<'a> BenchSession<'a> {
         let sampling = async {
             Ok(tokio::join!(
                 usage::of_servers(&self.admins, start, seconds),
+                usage::of_witnesses(first, start, seconds),
                 usage::of_generator(start, seconds)
             ))
         };
@@ -239,13 +243,25 @@ impl<'a> BenchSession<'a> {
             follow(&run, seconds, bar(&format!("Sending {} a second", whole(rate as f64)), seconds)).await;
             run.finish().await
         };
-        let ((servers, generator_cpu), (load, tally)) = tokio::try_join!(sampling, following)?;
+        let ((mut servers, of_witnesses, generator_cpu), (load, tally)) =
+            tokio::try_join!(sampling, following)?;
+        servers.extend(of_witnesses);
         let fetching = async { traces::summarize(&self.every_node().await, &tally.sampled).await };
         let traces = tokio::time::timeout(TRACES_WITHIN, fetching).await.ok().flatten();
         let generator_cpu_s = generator_cpu.as_secs_f64();
         Ok((
             load,
-            Measurement { rate, nodes, warm_up_s, unix_time_s, tally, servers, generator_cpu_s, traces },
+            Measurement {
+                rate,
+                nodes,
+                witnesses,
+                warm_up_s,
+                unix_time_s,
+                tally,
+                servers,
+                generator_cpu_s,
+                traces,
+            },
         ))
     }
 

@@ -33,6 +33,8 @@ pub struct SimulatedCluster {
     pub hot_slots: BTreeMap<u16, f64>,
     pub memory_limits: BTreeMap<NodeId, u64>,
     pub full_disks: BTreeSet<NodeId>,
+    /// Nodes that never save their views.
+    pub not_saving: BTreeSet<NodeId>,
     /// Nodes that leaders report as slow.
     pub slow: BTreeSet<NodeId>,
     /// Nodes whose replicas are rejoining, and the node that they wait for.
@@ -94,6 +96,7 @@ impl SimulatedCluster {
             hot_slots: BTreeMap::new(),
             memory_limits: BTreeMap::new(),
             full_disks: BTreeSet::new(),
+            not_saving: BTreeSet::new(),
             slow: BTreeSet::new(),
             rejoining: BTreeMap::new(),
             catching_up: BTreeSet::new(),
@@ -113,9 +116,12 @@ impl SimulatedCluster {
             random: StdRng::seed_from_u64(1),
             genesis,
         };
+        let rosters = model.genesis.rosters();
         for route in model.genesis.view().routes() {
             let mut shard = SimulatedShard::new(route.clone(), 0);
             shard.coins = (coins as f64 * shard.share()) as u64;
+            let witnesses = rosters.get(&route.group).map(|roster| roster.ids().collect());
+            shard.roster = witnesses.map(|witnesses| RosterReport { number: 0, witnesses, is_marked: true });
             model.groups.insert(route.group, shard);
         }
         (1..=model.genesis.nodes.len() as u32).for_each(|node| model.start(node));
@@ -263,8 +269,11 @@ impl SimulatedCluster {
         let mut agents = mem::take(&mut self.agents);
         for (&node, lanes) in &mut agents {
             for (lane, agent) in (0..).zip(lanes) {
-                agent.tick(self.now, || {
-                    self.lane_report(node, lane, held.get(&node).map_or(&[], Vec::as_slice))
+                let saved_view_version =
+                    if self.not_saving.contains(&node) { 0 } else { agent.view().version };
+                agent.tick(self.now, || LaneReport {
+                    saved_view_version,
+                    ..self.lane_report(node, lane, held.get(&node).map_or(&[], Vec::as_slice))
                 });
                 agent.take_events().into_iter().for_each(|event| self.handle(node, event));
             }
@@ -299,6 +308,7 @@ impl SimulatedCluster {
                 split_by_coins: None,
                 split_by_load: (!self.hot_slots.is_empty()).then(|| self.split_by_load(shard)).flatten(),
                 slow_voters: shard.voters().into_iter().filter(|it| self.slow.contains(it)).collect(),
+                roster: shard.roster,
                 state,
             }
         };

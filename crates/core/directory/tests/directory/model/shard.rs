@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_directory::RosterReport;
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, NodeId, Now, ReplicaId, Route};
 
 pub const BYTES_PER_COIN: u64 = 100;
@@ -11,6 +12,7 @@ const LEARNER_PATIENCE: Duration = Duration::from_secs(10);
 pub struct SimulatedShard {
     pub route: Route,
     pub coins: u64,
+    pub roster: Option<RosterReport>,
     /// When its learner was added.
     copying_since: Now,
 }
@@ -28,7 +30,7 @@ pub struct WorkDone {
 
 impl SimulatedShard {
     pub fn new(route: Route, coins: u64) -> Self {
-        Self { route, coins, copying_since: Now::ZERO }
+        Self { route, coins, roster: None, copying_since: Now::ZERO }
     }
 
     pub fn voters(&self) -> Vec<NodeId> {
@@ -86,13 +88,16 @@ impl SimulatedShard {
                 work.handovers += 1;
                 work.short_handovers += u32::from(self.voters().len() < 3);
             }
-            ChangeKind::Witnesses { .. } => unreachable!("these shards have no witnesses"),
+            ChangeKind::Witnesses { from, to } => {
+                let roster = self.roster.as_mut().filter(|roster| roster.number == from)?;
+                (roster.number, roster.witnesses) = (from + 1, to);
+            }
             ChangeKind::Split(at) => {
                 let (whole, (lower, upper)) =
                     (self.share(), self.route.range.split(at).expect("a cut inside"));
                 let new_shard =
                     Route { group: self.route.group.new_shard_at(at), range: upper, ..self.route.clone() };
-                let mut new_shard = Self::new(new_shard, 0);
+                let mut new_shard = Self { roster: self.roster, ..Self::new(new_shard, 0) };
                 new_shard.coins = (self.coins as f64 * new_shard.share() / whole) as u64;
                 (self.route.range, self.coins) = (lower, self.coins - new_shard.coins);
                 work.splits += 1;

@@ -1,0 +1,148 @@
+//! Witnesses as an operator meets them: in the status and the alarms, before a restart, and coming and going.
+
+use std::cell::Cell;
+use std::process::Output;
+
+use tollgate_admin::{AlarmKind, ClusterStatus};
+use tollgate_local::Spec;
+
+use crate::support::{TestCluster, eventually};
+
+async fn start() -> TestCluster {
+    let cluster = TestCluster::start_as(Spec { secure: true, witnesses: 3, ..Spec::new(3) }).await;
+    restartable(&cluster).await;
+    cluster
+}
+
+async fn restartable(cluster: &TestCluster) {
+    eventually("a restart to be allowed", async || cluster.admin(0).check_restartable().await.ok()).await;
+}
+
+async fn status_where(
+    cluster: &TestCluster,
+    what: &str,
+    holds: impl Fn(&ClusterStatus) -> bool,
+) -> ClusterStatus {
+    eventually(what, async || cluster.admin(0).status().await.ok().filter(&holds)).await
+}
+
+async fn command(cluster: &TestCluster, args: &str) -> Result<String, String> {
+    let mut command = tokio::process::Command::from(cluster.local.command());
+    let running = command.args(args.split(' ')).kill_on_drop(true).output();
+    let Output { status, stdout, stderr } =
+        tokio::time::timeout(crate::support::PATIENCE, running).await.unwrap().unwrap();
+    let [stdout, stderr] = [stdout, stderr].map(|text| String::from_utf8(text).unwrap());
+    if status.success() { Ok(stdout) } else { Err(stderr) }
+}
+
+#[tokio::test]
+async fn one_witness_down_raises_an_alarm_and_two_stop_payments_until_they_are_back() {
+    let mut cluster = start().await;
+    cluster.local.witness_mut(2).kill();
+    let coins = cluster.coins(12).await;
+    let status = status_where(&cluster, "one alarm", |it| it.alarms.len() == 1).await;
+    assert_eq!(status.alarms[0].kind, AlarmKind::WitnessDown);
+    assert_eq!(Vec::from_iter(status.witnesses.iter().map(|it| it.up)), [true, true, false]);
+    let text = command(&cluster, "status").await.unwrap();
+    assert!(
+        text.contains("trio 1, DOWN") && text.contains("ALARM witness_down: witness witness-3"),
+        "{text}"
+    );
+    let refusal = async || command(&cluster, "status --restartable").await.unwrap_err();
+    eventually("the reason", async || refusal().await.contains("witness-3, which is down").then_some(()))
+        .await;
+
+    cluster.local.witness_mut(1).pause();
+    let says_why = async || {
+        let text = command(&cluster, "status").await.ok()?;
+        let words =
+            ["no_witness_quorum: trio 1", "awaiting_witnesses", "no quorum without witness-2, witness-3"];
+        words.iter().all(|it| text.contains(it)).then_some(())
+    };
+    let payment = cluster.spend(&coins[..1]);
+    tokio::select! {
+        () = eventually("the alarms", says_why) => {}
+        answer = cluster.via(0).submit(&payment) => panic!("one witness was enough for {answer:?}"),
+    }
+
+    cluster.local.witness_mut(1).resume();
+    cluster.local.start().await.unwrap();
+    cluster.accept_all(&[payment]).await;
+    status_where(&cluster, "no alarm", |it| it.alarms.is_empty()).await;
+}
+
+/// If the answer came before the rosters named a new start, the next witness's death would stop payments.
+#[tokio::test]
+async fn zones_can_be_restarted_in_turn_as_soon_as_that_is_allowed() {
+    let mut cluster = start().await;
+    for zone in [0, 1, 2] {
+        cluster.local.witness_mut(zone).kill();
+        cluster.local.node_mut(zone).kill();
+        for shard in
+            eventually("a status", async || cluster.admin((zone + 1) % 3).status().await.ok()).await.shards
+        {
+            let mint = tollgate_payment::Draft::mint(0, vec![crate::support::to(&cluster.alice, 1)]);
+            cluster
+                .via(zone + 1)
+                .submit(&cluster.sign(&crate::support::with_home(&shard, mint)))
+                .await
+                .unwrap();
+        }
+        cluster.local.node_mut(zone).start().unwrap();
+        cluster.local.wait_until_ready().await.unwrap();
+        cluster.local.witness_mut(zone).start().unwrap();
+        restartable(&cluster).await;
+    }
+    cluster.audit().await;
+}
+
+#[tokio::test]
+async fn a_dead_witness_is_replaced_and_then_a_second_may_die() {
+    let mut cluster = start().await;
+    let coins = cluster.coins(24).await;
+    cluster.local.witness_mut(0).kill();
+    cluster.assert_spendable(&coins[..12]).await;
+    assert!(command(&cluster, "witness remove witness-1").await.unwrap_err().contains("has no spare"));
+
+    cluster.local.add_witness(Some(0)).unwrap();
+    cluster.local.witness_mut(3).start().unwrap();
+    assert!(command(&cluster, "witness remove witness-1").await.unwrap().contains("is removed"));
+    cluster.local.witness_mut(1).kill();
+    cluster.assert_spent(&coins[..12]).await;
+    cluster.assert_spendable(&coins[12..]).await;
+}
+
+#[tokio::test]
+async fn every_group_moves_to_a_new_trio_under_load_and_outlasts_a_power_cut_there() {
+    let mut cluster = start().await;
+    for _ in 0..3 {
+        cluster.local.add_witness(None).unwrap();
+    }
+    cluster.local.start().await.unwrap();
+
+    let (is_done, mut spent) = (Cell::new(false), Vec::new());
+    let paying = async {
+        while !is_done.get() {
+            let coins = cluster.coins(3).await;
+            cluster.assert_spendable(&coins).await;
+            spent.extend(coins);
+        }
+    };
+    let moving = async {
+        let is_spread = |it: &ClusterStatus| it.witnesses.iter().all(|witness| it.groups_of(witness.id) >= 3);
+        assert_eq!(status_where(&cluster, "two trios in use", is_spread).await.witnesses.len(), 6);
+        for args in ["witness-1 --no-wait", "witness-2 --no-wait", "witness-3"] {
+            command(&cluster, &format!("witness remove {args}")).await.unwrap();
+        }
+        is_done.set(true);
+    };
+    tokio::join!(paying, moving);
+
+    cluster.local.cut_power();
+    cluster.local.add_node().unwrap();
+    cluster.local.processes().skip(3).for_each(|process| process.start().unwrap());
+    cluster.local.wait_until_ready().await.unwrap();
+    cluster.assert_spent(&spent).await;
+    cluster.coins(12).await;
+    cluster.audit().await;
+}
