@@ -170,6 +170,7 @@ impl ChannelReader {
             }
             plain.drain(..plain.len() - rest.len());
             link.read(&mut self.socket, &mut plain).await?;
+            link.keepalive.lock().heard_messages();
         }
     }
 }
