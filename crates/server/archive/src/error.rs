@@ -11,9 +11,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub enum Error {
     #[error("the archive is missing, or a part of it: {name} is not there")]
     Missing { name: String },
-    #[error("the archive cannot be written: {source}")]
+    #[error("the archive cannot be written: {}", with_causes(source))]
     Unwritable { source: object_store::Error },
-    #[error("the archive cannot be read: {source}")]
+    #[error("the archive cannot be read: {}", with_causes(source))]
     Unreadable { source: object_store::Error },
     #[error("the archive is slow: no answer about {name} in {limit:?}")]
     Slow { name: String, limit: Duration },
@@ -36,6 +36,11 @@ pub enum Error {
         "every store is a copy of the one that this node knew, and {nodes} have not moved to those copies"
     )]
     NotAllMoved { nodes: String },
+    #[error(
+        "no store is an original. Mount the originals, or, if the archive has moved here for good, run \
+         `tollgate node move-archive -c NODE.toml` once"
+    )]
+    OnlyCopies,
     #[error("only a new store has {name}, so that store may be a fork and is not read")]
     OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
@@ -85,4 +90,13 @@ impl Error {
     pub(crate) fn missing(name: &str) -> Self {
         Self::Missing { name: name.into() }
     }
+}
+
+/// The error, and those of its causes that it does not quote. The HTTP client's own message is only "builder error".
+pub(crate) fn with_causes(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(error.source(), |cause| cause.source()).map(ToString::to_string);
+    causes.fold(
+        error.to_string(),
+        |text, cause| if text.contains(&cause) { text } else { format!("{text}: {cause}") },
+    )
 }

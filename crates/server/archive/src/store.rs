@@ -6,16 +6,18 @@ use std::{fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc, time::Durati
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutMode, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
-    memory::InMemory, path::Path,
+    ObjectStore, ObjectStoreExt, PutMode, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
+    path::Path,
 };
 
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tollgate_archive_rules::names;
 
 use crate::connections::{Connections, on_new_connections};
-use crate::host_names::{BoundedResolver, Resolve, ask_the_system};
-use crate::{Error, Result, archive::compute, cache::Cache};
+use crate::error::with_causes;
+use crate::host_names::{Resolve, ask_the_system};
+use crate::{Error, Result, archive::compute, cache::Cache, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
@@ -51,6 +53,7 @@ impl Objects {
 pub struct Store {
     objects: Objects,
     limit: Duration,
+    delay: Duration,
     pub(crate) directory: Option<PathBuf>,
     /// Set for a directory, each of whose calls takes a blocking thread.
     threads: Option<Arc<Semaphore>>,
@@ -67,7 +70,15 @@ impl Store {
 
     fn of(objects: Objects) -> Self {
         let (limit, doublings) = (Duration::from_secs(30), Arc::new(Cache::new(DOUBLINGS_BYTES)));
-        Self { objects, limit, directory: None, threads: None, discards_tables: false, doublings }
+        Self {
+            objects,
+            limit,
+            delay: Duration::ZERO,
+            directory: None,
+            threads: None,
+            discards_tables: false,
+            doublings,
+        }
     }
 
     /// For measurements only. It reports every Parquet file as stored and keeps none, so all payments are lost. The
@@ -97,27 +108,18 @@ impl Store {
         options: impl IntoIterator<Item = (&'a str, &'a str)>,
         resolve: Resolve,
     ) -> Result<Self> {
-        let unsuitable = |error: object_store::Error| Error::Unsuitable(error.to_string());
-        let place =
-            url.strip_prefix("s3://").ok_or(Error::Unsuitable(format!("{url} is not an s3:// URL")))?;
-        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
-        // This fails only if the process has chosen a provider already, which will do as well.
-        #[expect(deprecated, reason = "all our TLS uses ring")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        // Callers retry and raise alarms, so they should hear of an outage soon.
-        let retry = RetryConfig { max_retries: 2, ..RetryConfig::default() };
-        let mut builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry);
-        builder = builder.with_http_connector(BoundedResolver::new(resolve));
-        // Our own time limits apply instead.
-        for (key, value) in [("timeout", "1h")].into_iter().chain(options) {
-            builder = builder.with_config(key.parse().map_err(unsuitable)?, value);
-        }
-        Ok(Self::of(Objects::Remote(Arc::new(Connections::new(builder, prefix).map_err(unsuitable)?))))
+        let connections = s3::connect(AmazonS3Builder::from_env(), url, options, resolve)?;
+        Ok(Self::of(Objects::Remote(Arc::new(connections))))
     }
 
     /// How long one request may take before it fails as [`Error::Slow`]. The default is 30 s.
     pub fn with_time_limit(self, limit: Duration) -> Self {
         Self { limit, ..self }
+    }
+
+    /// For measurements: every call first waits this long, as if the store were far away.
+    pub fn with_delay(self, delay: Duration) -> Self {
+        Self { delay, ..self }
     }
 
     pub(crate) fn is_directory(&self) -> bool {
@@ -201,13 +203,40 @@ impl Store {
     }
 
     pub(crate) async fn get(&self, name: &str) -> Result<Option<Bytes>> {
+        self.unless_rotten(name, || self.get_once(name)).await
+    }
+
+    /// Returns fewer bytes if the object ends within the range.
+    pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        self.unless_rotten(name, || self.get_range_once(name, range.clone())).await
+    }
+
+    /// A store with checksums of its own returns no damaged bytes. It fails each read of that file just as in an outage:
+    /// MinIO with 503, and a file system with EIO. So a file is damaged if it fails both before and after its folder is listed.
+    async fn unless_rotten<T, F>(&self, name: &str, read: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let outcome = read().await;
+        let is_suspect = matches!(outcome, Err(Error::Unreadable { .. })) && names::is_permanent(name);
+        if !is_suspect || self.folders(folder_of(name)).await.is_err() {
+            return outcome;
+        }
+        read().await.map_err(|error| match error {
+            Error::Unreadable { source } => {
+                Error::damaged(name, format!("the store works, but cannot read it: {}", with_causes(&source)))
+            }
+            error => error,
+        })
+    }
+
+    async fn get_once(&self, name: &str) -> Result<Option<Bytes>> {
         let path = Path::from(name);
         let get = self.call(|objects| async move { objects.get(&path).await?.bytes().await });
         found(self.timed_transfer(name, get).await?)
     }
 
-    /// Returns fewer bytes if the object ends within the range.
-    pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+    async fn get_range_once(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
         let (path, start) = (Path::from(name), range.start);
         let same_path = path.clone();
         let result = self.read(name, |objects| async move { objects.get_range(&path, range).await }).await;
@@ -315,6 +344,9 @@ impl Store {
     where
         F: Future<Output: Send> + Send + 'static,
     {
+        if !self.delay.is_zero() {
+            sleep(self.delay).await;
+        }
         let call = call(self.objects.client());
         let Some(threads) = self.threads.clone() else { return call.await };
         let thread = threads.acquire_owned().await.expect("it is never closed");
@@ -328,7 +360,7 @@ impl Store {
         if !name.ends_with(".parquet") {
             return self.timed(name, call).await;
         }
-        let folder = name.rsplit_once('/').map_or("", |(folder, _)| folder);
+        let folder = folder_of(name);
         let [own, last] = [name, folder].map(|key| self.doublings.get(key).map_or(0, |it| *it));
         let (doublings, began) = (own.max(last), Instant::now());
         let result = within(self.limit * (1 << doublings), name, call).await;
@@ -379,6 +411,10 @@ async fn repeat_while_late<T, F: Future<Output = Result<T>>>(request: &impl Fn()
             return answer;
         }
     }
+}
+
+fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
 async fn within<T>(limit: Duration, name: &str, call: impl Future<Output = T>) -> Result<T> {

@@ -8,6 +8,7 @@ mod marks;
 mod mirrors;
 mod programs;
 mod prompt_marks;
+mod rotten_files;
 mod scrub;
 mod slow_stores;
 mod streams;

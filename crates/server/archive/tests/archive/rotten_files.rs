@@ -1,0 +1,126 @@
+//! A store that keeps checksums fails every read of a damaged file, until the file is written again.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result, memory::InMemory, path::Path,
+};
+use parking_lot::Mutex;
+use tollgate_archive::{Archive, ArchiveManifest, Mirrors, Store, names};
+use tollgate_topology::IdRange;
+
+use crate::mirrors::{append, node_on, writer};
+use crate::support::*;
+
+#[derive(Debug, Default)]
+struct Faulty {
+    objects: InMemory,
+    rotten: Mutex<BTreeSet<String>>,
+    is_down: AtomicBool,
+    lists_late: bool,
+}
+
+fn refuse_if(is_refused: bool) -> Result<()> {
+    if is_refused { Err(object_store::Error::Generic { store: "S3", source: "503".into() }) } else { Ok(()) }
+}
+
+impl std::fmt::Display for Faulty {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.objects.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Faulty {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.objects
+            .put_opts(path, payload, options)
+            .await
+            .inspect(|_| _ = self.rotten.lock().remove(path.as_ref()))
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        refuse_if(self.is_down.load(Relaxed) || self.rotten.lock().contains(path.as_ref()))?;
+        self.objects.get_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        if self.lists_late { stream::empty().boxed() } else { self.objects.list(prefix) }
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        refuse_if(self.is_down.load(Relaxed))?;
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}
+
+/// Two stores with one segment, a node that has read nothing yet, and the segment's name.
+async fn with_a_segment() -> ([Arc<Faulty>; 2], Mirrors, String) {
+    let servers: [Arc<Faulty>; 2] = Default::default();
+    let stores = servers.clone().map(|server| Store::new(server));
+    for store in &stores {
+        let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
+        Archive::create(store, manifest, &[IdRange::ALL]).await.unwrap();
+    }
+    append(&node_on(1, &stores).await, writer(1), origin(), 0).await.unwrap();
+    (servers, node_on(2, &stores).await, names::segment(&origin()))
+}
+
+#[tokio::test]
+async fn a_read_that_meets_the_file_is_answered_and_has_it_restored() {
+    let (servers, node, name) = with_a_segment().await;
+    servers[0].rotten.lock().insert(name.clone());
+    assert_eq!(node.fetch(&id(1, 3, EXPIRY), 3).await.unwrap(), Some(payment(1, 3, 3)));
+    assert_eq!(node.restore_suspects().await, [name]);
+    assert!(servers[0].rotten.lock().is_empty());
+}
+
+#[tokio::test]
+async fn the_scrub_names_a_file_that_no_store_can_read_and_restores_it_once_one_can() {
+    let (servers, node, name) = with_a_segment().await;
+    servers.iter().for_each(|server| _ = server.rotten.lock().insert(name.clone()));
+    let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
+    let mut scrub = node.resume_scrub(folder, 1).await.unwrap();
+    for now in 1..3 {
+        scrub.step(&node, now, 1_000).await.unwrap();
+    }
+    assert!(scrub.fault().unwrap().contains(&name));
+
+    servers[1].rotten.lock().clear();
+    assert_eq!(scrub.step(&node, 3, 1_000).await.unwrap().restored, [name]);
+    assert!(scrub.fault().is_none() && servers[0].rotten.lock().is_empty());
+}
+
+#[tokio::test]
+async fn an_outage_is_not_taken_for_damage() {
+    let (servers, node, name) = with_a_segment().await;
+    servers[0].is_down.store(true, Relaxed);
+    assert!(node.restore(&name).await.unwrap_err().is_transient());
+}
+
+#[tokio::test]
+async fn a_store_whose_listings_are_late_is_refused() {
+    let store = Store::new(Arc::new(Faulty { lists_late: true, ..Faulty::default() }));
+    assert!(Archive::test_store(&store).await.unwrap_err().to_string().contains("listings"));
+}
