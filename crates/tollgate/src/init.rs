@@ -141,6 +141,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     let stores = if genesis.discards_payments { Vec::new() } else { shared.required_archive()? };
     stores.iter().try_for_each(|store| block_on(store.check_for_founding(&genesis)))?;
+    block_on(ArchiveLocation::check_apart(&stores))?;
     tollgate_durable::create_folder(&args.out)
         .with_context(|| format!("cannot create {}", args.out.display()))?;
     write_text(&unfinished, &id.to_string())?;
@@ -231,9 +232,9 @@ fn parse_node(flag: &str) -> Table {
 fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) -> Result<()> {
     let describe = |(number, store): (usize, &ArchiveLocation)| {
         let role = if number == 0 { "Its archive" } else { "A mirror of the archive" };
-        match store {
-            ArchiveLocation::Directory(_) => format!("{role} is {store}, which every node must share."),
-            ArchiveLocation::S3 { .. } => {
+        match store.is_directory() {
+            true => format!("{role} is {store}, which every node must share."),
+            false => {
                 format!("{role} is {store}. Each node needs credentials for it in its environment.")
             }
         }

@@ -38,7 +38,7 @@ pub enum Error {
     NotAllMoved { nodes: String },
     #[error(
         "no store is an original. Mount the originals, or, if the archive has moved here for good, run \
-         `tollgate node move-archive -c NODE.toml` once"
+         `tollgate move-archive`"
     )]
     OnlyCopies,
     #[error("only a new store has {name}, so that store may be a fork and is not read")]

@@ -43,7 +43,7 @@ impl KnownStores {
     }
 
     pub fn has_location(&self, location: &ArchiveLocation) -> bool {
-        self.locations.contains(&format!("{location:?}"))
+        self.locations.contains(&location.stored_name())
     }
 
     pub fn identity(&self, store: usize) -> Option<String> {
@@ -80,7 +80,10 @@ impl KnownStores {
     /// Call it when every store has been confirmed. It writes only what is new.
     pub fn save(&self, locations: &[ArchiveLocation]) {
         let KnownState { identities, saved, .. } = &mut *self.state.lock();
-        let lines = locations.iter().zip(&*identities).map(|(at, identity)| format!("{at:?}\t{identity}\n"));
+        let lines = locations
+            .iter()
+            .zip(&*identities)
+            .map(|(at, identity)| format!("{}\t{identity}\n", at.stored_name()));
         let text = String::from_iter(lines);
         if std::mem::replace(saved, text) != *saved
             && let Err(error) = tollgate_durable::write(&self.path, Readers::Anyone, &*saved)

@@ -2,13 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Archive, ArchiveManifest, Creates, Error, Store};
 use tollgate_directory::Genesis;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum ArchiveLocation {
+pub struct ArchiveLocation {
+    place: Place,
+    delay: Duration,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+enum Place {
     Directory(PathBuf),
     S3 { url: String, options: BTreeMap<String, String> },
 }
@@ -33,7 +40,7 @@ impl ArchiveLocation {
                 "bad setting `archive`: {archive:?} would be a directory called {first:?}. \
                  Write s3://BUCKET/PREFIX, or a whole path"
             );
-            return Ok(Self::Directory(archive.into()));
+            return Ok(Self::directory(archive));
         }
         ensure!(
             archive.starts_with("s3://"),
@@ -43,14 +50,32 @@ impl ArchiveLocation {
             !archive.contains('@'),
             "bad setting `archive`: credentials do not belong in the URL; {advice}"
         );
-        Ok(Self::S3 { url: archive.into(), options: options.clone() })
+        Ok(Self { place: Place::S3 { url: archive.into(), options: options.clone() }, delay: Duration::ZERO })
+    }
+
+    pub fn directory(path: impl Into<PathBuf>) -> Self {
+        Self { place: Place::Directory(path.into()), delay: Duration::ZERO }
+    }
+
+    /// See [`Store::with_delay`].
+    pub fn with_delay(self, delay: Duration) -> Self {
+        Self { delay, ..self }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(self.place, Place::Directory(_))
+    }
+
+    /// How a node's data directory names it, so this text must not change.
+    pub(crate) fn stored_name(&self) -> String {
+        format!("{:?}", self.place)
     }
 
     /// Whether one of the two lies within the other, as far as their names show.
     pub fn overlaps(&self, other: &Self) -> bool {
-        let (one, other) = match (self, other) {
-            (Self::Directory(one), Self::Directory(other)) => (one.as_path(), other.as_path()),
-            (Self::S3 { url: one, options }, Self::S3 { url: other, options: others })
+        let (one, other) = match (&self.place, &other.place) {
+            (Place::Directory(one), Place::Directory(other)) => (one.as_path(), other.as_path()),
+            (Place::S3 { url: one, options }, Place::S3 { url: other, options: others })
                 if options == others =>
             {
                 (Path::new(one), Path::new(other))
@@ -62,17 +87,18 @@ impl ArchiveLocation {
 
     /// It may block, if the directory is on a file server that does not answer.
     pub fn store(&self) -> tollgate_archive::Result<Store> {
-        match self {
-            Self::Directory(path) => Store::directory(path),
-            Self::S3 { url, options } => {
+        let store = match &self.place {
+            Place::Directory(path) => Store::directory(path),
+            Place::S3 { url, options } => {
                 Store::s3(url, options.iter().map(|(key, value)| (&**key, &**value)))
             }
-        }
+        };
+        Ok(store?.with_delay(self.delay))
     }
 
     /// Tests that the store can hold the archive of a new ledger, and holds no other's. It leaves only probes behind.
     pub async fn check_for_founding(&self, genesis: &Genesis) -> Result<()> {
-        if let Self::Directory(path) = self {
+        if let Place::Directory(path) = &self.place {
             tollgate_durable::create_folder(path).with_context(|| format!("cannot create {self}"))?;
         }
         let testing = async {
@@ -92,6 +118,23 @@ impl ArchiveLocation {
         Ok(())
     }
 
+    /// Refuses two stores that are one place, whatever their names.
+    pub async fn check_apart(stores: &[Self]) -> Result<()> {
+        for (number, one) in stores.iter().enumerate() {
+            for other in &stores[..number] {
+                let is_same = Archive::is_same_place(&one.store()?, &other.store()?).await?;
+                ensure!(!is_same, "bad setting `archive_mirrors`: {one} is the same place as {other}");
+            }
+        }
+        Ok(())
+    }
+
+    /// States that the archive has moved here for good. See [`Archive::declare_original`].
+    pub async fn declare_original(&self) -> Result<()> {
+        let declared = async { Archive::declare_original(&self.store()?).await };
+        declared.await.map_err(|error| anyhow::anyhow!("at {self}, {error}"))
+    }
+
     /// Creates the archive of a new ledger. Nodes never do, so one that finds none knows that something is wrong.
     pub async fn found(&self, genesis: &Genesis) -> Result<()> {
         async { found(&self.store()?, genesis).await }.await.map_err(|error| self.cannot_create(error))
@@ -109,9 +152,9 @@ pub(super) async fn found(store: &Store, genesis: &Genesis) -> tollgate_archive:
 
 impl std::fmt::Display for ArchiveLocation {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Directory(path) => path.display().fmt(f),
-            Self::S3 { url, .. } => url.fmt(f),
+        match &self.place {
+            Place::Directory(path) => path.display().fmt(f),
+            Place::S3 { url, .. } => url.fmt(f),
         }
     }
 }

@@ -86,7 +86,7 @@ mod tests {
     use crate::reads::repeat_once;
 
     async fn empty_archive(folder: &Path) -> Arc<NodeArchive> {
-        let (location, ledger) = (ArchiveLocation::Directory(folder.into()), LedgerId([7; 16]));
+        let (location, ledger) = (ArchiveLocation::directory(folder), LedgerId([7; 16]));
         let store = location.store().unwrap();
         Archive::create(&store, ArchiveManifest { ledger, period_seconds: 4 }, &[IdRange::ALL])
             .await

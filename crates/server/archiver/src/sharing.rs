@@ -11,6 +11,9 @@
 //! believed only when the whole panel uses it and it [has no file of its own](crate::compare). A node that has used no store
 //! learns of such a replacement from the panel's answers.
 //!
+//! The whole panel may have mounted copies too. So in a cluster with witnesses, a store is replaced only while some store is an
+//! [original](tollgate_archive::Archive::declare_original).
+//!
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
 //! a node that has passed, and nor from one that restarts: if they are silent, it [asks the other nodes](ask_everybody).
 //!
@@ -108,6 +111,14 @@ async fn check(
     archiver.archive.awaited.note_answer(number, archiver.settings.node, is_replaced, Instant::now());
     let result = match probed {
         Ok(left) if answers.is_confirmed() => {
+            // Without witnesses, refusing the archive would stop payments too.
+            if is_replaced
+                && !genesis.witness_disks.is_empty()
+                && let Err(error) = find_an_original(&archiver.archive).await
+            {
+                store.distrust();
+                return (Err(error), false);
+            }
             adopt(&archiver.archive, number, left, is_replaced, &answers).await
         }
         // Nodes that are down are no reason to distrust a store that has passed before, but one that differs is.
@@ -172,6 +183,19 @@ async fn adopt(
     store.confirm(left).await;
     known.set_candidate(number, candidate);
     Ok(())
+}
+
+/// Every write goes to every store, so nothing is lost with the copies while one store is an original.
+async fn find_an_original(archive: &NodeArchive) -> Result<(), Error> {
+    let mut error = Error::OnlyCopies;
+    for store in archive.stores.stores() {
+        match async { timeout(OTHER_STORE_WITHIN, store.opened()?.is_original()).await.ok()?.ok() }.await {
+            Some(true) => return Ok(()),
+            Some(false) => {}
+            None => error = Error::Untrusted,
+        }
+    }
+    Err(error)
 }
 
 /// Where each path leads now, or `None` for a store that does not answer.

@@ -60,7 +60,7 @@ impl TestCluster {
         Some(survey.streams.iter().map(|stream| stream.end.serial - stream.origin.serial).sum())
     }
 
-    fn copy_stores(&self) -> [PathBuf; 2] {
+    pub fn copy_stores(&self) -> [PathBuf; 2] {
         self.local.archive_dirs().map(|store| {
             copy(&store, &store.with_extension("copy"));
             store.with_extension("copy")
@@ -75,7 +75,7 @@ impl TestCluster {
     }
 
     /// Restarts the nodes, which then find `stores` at their usual paths.
-    async fn mount(&mut self, nodes: &[usize], stores: &[PathBuf; 2]) {
+    pub async fn mount(&mut self, nodes: &[usize], stores: &[PathBuf; 2]) {
         nodes.iter().for_each(|&node| self.local.node_mut(node).kill());
         for &node in nodes {
             let mounts = ["first", "second"].map(|name| self.local.dir().join(format!("{name}-of-{node}")));
