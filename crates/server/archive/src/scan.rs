@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use tollgate_archive_rules::{
-    Accepted, AcceptedId, BrokenRule, Coverage, Segment, SegmentHeader, StreamCursor, names,
+    Accepted, AcceptedId, BrokenRule, Coverage, Epoch, Segment, SegmentHeader, StreamCursor, names,
 };
 
 use crate::{Archive, Error, IdleMark, Result, archive::compute, table};
@@ -53,6 +53,11 @@ impl Survey {
 }
 
 impl Archive {
+    /// Every epoch that the store has now.
+    pub async fn epochs(&self) -> Result<Vec<Epoch>> {
+        Ok(Self::describe(&self.store).await?.1)
+    }
+
     /// The segment that starts at `cursor`, fully checked, or `None` if there is none yet. To follow a
     /// stream, start at its origin and go on from each `header.end`; `header.new_stream` names new streams.
     pub async fn segment_at(&self, cursor: &StreamCursor) -> Result<Option<Segment>> {

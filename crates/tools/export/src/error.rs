@@ -40,4 +40,6 @@ pub enum Violation {
     Forged(PaymentId),
     #[error("the unspent coins are {found}, but the payments add up to {expected}")]
     Unbalanced { found: Tally, expected: Tally },
+    #[error("the latest export and its changes do not have the coins that the payments leave")]
+    WrongExport,
 }

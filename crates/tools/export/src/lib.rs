@@ -9,20 +9,26 @@
 //!    manifest writes a true one, however many workers race or are killed.
 //! 3. Everything can be made again from the streams. A lost file costs time, and never changes a result.
 
+mod audit;
 mod changes;
 mod error;
+mod exporter;
+mod job;
 mod manifest;
 mod merge;
 mod run;
 mod source;
 mod stores;
+mod tidy;
 mod unspent;
 mod walk;
 
 use futures::{FutureExt, future::RemoteHandle};
 
+pub use audit::{audit_books, audit_history};
 pub use error::{Error, Result, Violation};
-pub use manifest::{Tally, Totals};
+pub use exporter::{Exporter, Worker};
+pub use manifest::{Books, Tally, Totals};
 pub use source::Source;
 pub use unspent::{Coins, Unspent};
 

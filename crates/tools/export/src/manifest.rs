@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_archive::StreamCursor;
 use tollgate_archive::exports::{Stage, Stamp};
 use tollgate_payment::{Amount, PaymentId};
-use tollgate_topology::IdRange;
+use tollgate_topology::{FineRange, IdRange};
 
 use crate::Violation;
 
@@ -22,6 +22,10 @@ impl Manifest {
     pub fn stamp(&self) -> Stamp {
         let stage = if self.changes.is_empty() { Stage::Export } else { Stage::Changes };
         Stamp { epoch: self.frontier.epoch, time: self.frontier.time, stage }
+    }
+
+    pub fn books(&self) -> Books {
+        Books { epoch: self.frontier.epoch, time: self.frontier.time, totals: self.totals }
     }
 
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
@@ -46,6 +50,12 @@ pub(crate) struct CoinFile {
     pub rows: u64,
     pub first: PaymentId,
     pub last: PaymentId,
+}
+
+impl CoinFile {
+    pub fn span(&self) -> FineRange {
+        FineRange { first: FineRange::place_of(&self.first), last: FineRange::place_of(&self.last) }
+    }
 }
 
 /// Where to go on reading an epoch's streams, for all payments later than `time`.
@@ -73,6 +83,15 @@ struct Cursor {
     serial: u64,
     #[serde(with = "hex")]
     hash: [u8; 32],
+}
+
+/// The ledger's sums at one time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Books {
+    pub epoch: u32,
+    /// Unix microseconds.
+    pub time: u64,
+    pub totals: Totals,
 }
 
 /// Sums over payments.

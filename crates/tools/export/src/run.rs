@@ -76,11 +76,7 @@ pub(crate) struct RunReader {
 
 impl RunReader {
     pub fn new(stores: &Stores, run: &Run, range: FineRange, chunk_bytes: usize) -> Self {
-        let span = |it: &CoinFile| FineRange {
-            first: FineRange::place_of(&it.first),
-            last: FineRange::place_of(&it.last),
-        };
-        let files = Vec::from_iter(run.iter().filter(|file| span(file).overlaps(&range)).cloned());
+        let files = Vec::from_iter(run.iter().filter(|file| file.span().overlaps(&range)).cloned());
         let ((sender, chunks), stores) = (mpsc::channel(1), stores.clone());
         let task = spawn(async move {
             for CoinFile { name, .. } in files {

@@ -43,6 +43,11 @@ impl Source {
         Self::of(Stores::new(expected, stores), &epochs, epoch)
     }
 
+    /// The same stores at their latest epoch.
+    pub(crate) async fn latest(&self) -> Result<Self> {
+        Self::of(self.stores.clone(), &self.stores.on_each(Archive::epochs).await?.concat(), None)
+    }
+
     fn of(stores: Stores, epochs: &[Epoch], last: Option<u32>) -> Result<Self> {
         let last = last.or(epochs.iter().map(|epoch| epoch.number).max()).unwrap_or(0);
         let (mut lineage, mut next) = (Vec::new(), Some((last, None)));

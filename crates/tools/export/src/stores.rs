@@ -1,12 +1,13 @@
 //! Several stores as one. Work goes on while any of them answers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
-use tollgate_archive::exports::Encoded;
+use tollgate_archive::exports::{Encoded, Folder};
 use tollgate_archive::{Archive, ArchiveLimits, Error, Result, Store};
 use tollgate_payment::LedgerId;
 
@@ -72,6 +73,11 @@ impl Stores {
 
     pub async fn write(&self, file: &Encoded) -> Result<()> {
         self.on_each(|archive| archive.exports().write(file)).await.map(drop)
+    }
+
+    /// What any store has.
+    pub async fn list(&self, folder: Folder) -> Result<BTreeSet<String>> {
+        Ok(self.on_each(|archive| archive.exports().list(folder)).await?.into_iter().flatten().collect())
     }
 
     fn working(&self) -> Vec<&Member> {

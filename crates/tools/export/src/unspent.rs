@@ -57,6 +57,11 @@ impl Unspent {
             .await
     }
 
+    /// Reads every payment since the ledger began, and checks its signatures.
+    pub(crate) async fn verified(source: &Source, ledger: Ledger, time: u64, scratch: &Path, limits: Limits) -> Result<Self> {
+        Self::of(Request { source: source.clone(), time, scratch: scratch.into(), limits, ledger: Some(ledger) }).await
+    }
+
     async fn of(request: Request) -> Result<Self> {
         let mut lost = BTreeSet::new();
         let runs = request.prepare(&mut lost).await?;
