@@ -83,6 +83,13 @@ groups:
         annotations:
           summary: "Payments wait at {{ $labels.instance }} for the archive, or its files are overdue to be read back."
 
+      - alert: TollgateExportBehind
+        expr: tollgate_archive_alarm{kind="export_behind"} == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The exports are more than an hour behind, so a restore would be slow.
+
       - alert: TollgateHorizonStuck
         expr: min(tollgate_horizon_seconds) - min(tollgate_horizon_seconds offset 10m) <= 0
         for: 1m

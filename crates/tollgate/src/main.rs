@@ -1,6 +1,8 @@
 //! The `tollgate` command.
 
+mod audit;
 mod credential;
+mod export;
 mod feed;
 mod folders;
 mod founders;
@@ -9,6 +11,7 @@ mod node;
 mod operate;
 mod settings;
 mod status;
+mod stores;
 mod up;
 mod witness;
 
@@ -34,7 +37,8 @@ enum Command {
     #[command(subcommand)]
     Witness(Box<witness::WitnessCommand>),
     Status(status::Args),
-    Audit(operate::AuditArgs),
+    Audit(audit::Args),
+    Export(export::Args),
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
@@ -69,7 +73,8 @@ fn run(command: Command) -> Result<()> {
         Command::Node(args) => node::run(*args),
         Command::Witness(command) => block_on(witness::run(*command)),
         Command::Status(args) => block_on(status::run(args)),
-        Command::Audit(args) => block_on(operate::audit(args)),
+        Command::Audit(args) => block_on(audit::run(args)),
+        Command::Export(args) => block_on(export::run(args)),
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Vouch(args) => block_on(operate::vouch(args)),

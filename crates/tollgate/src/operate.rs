@@ -1,10 +1,10 @@
-//! Commands that act on a running cluster's nodes and settings, and audit its ledger.
+//! Commands that act on a running cluster's nodes and settings.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, Audit, ClusterStatus, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
+use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use tollgate_topology::NodeId;
@@ -240,48 +240,6 @@ pub async fn vouch(args: VouchArgs) -> Result<()> {
             running - vouched.len()
         );
     }
-    Ok(())
-}
-
-/// Check that the ledger's totals add up, while no payments are being made
-///
-/// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
-/// the shards must cover every ID. Exits with an error if not. A leader and a majority of each shard are enough, and nodes that
-/// do not report are named.
-#[derive(clap::Args)]
-pub struct AuditArgs {
-    /// How long to keep looking while the last payments settle
-    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
-    wait: Duration,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    connect: ConnectArgs,
-}
-
-pub async fn audit(args: AuditArgs) -> Result<()> {
-    let audit = connect(&args.connect).await?.audit_when_quiet(args.wait).await?;
-    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, absent, problems, .. } = &audit;
-    if args.json {
-        print_json(&audit)?;
-    } else {
-        println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
-        println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
-        problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
-        absent.iter().for_each(|node| {
-            println!("NOT CHECKED: replicas on {node}, which did not report or have yet to catch up")
-        });
-        if problems.is_empty() {
-            let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
-            println!("The books balance, no claim is left, and {which} agree.");
-        }
-    }
-    ensure!(audit.unbacked == 0, "the audit failed: a restore has left more money than was minted");
-    ensure!(
-        problems.is_empty(),
-        "the audit failed; it needs a leader and a majority of each shard, and no payments under way"
-    );
     Ok(())
 }
 

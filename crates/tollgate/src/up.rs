@@ -107,6 +107,7 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
 async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     println!("Starting {} nodes in {} ...", cluster.nodes().len(), args.dir.display());
     cluster.start().await?;
+    let _exporter = crate::export::start_beside(cluster)?;
     join_info(cluster, args);
     while cluster.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(200)).await;

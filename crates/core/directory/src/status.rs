@@ -201,4 +201,6 @@ pub enum AlarmKind {
     HorizonStuck,
     LedgerTimeWrong,
     ClockWrong,
+    /// `tollgate export` is not running, or does not keep up.
+    ExportBehind,
 }

@@ -99,6 +99,7 @@ pub struct Inspection {
     pub term: u64,
     /// It leads, and so has applied all that was committed up to its term.
     pub leads: bool,
+    pub oldest_claim_s: u64,
 }
 
 impl LaneMessage {

@@ -81,6 +81,15 @@ pub struct Audit {
     pub absent: std::collections::BTreeSet<String>,
     /// Empty if the audit passed.
     pub problems: Vec<String>,
+    /// How many of the problems would be normal while payments are under way.
+    #[serde(default)]
+    pub unsettled: usize,
+    /// Two replicas have applied the same entries, and yet differ.
+    #[serde(default)]
+    pub replicas_differ: bool,
+    /// Of the coins and the accepted payments. If two audits give the same, the ledger did not change between them.
+    #[serde(default)]
+    pub digest: String,
 }
 
 /// One start of a node.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::task::JoinHandle;
 use tollgate_archive::Lookup;
-use tollgate_directory::{Alarm, View};
+use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
 use tollgate_payment::PaymentId;
 use tollgate_storage::Storage;
@@ -46,6 +46,8 @@ pub struct Archiver {
     pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
     /// For other nodes too, whose own rations would add up.
     pub(crate) spool_reads: ReadRation<NodeId>,
+    /// How far the exports are behind, if that is too far.
+    pub(crate) export_lag: parking_lot::Mutex<Option<Duration>>,
 }
 
 #[derive(Default)]
@@ -80,6 +82,7 @@ impl Archiver {
             reads: ReadRation::new(READS_AT_ONCE),
             look_ups: SharedReads::new(),
             spool_reads: ReadRation::new(SPOOL_READS_AT_ONCE),
+            export_lag: None.into(),
         }
     }
 
@@ -94,7 +97,20 @@ impl Archiver {
 
     /// `me` is the node's name.
     pub fn alarms(&self, me: &str, replicas: &[ReplicaStats]) -> Vec<Alarm> {
-        self.archive.health.alarms(me, &self.settings, replicas)
+        let mut alarms = self.archive.health.alarms(me, &self.settings, replicas);
+        if let Some(minutes) = self.export_lag.lock().map(|lag| lag.as_secs() / 60) {
+            let message = format!(
+                "the exports in a store of the archive are {minutes} minutes or more behind, so a restore would be slow. \
+                 Check that `tollgate export` is running"
+            );
+            alarms.push(Alarm {
+                kind: AlarmKind::ExportBehind,
+                node: Some(self.settings.node),
+                group: None,
+                message,
+            });
+        }
+        alarms
     }
 
     /// Runs a task on the archive's runtime, where it delays no payment.

@@ -10,6 +10,7 @@
 mod archiver;
 mod awaited_stores;
 mod compare;
+mod export_lag;
 pub mod feed;
 mod health;
 mod known_stores;
@@ -61,6 +62,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
         }
         archiver.spawn(verify::run(archiver.clone()));
         archiver.spawn(scrub::run(archiver.clone()));
+        archiver.spawn(export_lag::run(archiver.clone()));
         archiver.spawn(compare::run(archiver.clone()));
         archiver.spawn(compare::keep_vetting(archiver.clone()));
         archiver.spawn(reads::repeat_failed_read(archiver.clone()));

@@ -10,7 +10,7 @@ use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
 use tollgate_admin_api::Audit;
 use tollgate_directory::View;
-use tollgate_lane::{Inspection, ShardAudit as Books};
+use tollgate_lane::Inspection;
 use tollgate_topology::{GroupId, IdRange, NodeId, Route};
 
 use crate::handles::AdminLanes;
@@ -18,6 +18,8 @@ use crate::handles::AdminLanes;
 /// A node that takes longer to show that it is there is asked nothing more.
 const PRESENT_WITHIN: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Duration = Duration::from_secs(4);
+/// Every claim is promised to end within this time.
+const CLAIMS_END_WITHIN_S: u64 = 10;
 
 /// What each of a shard's voters said, if anything.
 type VoterReports = Vec<(NodeId, Option<Inspection>)>;
@@ -55,7 +57,7 @@ async fn ask(lanes: &dyn AdminLanes, shard: Route, present: &BTreeSet<NodeId>) -
 
 fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
-    let mut ranges = Vec::new();
+    let (mut ranges, mut digest) = (Vec::new(), 0u64);
     for (Route { group: shard, membership, .. }, reports) in &shards {
         let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
         let term = leaders.map(|leader| leader.term).max();
@@ -64,26 +66,31 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
             audit.problems.push(format!("shard {shard} {trouble}"));
         }
         let counts = |it: &&Inspection| it.has_caught_up && term.is_none_or(|term| it.term == term);
-        let books = reports.iter().map(|(node, it)| (*node, it.as_ref().filter(counts).map(|it| &it.audit)));
-        let reports = Vec::from_iter(books);
+        let reports = Vec::from_iter(reports.iter().map(|(node, it)| (*node, it.as_ref().filter(counts))));
         let silent = Vec::from_iter(reports.iter().filter(|(_, books)| books.is_none()).map(|it| it.0));
         audit.absent.extend(silent.iter().copied().map(&name));
         if !membership.has_quorum(|node| !silent.contains(&node)) {
             let names = Vec::from_iter(silent.into_iter().map(&name)).join(", ");
             audit.problems.push(format!("shard {shard} has no majority: no totals came from {names}"));
         }
-        let mut agreed: Option<(NodeId, &Books)> = None;
-        for (node, books) in reports.iter().filter_map(|(node, books)| Some((*node, (*books)?))) {
-            audit.replicas += 1;
-            let (first, expected) = *agreed.get_or_insert((node, books));
-            if books != expected {
-                let (first, node) = (name(first), name(node));
-                audit
-                    .problems
-                    .push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
-            }
+        let mut reports = Vec::from_iter(reports.into_iter().filter_map(|(node, it)| Some((node, it?))));
+        reports.sort_by_key(|(_, it)| it.applied);
+        audit.replicas += reports.len();
+        for [(first, earlier), (node, later)] in
+            reports.array_windows().filter(|[a, b]| a.1.audit != b.1.audit)
+        {
+            let (first, expected, node, books) = (name(*first), earlier.audit, name(*node), later.audit);
+            audit.problems.push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
+            audit.unsettled += usize::from(earlier.applied < later.applied);
+            audit.replicas_differ |= earlier.applied == later.applied;
         }
-        let Some((_, books)) = agreed else { continue };
+        if let Some((_, leader)) = reports.iter().find(|(_, it)| it.leads && it.audit.claims > 0)
+            && leader.oldest_claim_s >= CLAIMS_END_WITHIN_S
+        {
+            audit.problems.push(format!("shard {shard} has held a claim for {} s", leader.oldest_claim_s));
+        }
+        let Some((_, Inspection { audit: books, .. })) = reports.last() else { continue };
+        digest = digest.wrapping_add(books.digest);
         ranges.push(books.range);
         audit.minted += books.minted;
         audit.redeemed += books.redeemed;
@@ -93,12 +100,14 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         audit.claims += books.claims;
     }
 
+    audit.digest = format!("{digest:016x}");
     let Audit { minted, redeemed, unbacked, unspent, claims, .. } = audit;
     if !cover_every_id_once(&ranges) {
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
     }
     if claims > 0 {
         audit.problems.push(format!("{claims} claims are left"));
+        audit.unsettled += 1;
     }
     if unbacked > 0 {
         let cause = "archived payments have spent outputs of payments that a restore has lost";
@@ -109,6 +118,7 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         audit
             .problems
             .push(format!("minted {minted}{and_unbacked} less redeemed {redeemed} is not unspent {unspent}"));
+        audit.unsettled += 1;
     }
     audit
 }
@@ -121,11 +131,16 @@ fn cover_every_id_once(ascending: &[IdRange]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_lane::ShardAudit as Books;
     use tollgate_topology::Membership;
 
     use super::*;
 
     fn problems(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> String {
+        audit_after(spoil).problems.join("; ")
+    }
+
+    fn audit_after(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> Audit {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         let shard = |range: IdRange, minted, redeemed, unspent| {
             let books =
@@ -133,12 +148,19 @@ mod tests {
             let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
             let route =
                 Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };
-            let report = |leads| Inspection { applied: 9, audit: books, has_caught_up: true, term: 1, leads };
+            let report = |leads| Inspection {
+                applied: 9,
+                audit: books,
+                has_caught_up: true,
+                term: 1,
+                leads,
+                oldest_claim_s: 0,
+            };
             (route, nodes.map(|node| (node, Some(report(node == nodes[0])))).to_vec())
         };
         let mut shards = vec![shard(lower, 100, 0, 30), shard(upper, 0, 10, 60)];
         spoil(&mut shards);
-        judge(shards, |node| node.to_string()).problems.join("; ")
+        judge(shards, |node| node.to_string())
     }
 
     fn on_every_replica(shard: &mut (Route, VoterReports), change: impl Fn(&mut Books)) {
@@ -153,6 +175,25 @@ mod tests {
         assert!(problems(|it| it[0].1[0].1 = None).contains("has no leader"));
         assert!(spoil_followers(|it| it.has_caught_up = false).contains("has no majority"));
         assert!(spoil_followers(|it| it.term = 2).contains("has no majority"));
+    }
+
+    #[test]
+    fn a_load_explains_a_lagging_replica_and_a_young_claim_but_nothing_worse() {
+        let judged = |applied, oldest_claim_s| {
+            let audit = audit_after(|shards| {
+                let leader = shards[0].1[0].1.as_mut().unwrap();
+                *leader = Inspection {
+                    applied,
+                    oldest_claim_s,
+                    audit: Books { claims: 1, ..leader.audit },
+                    ..*leader
+                };
+            });
+            (audit.problems.len(), audit.unsettled, audit.replicas_differ)
+        };
+        assert_eq!(judged(10, 9), (2, 2, false));
+        assert_eq!(judged(10, 10), (3, 2, false));
+        assert_eq!(judged(9, 0), (2, 1, true));
     }
 
     #[test]

@@ -39,6 +39,17 @@ pub fn die(reason: impl Display) -> ! {
     logging::exit(1)
 }
 
+/// For a child process: exits when standard input closes, which happens however the parent ends.
+pub fn end_with_parent() -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
+    thread::spawn(|| {
+        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+        std::process::exit(1);
+    });
+    Ok(())
+}
+
 /// Starts a thread that the node cannot do without.
 pub fn spawn(name: String, work: impl FnOnce() + Send + 'static) {
     let thread = thread::Builder::new().name(name.clone()).spawn(move || {

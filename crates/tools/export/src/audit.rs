@@ -21,7 +21,12 @@ pub async fn audit_books(source: &Source, scratch: &Path, limits: Limits) -> Res
 }
 
 /// Checks the same since the ledger began, and every hash and signature. The latest export must then agree.
-pub async fn audit_history(source: &Source, issuer: PublicKey, scratch: &Path, limits: Limits) -> Result<Books> {
+pub async fn audit_history(
+    source: &Source,
+    issuer: PublicKey,
+    scratch: &Path,
+    limits: Limits,
+) -> Result<Books> {
     let (ledger, time) = (Ledger { id: source.ledger(), issuer }, source.lowest_watermark().await?);
     // Each range is merged twice at once.
     let limits = Limits { runs: limits.runs.div_ceil(2).max(2), ..limits };
@@ -31,7 +36,9 @@ pub async fn audit_history(source: &Source, issuer: PublicKey, scratch: &Path, l
         false => Unspent::at(source, time, scratch, limits).await?,
     };
     let totals = verified.totals();
-    totals.check(over_all_ranges(limits, |range| compare(verified.range(range), exported.range(range))).await?)?;
+    totals.check(
+        over_all_ranges(limits, |range| compare(verified.range(range), exported.range(range))).await?,
+    )?;
     if exported.totals() != totals {
         return Err(Violation::WrongExport.into());
     }
@@ -43,7 +50,8 @@ where
     F: Future<Output = Result<Tally>> + Send + 'static,
 {
     let start = |n: usize| ((n as u128) << 64) / limits.tasks as u128;
-    let ranges = (0..limits.tasks).map(|n| FineRange { first: start(n) as u64, last: (start(n + 1) - 1) as u64 });
+    let ranges =
+        (0..limits.tasks).map(|n| FineRange { first: start(n) as u64, last: (start(n + 1) - 1) as u64 });
     let mut sum = Tally::default();
     try_join_all(ranges.map(count).map(spawn)).await?.into_iter().for_each(|tally| sum += tally);
     Ok(sum)

@@ -170,7 +170,8 @@ impl Exporter {
         tracing::info!("{stage:?} up to {time}: {} unspent, in {} coins", totals.unspent(), totals.coins());
         // So that an idle ledger adds no files.
         if let Some(previous) = previous.filter(|it| it.totals == totals && it.stamp().stage == stage) {
-            tidy::delete(&self.source, Folder::Manifests, |name| *name == previous.stamp().manifest()).await?;
+            tidy::delete(&self.source, Folder::Manifests, |name| *name == previous.stamp().manifest())
+                .await?;
         }
         Ok(())
     }

@@ -76,7 +76,12 @@ impl Job {
         Ok((0..self.shares()).filter(|share| !done.contains(&self.share_name(*share))).collect())
     }
 
-    pub async fn work_on(self: &Arc<Self>, source: &Source, shares: Vec<usize>, limits: Limits) -> Result<()> {
+    pub async fn work_on(
+        self: &Arc<Self>,
+        source: &Source,
+        shares: Vec<usize>,
+        limits: Limits,
+    ) -> Result<()> {
         let work = |share| spawn(self.clone().do_share(source.clone(), share, limits));
         stream::iter(shares).map(work).buffer_unordered(limits.tasks).try_collect().await
     }
@@ -115,7 +120,8 @@ impl Job {
             Task::Merge { ranges } => {
                 let runs = self.base.iter().flat_map(Manifest::runs);
                 let runs = Vec::from_iter(runs.map(|run| (source.stores.clone(), run.clone())));
-                let (mut merge, mut writer) = (Merge::open(&runs, ranges[number], limits).await?, RunWriter::new(&sink));
+                let (mut merge, mut writer) =
+                    (Merge::open(&runs, ranges[number], limits).await?, RunWriter::new(&sink));
                 while let Some(rows) = merge.next_unspent().await? {
                     rows.iter().for_each(|row| share.tally += row.amount);
                     writer.push(&rows).await?;
@@ -136,7 +142,9 @@ impl Job {
     fn stamp(&self) -> Stamp {
         match &self.task {
             Task::Sort { step, .. } => step.stamp(),
-            Task::Merge { .. } => Stamp { stage: Stage::Export, ..self.base.as_ref().expect("a merge has a base").stamp() },
+            Task::Merge { .. } => {
+                Stamp { stage: Stage::Export, ..self.base.as_ref().expect("a merge has a base").stamp() }
+            }
         }
     }
 
@@ -155,7 +163,9 @@ fn divide(manifest: &Manifest, count: u64) -> Vec<FineRange> {
     let mut samples = Vec::new();
     for file in manifest.files() {
         let FineRange { first, last } = file.span();
-        samples.extend((0..SAMPLES_PER_FILE).map(|n| (first + (last - first) / SAMPLES_PER_FILE * n, file.rows)));
+        samples.extend(
+            (0..SAMPLES_PER_FILE).map(|n| (first + (last - first) / SAMPLES_PER_FILE * n, file.rows)),
+        );
     }
     samples.sort_unstable();
     let each = (rows_in(manifest.files()) * SAMPLES_PER_FILE).div_ceil(count);
@@ -181,9 +191,11 @@ mod tests {
     #[test]
     fn a_crowded_slot_is_divided_among_the_shares() {
         let id = |start: [u8; 3]| PaymentId(std::array::from_fn(|n| start.get(n).copied().unwrap_or(0)));
-        let file = |rows, first, last| CoinFile { name: String::new(), rows, first: id(first), last: id(last) };
+        let file =
+            |rows, first, last| CoinFile { name: String::new(), rows, first: id(first), last: id(last) };
         let export = (0..100).map(|n| file(1000, [7, 7, 2 * n], [7, 7, 2 * n + 1])).collect();
-        let manifest = Manifest { export, changes: vec![vec![file(10, [0; 3], [255; 3])]], ..Manifest::default() };
+        let manifest =
+            Manifest { export, changes: vec![vec![file(10, [0; 3], [255; 3])]], ..Manifest::default() };
         let ranges = divide(&manifest, 4);
         assert_eq!(Vec::from_iter(ranges.iter().map(|it| it.first >> 40)), [0, 0x070732, 0x070764, 0x070796]);
         assert!(ranges.windows(2).all(|pair| pair[0].last + 1 == pair[1].first));

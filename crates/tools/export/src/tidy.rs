@@ -29,7 +29,9 @@ pub(crate) async fn tidy(source: &Source) -> Result<()> {
     }
     // A later stamp is that of a job under way.
     let is_useless = |name: &String| {
-        Stamp::of_file(name).is_some_and(|it| it <= head) && !manifests.contains(name) && !coins.contains(name)
+        Stamp::of_file(name).is_some_and(|it| it <= head)
+            && !manifests.contains(name)
+            && !coins.contains(name)
     };
     for folder in [Folder::Manifests, Folder::Work, Folder::Coins] {
         delete(source, folder, is_useless).await?;
@@ -50,7 +52,11 @@ pub(crate) async fn give_up(source: &Source, lost: &str) -> Result<()> {
     delete(source, Folder::Manifests, |name| useless.contains(name)).await
 }
 
-pub(crate) async fn delete(source: &Source, folder: Folder, is_useless: impl Fn(&String) -> bool) -> Result<()> {
+pub(crate) async fn delete(
+    source: &Source,
+    folder: Folder,
+    is_useless: impl Fn(&String) -> bool,
+) -> Result<()> {
     let deleted = source.stores.on_each(|archive| async {
         let mut names = archive.exports().list(folder).await?;
         names.retain(&is_useless);

@@ -58,8 +58,21 @@ impl Unspent {
     }
 
     /// Reads every payment since the ledger began, and checks its signatures.
-    pub(crate) async fn verified(source: &Source, ledger: Ledger, time: u64, scratch: &Path, limits: Limits) -> Result<Self> {
-        Self::of(Request { source: source.clone(), time, scratch: scratch.into(), limits, ledger: Some(ledger) }).await
+    pub(crate) async fn verified(
+        source: &Source,
+        ledger: Ledger,
+        time: u64,
+        scratch: &Path,
+        limits: Limits,
+    ) -> Result<Self> {
+        Self::of(Request {
+            source: source.clone(),
+            time,
+            scratch: scratch.into(),
+            limits,
+            ledger: Some(ledger),
+        })
+        .await
     }
 
     async fn of(request: Request) -> Result<Self> {

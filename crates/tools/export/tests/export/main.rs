@@ -1,4 +1,8 @@
 //! Exports of made-up ledgers, compared with a plain model.
 
+mod audit;
+mod exporter;
+#[path = "../../../../server/archive/tests/archive/programs.rs"]
+mod programs;
 mod support;
 mod unspent;

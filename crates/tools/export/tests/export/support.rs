@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 use tollgate_archive::*;
-use tollgate_export::{Limits, Source, Tally, Unspent};
+use tollgate_export::{Exporter, Limits, Source, Tally, Unspent, Worker};
 use tollgate_payment::*;
 use tollgate_topology::{FineRange, IdRange};
 
@@ -210,6 +210,15 @@ impl Model {
             coins.extend(outputs(payment).map(|coin| (coin.coin, coin)));
         }
         coins.into_values().collect()
+    }
+
+    pub async fn exporter(&self) -> Exporter {
+        Exporter::new(self.source().await, Worker::ALONE, SMALL)
+    }
+
+    pub fn segments(&self, store: usize) -> Vec<PathBuf> {
+        let files = files(&self.root(store).join("epochs")).into_iter();
+        files.filter(|it| it.extension().is_some_and(|it| it == "parquet")).collect()
     }
 
     pub async fn unspent(&self, time: u64) -> Unspent {

@@ -82,14 +82,7 @@ async fn an_epoch_keeps_what_its_cut_keeps_and_what_it_carries() {
 async fn each_segment_is_read_from_the_store_that_has_it_sound() {
     let mut model = Model::new(2).await;
     model.pay(100).await;
-    let segments = |store| {
-        Vec::from_iter(
-            files(&model.root(store))
-                .into_iter()
-                .filter(|it| it.extension().is_some_and(|it| it == "parquet")),
-        )
-    };
-    let (first, second) = (segments(0), segments(1));
+    let (first, second) = (model.segments(0), model.segments(1));
     damage(&first[0]);
     fs::remove_file(&first[1]).unwrap();
     fs::remove_file(&second[2]).unwrap();

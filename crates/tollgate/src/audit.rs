@@ -1,0 +1,274 @@
+//! `tollgate audit`: of a quiet cluster, of one under load, or of the archive alone.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+use tollgate_admin::{Admin, Audit};
+use tollgate_archive::{Archive, ArchiveLimits, Depth};
+use tollgate_client::{Client, ConnectArgs};
+use tollgate_export::{Books, Limits, Source, audit_books, audit_history, show_time};
+use tollgate_node::ArchiveLocation;
+use tollgate_payment::{Ledger, PublicKey};
+use tollgate_process::LogFormat;
+
+use crate::operate::{connect, print_json};
+use crate::stores::{self, StoreArgs};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A ledger is under load if it changes within this time, after the wait for quiet is over.
+const LOAD_SHOWS_WITHIN: Duration = Duration::from_secs(3);
+const ARCHIVED_WITHIN: Duration = Duration::from_secs(60);
+
+/// Check that the ledger's totals add up
+///
+/// Minted minus redeemed must equal unspent, no claim may be left, each shard's replicas must agree, and
+/// the shards must cover every ID. Exits with an error if not. A leader and a majority of each shard are enough, and nodes that
+/// do not report are named.
+///
+/// The shards' totals add up only while no payment is under way. If payments go on beyond --wait, the books are
+/// checked in the archive instead, at its lowest watermark, and no claim may be more than 10 s old.
+#[derive(clap::Args)]
+pub struct Args {
+    /// How long to keep looking while the last payments settle
+    #[arg(long, value_name = "TIME", default_value = "15s", value_parser = humantime::parse_duration)]
+    wait: Duration,
+    /// Ask no node. Read the whole archive, check every hash and signature, and look for gaps and double spends
+    #[arg(long, conflicts_with = "wait")]
+    offline: bool,
+    /// The public key that may mint and redeem, in hex [default: from ledger.json in --admin-dir]
+    #[arg(long, value_name = "KEY", requires = "offline")]
+    issuer: Option<PublicKey>,
+    /// Where to sort what is read from the archive [default: the folder for temporary files]
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
+    scratch: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+    #[command(flatten)]
+    stores: StoreArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    tollgate_process::start_logging(LogFormat::Text, "warn")?;
+    let audit = async { if args.offline { of_archive(&args).await } else { of_cluster(&args).await } };
+    // Dropping the audit deletes its scratch folder, which may be very large.
+    tokio::select! {
+        result = audit => result,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("the audit was interrupted"),
+    }
+}
+
+async fn of_cluster(args: &Args) -> Result<()> {
+    let began = tollgate_process::wall_clock().0;
+    let (mut audit, is_under_load) = look(&connect(&args.connect).await?, args.wait).await?;
+    let mut books = None;
+    if is_under_load {
+        match books_at_watermark(args, began).await {
+            Ok(found @ Books { totals, .. }) => {
+                (audit.minted, audit.redeemed) = (totals.minted + totals.covered, totals.redeemed);
+                (audit.unspent, audit.coins) = (totals.unspent(), totals.coins());
+                (audit.problems, audit.unsettled, books) = (Vec::new(), 0, Some(found));
+            }
+            Err(error) => audit
+                .problems
+                .push(format!("payments are under way, and the audit of the archive failed: {error:#}")),
+        }
+    }
+    let Audit { minted, redeemed, unspent, coins, claims, shards, replicas, absent, problems, .. } = &audit;
+    if args.json {
+        let mut object = json!(audit);
+        object["archive"] = books.map(books_as_json).into();
+        print_json(&object)?;
+    } else {
+        println!("minted    {minted}\nredeemed  {redeemed}\nunspent   {unspent}, in {coins} coins");
+        println!("claims    {claims}\nshards    {shards}, with {replicas} replicas\n");
+        problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
+        absent.iter().for_each(|node| {
+            println!("NOT CHECKED: replicas on {node}, which did not report or have yet to catch up")
+        });
+        if let Some(Books { time, .. }) = books {
+            println!("NOT CHECKED: the shards' own totals, since payments are under way");
+            println!("The archive's books balance as of {}, and no claim is stuck.", show_time(time));
+        } else if problems.is_empty() {
+            let which = if absent.is_empty() { "all replicas" } else { "the other replicas" };
+            println!("The books balance, no claim is left, and {which} agree.");
+        }
+    }
+    ensure!(audit.unbacked == 0, "the audit failed: a restore has left more money than was minted");
+    ensure!(problems.is_empty(), "the audit failed");
+    Ok(())
+}
+
+/// Audits the shards until they pass or the time is up. Also returns whether a load explains all that is wrong.
+async fn look(admin: &Admin, wait: Duration) -> Result<(Audit, bool)> {
+    let deadline = Instant::now() + wait;
+    let once = || admin.audit_until(deadline.saturating_duration_since(Instant::now()), |_| true);
+    let mut looks = Looks::default();
+    looks.shows_load(once().await?);
+    while !looks.last.problems.is_empty() {
+        let overtime = Instant::now().checked_duration_since(deadline);
+        if overtime.is_some_and(|it| it > LOAD_SHOWS_WITHIN || !looks.may_be_load()) {
+            return Ok((looks.fault.unwrap_or(looks.last), false));
+        }
+        sleep(LOOK_EVERY).await;
+        if looks.shows_load(once().await?) && overtime.is_some() {
+            return Ok((looks.last, true));
+        }
+    }
+    Ok((looks.last, false))
+}
+
+#[derive(Default)]
+struct Looks {
+    last: Audit,
+    /// The latest look that has proved a fault. A load must not hide it afterwards.
+    fault: Option<Audit>,
+}
+
+impl Looks {
+    fn may_be_load(&self) -> bool {
+        self.fault.is_none() && self.last.unsettled > 0 && self.last.unsettled == self.last.problems.len()
+    }
+
+    /// Takes the next look, and returns whether it and the last one show a load and nothing else.
+    fn shows_load(&mut self, next: Audit) -> bool {
+        let (could_be_load, has_changed) = (self.may_be_load(), next.digest != self.last.digest);
+        // Two equal looks are a true picture of a moment between them. With no claim, nothing was under way then.
+        let was_still = could_be_load && next == self.last && next.claims == 0;
+        if next.replicas_differ || (was_still && next.minted != next.redeemed + next.unspent) {
+            self.fault = Some(next.clone());
+        }
+        self.last = next;
+        could_be_load && has_changed && self.may_be_load()
+    }
+}
+
+/// Old books would pass whatever has happened since, so the watermark must reach the time at which the audit `began`.
+async fn books_at_watermark(args: &Args, began: u64) -> Result<Books> {
+    let source = Source::open(stores::open(&args.stores.locations()?)?, None).await?;
+    let ledger = Client::new(args.connect.endpoints()?)?.ledger().await?.id;
+    ensure!(
+        source.ledger() == ledger,
+        "it is that of ledger {}, but the cluster's is {ledger}",
+        source.ledger()
+    );
+    let deadline = Instant::now() + ARCHIVED_WITHIN;
+    while let reached = source.lowest_watermark().await?
+        && reached < began
+    {
+        ensure!(Instant::now() < deadline, "it is complete only up to {}", show_time(reached));
+        sleep(Duration::from_secs(1)).await;
+    }
+    Ok(audit_books(&source, &args.scratch, Limits::default()).await?)
+}
+
+async fn of_archive(args: &Args) -> Result<()> {
+    let locations = args.stores.locations()?;
+    let source = Source::open(stores::open(&locations)?, None).await?;
+    let issuer = args.issuer.map_or_else(|| saved_issuer(args, &source), Ok)?;
+    let mut problems = Vec::new();
+    for location in &locations {
+        let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);
+        problems.extend(found.iter().map(|problem| format!("at {location}, {problem}")));
+    }
+    let audited = audit_history(&source, issuer, &args.scratch, Limits::default()).await;
+    let books = audited.inspect_err(|error| problems.push(error.to_string())).ok();
+    if args.json {
+        print_json(&json!({ "archive": books.map(books_as_json), "problems": problems }))?;
+    } else {
+        if let Some(Books { time, totals, .. }) = books {
+            println!("as of     {}\npayments  {}", show_time(time), totals.payments);
+            println!(
+                "minted    {}\ncovered   {}\nredeemed  {}",
+                totals.minted, totals.covered, totals.redeemed
+            );
+            println!("unspent   {}, in {} coins\n", totals.unspent(), totals.coins());
+        }
+        problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
+        if problems.is_empty() {
+            println!("The books balance, every signature is right, and no coin is spent twice.");
+        }
+    }
+    ensure!(problems.is_empty(), "the audit failed");
+    Ok(())
+}
+
+/// The archive does not name its issuer. If it did, whoever could forge a mint there could change that too.
+fn saved_issuer(args: &Args, source: &Source) -> Result<PublicKey> {
+    let path = args.stores.admin_dir.join("ledger.json");
+    let read = || -> Result<Ledger> { Ok(serde_json::from_slice(&std::fs::read(&path)?)?) };
+    let ledger =
+        read().with_context(|| format!("give --issuer or --admin-dir: cannot read {}", path.display()))?;
+    ensure!(ledger.id == source.ledger(), "{} is not of the archive's ledger; give --issuer", path.display());
+    Ok(ledger.issuer)
+}
+
+/// A gap only holds the watermark back, so the ledger below it would pass.
+async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::Result<Vec<String>> {
+    let (ledger, epoch) = (source.ledger(), source.epoch().number);
+    let archive = Archive::open(location.store()?, ledger, epoch, ArchiveLimits::default()).await?;
+    let survey = archive.survey(Depth::Headers).await?;
+    let mut gaps = Vec::from_iter(
+        survey.unattached.iter().map(|it| format!("the split that began stream {it:08x} is missing")),
+    );
+    for stream in &survey.streams {
+        let shard = stream.origin.shard();
+        gaps.extend(
+            stream
+                .gaps
+                .iter()
+                .map(|it| format!("stream {shard:08x} lacks records {} to {}", it.start, it.end - 1)),
+        );
+    }
+    Ok(gaps)
+}
+
+fn books_as_json(Books { epoch, time, totals }: Books) -> Value {
+    json!({
+        "epoch": epoch,
+        "watermark": time,
+        "payments": totals.payments,
+        "minted": totals.minted.to_string(),
+        "covered": totals.covered.to_string(),
+        "redeemed": totals.redeemed.to_string(),
+        "unspent": totals.unspent().to_string(),
+        "coins": totals.coins(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn unbalanced(digest: &str, claims: u64) -> Audit {
+        let (problems, digest) = (vec!["it does not add up".into()], digest.into());
+        Audit { minted: 10, unspent: 15, claims, problems, unsettled: 1, digest, ..Audit::default() }
+    }
+
+    fn ends_in_load(first: Audit, later: &[Audit]) -> bool {
+        let mut looks = Looks { last: first, fault: None };
+        later.iter().fold(false, |_, next| looks.shows_load(next.clone()))
+    }
+
+    #[test]
+    fn only_a_ledger_that_changes_is_under_load() {
+        assert!(ends_in_load(unbalanced("a", 1), &[unbalanced("a", 1), unbalanced("b", 1)]));
+        assert!(!ends_in_load(unbalanced("a", 1), &[unbalanced("a", 1)]));
+        let leaderless = Audit { unsettled: 0, ..unbalanced("a", 1) };
+        assert!(!ends_in_load(leaderless.clone(), &[unbalanced("b", 1)]));
+        assert!(!ends_in_load(unbalanced("b", 1), &[leaderless]));
+    }
+
+    #[test]
+    fn a_load_does_not_hide_a_fault_that_an_earlier_look_has_proved() {
+        let differing = Audit { replicas_differ: true, ..unbalanced("a", 1) };
+        for proof in [unbalanced("a", 0), differing] {
+            assert!(!ends_in_load(unbalanced("a", 0), &[proof, unbalanced("b", 1), unbalanced("c", 1)]));
+        }
+    }
+}

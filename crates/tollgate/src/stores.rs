@@ -1,0 +1,57 @@
+//! How a command that reads the archive is told where it is.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use tollgate_archive::Store;
+use tollgate_node::{ArchiveLocation, config::NodeConfig};
+use toml::Table;
+
+use crate::folders::SHARED_SETTINGS;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Archive")]
+pub struct StoreArgs {
+    /// A store of the archive. Repeat it for each. S3 is set up by the AWS_* variables
+    #[arg(long, value_name = "URL|DIR", conflicts_with = "config")]
+    archive: Vec<String>,
+    /// A node.toml, or any file with its settings of the archive [default: shared.toml in --admin-dir]
+    #[arg(long, short, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The `admin` folder that `tollgate init` or `tollgate up` wrote
+    #[arg(long, env = "TOLLGATE_ADMIN_DIR", value_name = "DIR", default_value = "tollgate-data/admin")]
+    pub admin_dir: PathBuf,
+}
+
+impl StoreArgs {
+    pub fn locations(&self) -> Result<Vec<ArchiveLocation>> {
+        // A reader needs no second store.
+        let mut settings = Table::from_iter([("archive_is_replicated".into(), true.into())]);
+        let file = match self.archive.split_first() {
+            Some((first, others)) => {
+                settings.insert("archive".into(), first.clone().into());
+                settings.insert("archive_mirrors".into(), others.to_vec().into());
+                None
+            }
+            None => Some(self.config.clone().unwrap_or_else(|| self.admin_dir.join(SHARED_SETTINGS))),
+        };
+        let locations = NodeConfig::load(file.as_deref(), settings).and_then(|it| it.required_archive());
+        locations.context("name the archive with --archive, --config or --admin-dir")
+    }
+}
+
+/// Those of the stores that can be opened, which must be at least one.
+pub fn open(locations: &[ArchiveLocation]) -> Result<Vec<Store>> {
+    let (mut stores, mut faults) = (Vec::new(), Vec::new());
+    for location in locations {
+        match location.store() {
+            Ok(store) => stores.push(store),
+            Err(error) => faults.push(error.to_string()),
+        }
+    }
+    if stores.is_empty() {
+        bail!("{}", faults.join("; "));
+    }
+    faults.iter().for_each(|fault| tracing::warn!("{fault}"));
+    Ok(stores)
+}

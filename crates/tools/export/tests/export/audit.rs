@@ -1,0 +1,197 @@
+//! Each check of the audit fails on an archive that is doctored to break it.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tollgate_archive::{Archive, ArchiveLimits, Depth, Lookup, Store};
+use tollgate_export::*;
+use tollgate_payment::{Draft, Expiry, Input, Ledger, Output, PaymentId, SecretKey};
+
+use crate::programs::run;
+use crate::support::*;
+
+async fn audit(model: &Model) -> Result<Books> {
+    audit_history(&model.source().await, model.issuer.public(), model.folder.path(), SMALL).await
+}
+
+fn violation<T: std::fmt::Debug>(result: Result<T>) -> Violation {
+    match result {
+        Err(Error::Violation(violation)) => violation,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// A ledger that has passed its audit and been exported, and one of its coins.
+async fn sound_ledger() -> (Model, Input) {
+    let mut model = Model::new(1).await;
+    model.pay(40).await;
+    let books = audit(&model).await.unwrap();
+    assert_eq!((books.time, books.totals.payments), (model.now, 40));
+    assert_eq!(model.exporter().await.export_now().await.unwrap(), books);
+    assert_eq!(audit(&model).await.unwrap(), books);
+    let coin = model.coins_at(model.now)[0];
+    (model, coin)
+}
+
+fn spend(coin: Input) -> Draft {
+    Draft::transfer(vec![coin], vec![Output { owner: coin.owner, amount: coin.amount }])
+}
+
+/// Both audits and the exporter must find it.
+async fn assert_all_find(mut model: Model, expected: Violation) {
+    model.upload_all().await;
+    assert_eq!(violation(audit(&model).await), expected);
+    assert_eq!(violation(audit_books(&model.source().await, model.folder.path(), SMALL).await), expected);
+    assert_eq!(violation(model.exporter().await.export_now().await), expected);
+}
+
+#[tokio::test]
+async fn a_double_spend_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    (0..2).for_each(|_| model.accept(model.sign(&spend(coin))));
+    assert_all_find(model, Violation::SpentTwice(coin.coin)).await;
+}
+
+#[tokio::test]
+async fn a_double_spend_is_found_across_an_export() {
+    let (mut model, _) = sound_ledger().await;
+    let coin = model.history.iter().find_map(|it| it.1.payment().inputs().next()).unwrap();
+    model.accept(model.sign(&spend(coin)));
+    model.upload_all().await;
+    assert_eq!(violation(audit(&model).await), Violation::SpentTwice(coin.coin));
+    assert_eq!(violation(model.exporter().await.export_now().await), Violation::NoCoin(coin.coin));
+}
+
+#[tokio::test]
+async fn a_spend_without_a_parent_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let orphan = Input { coin: PaymentId([3; 32]).coin(0), ..coin };
+    model.accept(model.sign(&spend(orphan)));
+    assert_all_find(model, Violation::NoCoin(orphan.coin)).await;
+}
+
+#[tokio::test]
+async fn a_theft_and_a_misstated_amount_are_found() {
+    for is_theft in [true, false] {
+        let (mut model, coin) = sound_ledger().await;
+        let (owner, amount) = (model.issuer.public(), model.output(coin.amount.get() + 1).amount);
+        model.accept(model.sign(&spend(if is_theft {
+            Input { owner, ..coin }
+        } else {
+            Input { amount, ..coin }
+        })));
+        assert_all_find(model, Violation::Misstated(coin.coin)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_mint_is_found() {
+    let (mut model, _) = sound_ledger().await;
+    let draft = Draft::mint(0, vec![model.output(5)]);
+    let mint = model.sign(&draft);
+    (0..2).for_each(|_| model.accept(mint.clone()));
+    assert_all_find(model, Violation::MadeTwice(mint.id().coin(0))).await;
+}
+
+#[tokio::test]
+async fn a_transfer_that_makes_money_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let (id, inputs) = (PaymentId([3; 32]), coin.amount.get());
+    let body = Draft::transfer(vec![coin], vec![model.output(inputs + 1)]).encode().unwrap();
+    model.now += SECOND;
+    model.record(id, model.now, &[&body[..], &[0; 64]].concat());
+    let why = tollgate_payment::InvalidPayment::Unbalanced { inputs, outputs: inputs + 1 }.to_string();
+    assert_all_find(model, Violation::Invalid { id, why }).await;
+}
+
+#[tokio::test]
+async fn a_payment_under_another_id_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let (id, signed) = (PaymentId([3; 32]), model.sign(&spend(coin)));
+    model.now += SECOND;
+    model.record(id, model.now, signed.bytes());
+    assert_all_find(model, Violation::Invalid { id, why: format!("its bytes are those of {}", signed.id()) })
+        .await;
+}
+
+#[tokio::test]
+async fn a_forged_signature_and_a_false_issuer_are_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let other = SecretKey::from_seed(&[77; 32]);
+    let audited = audit_history(&model.source().await, other.public(), model.folder.path(), SMALL).await;
+    assert!(matches!(violation(audited), Violation::Forged(_)));
+
+    let payment = spend(coin).seal().unwrap();
+    model.accept(payment.with_signatures(&[other.sign(&LEDGER, &payment.digest())]).unwrap());
+    model.upload_all().await;
+    assert_eq!(violation(audit(&model).await), Violation::Forged(payment.id()));
+}
+
+#[tokio::test]
+async fn a_payment_that_is_dated_below_a_watermark_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let signed = model.sign(&spend(coin));
+    model.record(signed.id(), model.now, signed.bytes());
+    model.now += SECOND;
+    model.upload_all().await;
+    assert!(audit(&model).await.unwrap_err().to_string().contains("below an earlier watermark"));
+}
+
+#[tokio::test]
+async fn a_segment_that_an_export_has_passed_is_still_checked() {
+    let (model, _) = sound_ledger().await;
+    let segment = &model.segments(0)[0];
+    damage(segment);
+    assert!(audit(&model).await.unwrap_err().to_string().contains("is damaged"));
+    fs::remove_file(segment).unwrap();
+    assert!(matches!(audit(&model).await, Err(Error::Incomplete { .. })));
+}
+
+#[tokio::test]
+async fn an_export_with_the_right_sums_and_a_wrong_coin_is_found() {
+    let mut models = Vec::new();
+    for owner in 0..2 {
+        let (mut model, coin) = sound_ledger().await;
+        let output = Output { owner: model.owners[owner].public(), amount: coin.amount };
+        model.accept(model.sign(&Draft::transfer(vec![coin], vec![output])));
+        model.upload_all().await;
+        model.exporter().await.export_now().await.unwrap();
+        models.push(model);
+    }
+    let [ours, theirs] = [0, 1].map(|n| models[n].root(0).join("exports"));
+    fs::remove_dir_all(&ours).unwrap();
+    fs::rename(theirs, ours).unwrap();
+    assert_eq!(violation(audit(&models[0]).await), Violation::WrongExport);
+}
+
+#[tokio::test]
+async fn an_archive_of_version_2_is_read_and_has_the_books_that_its_cluster_had() {
+    let folder = TempDir::new().unwrap();
+    let packed =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../server/archive/tests/data/archive-2.tar.gz");
+    run(Command::new("tar").arg("-xzf").arg(packed).current_dir(&folder));
+    let json =
+        |name: &str| serde_json::from_slice::<Value>(&fs::read(folder.path().join(name)).unwrap()).unwrap();
+    assert_eq!(json("archive/archive.json")["version"], 2);
+    let (ledger, then) = (serde_json::from_value::<Ledger>(json("ledger.json")).unwrap(), json("audit.json"));
+
+    let store = Store::directory(&folder.path().join("archive")).unwrap();
+    let source = Source::open(vec![store.clone()], None).await.unwrap();
+    let exported = Exporter::new(source.clone(), Worker::ALONE, SMALL).export_now().await.unwrap();
+    let books @ Books { totals, .. } =
+        audit_history(&source, ledger.issuer, folder.path(), SMALL).await.unwrap();
+    assert_eq!((exported, totals.payments, &then["coins"]), (books, 19, &totals.coins().into()));
+    for (name, sum) in
+        [("minted", totals.minted), ("redeemed", totals.redeemed), ("unspent", totals.unspent())]
+    {
+        assert_eq!(then[name], sum.to_string());
+    }
+
+    let archive = Archive::open(store, ledger.id, 0, ArchiveLimits::default()).await.unwrap();
+    let survey = archive.survey(Depth::Everything).await.unwrap();
+    assert!(!survey.has_gaps() && survey.streams.len() == archive.epoch().roots.len() + 1);
+    let payment = archive.segment_at(&survey.streams[0].origin).await.unwrap().unwrap().payments.remove(0);
+    assert_eq!(archive.fetch(&payment.id, payment.serial).await.unwrap().as_ref(), Some(&payment));
+    assert!(matches!(archive.lookup(&payment.id.with_expiry(Expiry(9))).await, Ok(Lookup::NeverAccepted)));
+}
