@@ -82,12 +82,7 @@ fn serve(args: Args) -> Result<()> {
     tollgate_process::start_logging(config.log_format, &config.log_level)?;
     let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
     if args.supervised {
-        #[cfg(target_os = "linux")]
-        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-        std::thread::spawn(|| {
-            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(1);
-        });
+        tollgate_process::end_with_parent()?;
     }
     tollgate_node::run(config, move || _ = ready_file.map(std::fs::File::create))
 }

@@ -309,6 +309,7 @@ impl Snapshot {
             ("disk_nearly_full", AlarmKind::DiskNearlyFull),
             ("unusable", AlarmKind::ArchiveUnusable),
             ("behind", AlarmKind::ArchiveBehind),
+            ("export_behind", AlarmKind::ExportBehind),
         ];
         let is_raised =
             |kind| ConstGauge::new(u64::from(raised.alarms.iter().any(|alarm| alarm.kind == kind)));

@@ -3,6 +3,7 @@
 pub mod limits;
 mod log_queue;
 mod logging;
+mod parent;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::time::{Duration, SystemTime};
@@ -14,6 +15,7 @@ use tollgate_topology::Timestamp;
 
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
+pub use self::parent::end_with_parent;
 
 /// The exit status of a superseded process. A supervisor should not restart it, or the two processes would
 /// supersede each other in turn.
@@ -37,17 +39,6 @@ pub fn exit_superseded(evidence: impl Display) -> ! {
 pub fn die(reason: impl Display) -> ! {
     tracing::error!("this node is out of service: {reason}");
     logging::exit(1)
-}
-
-/// For a child process: exits when standard input closes, which happens however the parent ends.
-pub fn end_with_parent() -> std::io::Result<()> {
-    #[cfg(target_os = "linux")]
-    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
-    thread::spawn(|| {
-        let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-        std::process::exit(1);
-    });
-    Ok(())
 }
 
 /// Starts a thread that the node cannot do without.

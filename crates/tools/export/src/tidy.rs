@@ -1,4 +1,4 @@
-//! Keeping the last two exports, and all changes since the first of them, in every store.
+//! Keeping the last two exports, and the latest manifests, in every store.
 
 use std::collections::BTreeSet;
 
@@ -10,6 +10,8 @@ use crate::run::or_lost;
 use crate::{Error, Result, Source};
 
 const EXPORTS_KEPT: usize = 2;
+/// A reader that wants an earlier time starts from an export.
+const LATEST_KEPT: usize = 32;
 const COPIES_AT_ONCE: usize = 8;
 
 /// Deletes what is out of date or was abandoned, and gives each store what it lacks. If no store has a file that is
@@ -18,13 +20,12 @@ pub(crate) async fn tidy(source: &Source) -> Result<()> {
     let stamps = source.manifests(u64::MAX).await?;
     let Some(&head) = stamps.last() else { return Ok(()) };
     let oldest = stamps.iter().filter(|it| it.stage == Stage::Export).nth_back(EXPORTS_KEPT - 1);
-    let kept = Vec::from_iter(stamps.iter().filter(|stamp| Some(*stamp) >= oldest));
-    let (manifests, mut coins) = (BTreeSet::from_iter(kept.iter().map(|it| it.manifest())), BTreeSet::new());
-    for (n, stamp) in kept.iter().enumerate() {
-        // Changes only add to the files of the manifest before them.
-        if stamp.stage == Stage::Export || kept.get(n + 1).is_none_or(|next| next.stage == Stage::Export) {
-            let manifest = source.manifest(**stamp).await?.ok_or(Error::Lost { name: stamp.manifest() })?;
+    let (mut manifests, mut coins) = (BTreeSet::new(), BTreeSet::new());
+    for (age, stamp) in stamps.iter().rev().enumerate() {
+        if Some(stamp) >= oldest && (stamp.stage == Stage::Export || age < LATEST_KEPT) {
+            let manifest = source.manifest(*stamp).await?.ok_or(Error::Lost { name: stamp.manifest() })?;
             coins.extend(manifest.files().map(|file| file.name.clone()));
+            manifests.insert(stamp.manifest());
         }
     }
     // A later stamp is that of a job under way.

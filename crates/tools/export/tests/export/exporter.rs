@@ -147,7 +147,7 @@ async fn workers_share_a_job_and_the_first_does_the_shares_of_one_that_is_gone()
     // With this patience, it finishes only if the others do their shares.
     let mut first = worker(0, 600 * MINUTE);
     tokio::select! {
-        books = tokio::time::timeout(2 * MINUTE, first.export_now()) => _ = books.unwrap().unwrap(),
+        books = tokio::time::timeout(2 * MINUTE, first.export_now()) => assert_eq!(books.unwrap().unwrap().time, model.now),
         () = help(1) => {}
         () = help(2) => {}
     }
