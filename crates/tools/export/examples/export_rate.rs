@@ -151,6 +151,6 @@ impl MadeUpLedger {
             spool.drain(..(end.position - cursor.position) as usize);
             *cursor = end;
         };
-        try_join_all(self.spools.iter_mut().map(|it| upload(it))).await.map(drop)
+        try_join_all(self.spools.iter_mut().map(upload)).await.map(drop)
     }
 }
