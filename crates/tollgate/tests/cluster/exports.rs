@@ -48,7 +48,7 @@ async fn an_audit_passes_under_load_and_an_offline_one_finds_a_gap() {
     };
     tokio::select! {
         () = audits => {}
-        _ = join_all(coins.chunks(2).map(|pair| keep_paying(pair))) => unreachable!(),
+        _ = join_all(coins.chunks(2).map(keep_paying)) => unreachable!(),
     }
     cluster.local.stop().await;
 

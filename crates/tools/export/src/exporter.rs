@@ -149,7 +149,7 @@ impl Exporter {
         self.do_own_shares(&job).await?;
         let deadline = Instant::now() + began.elapsed().max(self.worker.patience);
         let mut left = job.shares_left(&self.source).await?;
-        while !left.is_empty() && Instant::now() < deadline {
+        while left.iter().any(|share| share % self.worker.count != 0) && Instant::now() < deadline {
             sleep(LOOK_FOR_SHARES_EVERY).await;
             left = job.shares_left(&self.source).await?;
         }
