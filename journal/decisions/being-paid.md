@@ -2,8 +2,7 @@
 
 - **Decision:** A payee gives each invoice a key of its own, derived from the wallet's. Addresses are bech32m. The ledger itself refuses
   an output that anybody could spend. A client says "accepted" only for a node's answer that names the payment.
-- **Status:** Stands. The API can now [read a payment back](horizon.md#reading-a-payment-back), with its reference, which it could
-  not when we chose.
+- **Status:** [An invoice is now a reference](invoices.md), since losing the invoices' names lost their keys. The rest stands.
 - **Key figure:** Comparing an owner with the seven weak encodings takes 12 ns. Doing the curve arithmetic takes 4,900 ns.
 - **What lost:** Remembering which coin IDs were credited; proof by the payment's reference; a check on the curve; leaving weak keys to the clients.
 
