@@ -23,7 +23,16 @@ By hand, with 657d967a's binary: it imported a million rows, and this build's re
 
 ## Times
 
-TIMES
+Three nodes of 657d967a on 32 cores, with a load average of up to 87 from other work, so only the importer's CPU time is steady.
+
+| | 657d967a | now |
+| --- | --- | --- |
+| 10 rows, five runs | 3.5 to 3.8 s | 1.4 to 1.5 s |
+| a million rows, three runs | 15.4, 21.8 and 16.2 s | 22.6, 11.3 and 17.5 s |
+| its CPU time and memory | 13.4 to 14.2 s, 204 to 228 MB | 14.9 to 16.0 s, 244 to 247 MB |
+| repeating those | 5.0 s | 4.6 and 7.6 s |
+
+A small file gains from prompting idle shards. A large one pays about an eighth more CPU, for reading its own mints back.
 
 ## Changed tests
 

@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot`.
-- **Cost:** `balance` takes 0.6 to 1.3 s and not 0.05 s. A first search of a ledger of a million payments took 1.7 s. (Three nodes on a busy machine, so these are rough.) The nodes read every payment for it, so on a large ledger a search does not end, and an index is needed.
+- **Cost:** `balance` takes 0.6 to 1.3 s and not 0.05 s. A first search of a ledger of a million payments took 1.7 s, or 2.6 s for a key with 100,000 coins. (Three nodes on a busy machine, so these are rough.) The nodes read every payment for it, so on a large ledger a search does not end, and an index is needed.
 
 ## The cause
 

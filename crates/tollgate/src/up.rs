@@ -161,7 +161,7 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
     println!("\nOver HTTP (the API is described at /v1/openapi.json):\n");
     println!("  curl {credentials}{}/v1/ledger", first.endpoint());
     println!("\nFrom Python, in the repository's folder (docs/guide.md goes on from here):\n");
-    println!("  python3 -m venv .venv && .venv/bin/pip install ./sdk/python");
+    println!("  python3 -m venv .venv && .venv/bin/pip install './sdk/python[feed]'");
     println!("  .venv/bin/python -c 'import tollgate; print(tollgate.Client().ledger)'");
     println!("\nThe console is at {}/console/", first.endpoint());
     println!("Ctrl-C stops the cluster.");

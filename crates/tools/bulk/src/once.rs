@@ -369,7 +369,8 @@ mod tests {
     #[test]
     fn a_rows_mint_is_the_one_that_657d967a_made() {
         let owner = "e8842fbb1c1030862ebecc21d6fa2f52e3580ef3644b9de6df9a7d787f282f9c".parse().unwrap();
-        let rows = ImportRows::new("s1", [Output { owner, amount: Amount::new(9_013_365).unwrap() }]).unwrap();
+        let rows =
+            ImportRows::new("s1", [Output { owner, amount: Amount::new(9_013_365).unwrap() }]).unwrap();
         let rung = Ladder::default().lowest_open_rung((0x6b40_b5f8 - 299) * MICROSECONDS).unwrap();
         let id = rows.rows[0].mint(rows.set, rung).unwrap().id();
         assert_eq!(id.to_string(), "54a1de5687ee51585db996bfdf3d68e8f894351eca69a455b712c2496b40b5f8");
