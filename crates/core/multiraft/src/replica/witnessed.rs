@@ -112,7 +112,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.raft.abstain();
         if !have_all_answered {
             reached("witnesses: a replica started without a partner");
-            self.campaign_eagerly(io);
+            // The wait has used up an election timeout. A partner that already stands gets the time to ask once more.
+            let ticks = self.election_ticks.saturating_sub(3 * io.tuning.heartbeat_ticks);
+            (0..ticks).for_each(|_| self.raft.tick_without_campaigning());
         }
     }
 }

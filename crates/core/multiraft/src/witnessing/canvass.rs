@@ -65,8 +65,10 @@ impl Canvass {
         for &id in &self.asked {
             if let Some(start) = contacts.last_start(id).filter(|start| !self.known.contains(start)) {
                 self.known.push(start);
-                self.token = contacts.token();
-                self.answers.clear();
+                if !planted(Bug::CountUnknownStart) {
+                    self.token = contacts.token();
+                    self.answers.clear();
+                }
             }
         }
         self.asked.iter().for_each(|&id| self.send((contacts, now), id, offer));
@@ -102,9 +104,8 @@ impl Canvass {
     }
 
     pub fn has_quorum(&self, roster: &Roster, counts: impl Fn(Option<&Mark>) -> bool) -> bool {
-        let eligible = self.answers.iter().filter(|it| {
-            roster.names(it.from) || self.known.contains(&it.from) || planted(Bug::CountUnknownStart)
-        });
+        let eligible =
+            self.answers.iter().filter(|it| roster.names(it.from) || self.known.contains(&it.from));
         roster.is_quorum(eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing)))
     }
 }

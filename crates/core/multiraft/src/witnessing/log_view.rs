@@ -115,7 +115,7 @@ impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
                     successor = Some(Roster { number: entry.index, seats });
                 }
                 Some(GroupEntry::Split { at, .. }) => range.last = at - 1,
-                None if !entry.data.is_empty() => writes.push(entry.data),
+                None if !entry.data.is_empty() && !planted(Bug::BoundAppliedOnly) => writes.push(entry.data),
                 _ => {}
             }
         }

@@ -1,0 +1,85 @@
+//! Changes of witnesses, of members and of range.
+
+use tollgate_topology::{ChangeKind, IdRange};
+
+use crate::cluster::{Cluster, node};
+use crate::process::{Input, SHARD};
+
+#[test]
+fn the_old_witnesses_commit_nothing_after_a_change() {
+    let mut cluster = Cluster::form();
+    cluster.only("abc123456", "");
+    cluster.write('a', SHARD, "x");
+    cluster.order_witnesses('a', SHARD, "456");
+    cluster.run(0.3);
+    cluster.write('a', SHARD, "y");
+    cluster.run(0.1);
+    cluster.only("abc123456", "123");
+    cluster.run(0.5);
+    assert!(cluster.is_committed("x") && !cluster.is_committed("y"));
+    let (last, now) =
+        (cluster.mark('1', SHARD).unwrap(), cluster.status('a', SHARD).unwrap().witnessing.unwrap());
+    assert_eq!((&last.successor, now.is_roster_marked), (&Some(now.roster), false));
+    cluster.only("abc456", "456");
+    cluster.until(|cluster| cluster.is_committed("y"));
+}
+
+#[test]
+fn followers_find_new_witnesses_whose_commit_they_have_missed() {
+    let mut cluster = Cluster::form();
+    cluster.only("abc123456", "");
+    cluster.order_witnesses('a', SHARD, "456");
+    cluster.run(0.3);
+    cluster.only("a123456", "123456");
+    cluster.run(0.3);
+    cluster.kill("a123");
+    cluster.heal();
+    cluster.commit("x");
+}
+
+#[test]
+fn a_new_shard_has_the_roster_of_its_split_on_every_node() {
+    let (mut cluster, upper) = (Cluster::form(), SHARD.new_shard_at(8));
+    cluster.only("ab123456", "123456");
+    cluster.order('a', SHARD, ChangeKind::Split(8));
+    cluster.until(|cluster| cluster.status('a', upper).is_some());
+    assert_eq!(cluster.mark('1', SHARD).unwrap().range, IdRange { first: 0, last: 7 });
+    cluster.order_witnesses('a', SHARD, "456");
+    cluster.run(1.0);
+    cluster.heal();
+    cluster.run(1.0);
+    for name in ['a', 'b', 'c'] {
+        let first = |group| cluster.status(name, group).unwrap().witnessing.unwrap().roster.seats[0].id.0;
+        assert_eq!([SHARD, upper].map(first), [4, 1]);
+    }
+}
+
+#[test]
+fn a_move_ends_though_only_the_removed_replica_has_heard_of_that() {
+    let mut cluster = Cluster::form();
+    cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('b')), to: node('d') });
+    cluster.until(|cluster| cluster.at('a').host.membership(SHARD).is_joint());
+    cluster.only("abcd123", "");
+    cluster.run(0.3);
+    cluster.only("ab12", "12");
+    cluster.until(|cluster| cluster.status('b', SHARD).is_none());
+    cluster.kill("a1");
+    cluster.heal();
+    cluster.commit("x");
+}
+
+#[test]
+fn a_commit_that_is_learned_without_a_leader_brings_its_term() {
+    let mut cluster = Cluster::form();
+    cluster.only("abcd123", "");
+    cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('b')), to: node('d') });
+    cluster.run(0.3);
+    cluster.elect('a', 'b');
+    cluster.only("ab123", "123");
+    cluster.until(|cluster| cluster.at('a').host.membership(SHARD).is_moving());
+    let membership = cluster.at('a').host.membership(SHARD);
+    cluster.only("c123", "");
+    cluster.at('c').take(Input::Hearsay(membership.clone()));
+    cluster.until(|cluster| cluster.status('c', SHARD).unwrap().applied == membership.made_by.index);
+    assert_eq!(cluster.term('c'), cluster.term('a'));
+}

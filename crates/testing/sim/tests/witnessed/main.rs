@@ -1,0 +1,12 @@
+//! Bare `MultiRaft`s with witnesses, whose links are opened and cut one hop at a time.
+
+mod changes;
+mod cluster;
+mod hashes;
+mod process;
+mod quorums;
+mod seals;
+mod search;
+mod staging;
+mod starts;
+mod tape;

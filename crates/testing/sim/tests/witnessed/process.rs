@@ -1,0 +1,120 @@
+//! One start of a node.
+
+use std::{iter, time::Duration};
+
+use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning, Vouch};
+use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
+use tollgate_topology::{GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route};
+use tollgate_witness_rules::{DiskId, MarkReply, MarkRequest, Roster, WitnessId};
+
+use crate::tape::Tape;
+
+pub const SHARD: GroupId = GroupId::shard(0, 0);
+/// A message takes one step, and so does a sync.
+pub const STEP: Duration = Duration::from_millis(10);
+
+#[derive(Debug, Clone)]
+pub enum Packet {
+    Replica(NodeId, Box<ReplicaMessage>),
+    Request(WitnessId, MarkRequest),
+    Reply(MarkReply),
+}
+
+#[derive(Clone)]
+pub enum Input {
+    Message(NodeId, Box<ReplicaMessage>),
+    Reply(MarkReply),
+    Step,
+    Write(GroupId, String),
+    Read(GroupId, usize),
+    Order(GroupChange),
+    Hearsay(Membership),
+    AcceptLoss,
+}
+
+#[derive(Clone)]
+pub struct Layout {
+    pub founders: u8,
+    pub nodes: u32,
+    pub tuning: ReplicaTuning,
+}
+
+/// A process is deterministic, so its first disk and its inputs so far are a snapshot of its memory and its disk.
+#[derive(Clone)]
+pub struct Memory {
+    pub layout: Layout,
+    pub node: NodeId,
+    pub incarnation: u64,
+    pub image: DiskImage,
+    pub inputs: Vec<Input>,
+}
+
+pub struct Process {
+    pub memory: Memory,
+    pub host: MultiRaft<Tape, SimDisk>,
+    pub disk: SimDisk,
+    pub is_paused: bool,
+    now: Now,
+}
+
+impl Process {
+    pub fn resume(mut memory: Memory) -> Self {
+        let (Layout { founders, nodes, tuning }, node) = (memory.layout.clone(), memory.node);
+        let disk = SimDisk { drive: Default::default(), lane: 0, lanes: 1 };
+        disk.drive.borrow_mut().restore(memory.image.clone());
+        let membership = Membership::founding((1..=founders.into()).map(NodeId));
+        let route = Route { group: SHARD, range: IdRange::ALL, membership, term: 1, leader: Some(NodeId(1)) };
+        let founding = (node.0 <= founders.into()).then(|| FoundingGroup { route, machine: Tape::default() });
+        let seats = (1..=Roster::size_for(founders) as u32).map(|id| (WitnessId(id), DiskId(0)));
+        let mut host = MultiRaft::start(
+            Now::ZERO,
+            (node, Incarnation(memory.incarnation)),
+            tuning,
+            memory.incarnation,
+            disk.clone(),
+            (Vec::from_iter(founding), [(SHARD, Roster::founding(seats))].into(), |_, _| Tape::default()),
+            Replay::run_in_turn,
+        )
+        .unwrap();
+        host.set_non_members((1..=nodes).map(NodeId).filter(|&other| other != node).collect());
+        let inputs = std::mem::take(&mut memory.inputs);
+        let mut process = Self { memory, host, disk, is_paused: false, now: Now::ZERO };
+        inputs.into_iter().for_each(|input| drop(process.take(input)));
+        process
+    }
+
+    pub fn take(&mut self, input: Input) -> Vec<Packet> {
+        self.memory.inputs.push(input.clone());
+        match input {
+            Input::Message(from, message) => self.host.receive(self.now, from, *message),
+            Input::Reply(reply) => self.host.take_mark_reply(self.now, reply),
+            Input::Write(group, word) => self.host.machine_mut(group).unwrap().proposal = Some(word),
+            Input::Read(group, least) => self.host.machine_mut(group).unwrap().open_read = Some(least),
+            Input::Order(order) => self.host.order(self.now, order),
+            Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
+            Input::AcceptLoss => {
+                let duration = Duration::from_secs(300);
+                self.host.vouch(self.now, Vouch { group: Some(SHARD), duration, accepts_loss: true })
+            }
+            Input::Step => return self.step(),
+        }
+        Vec::new()
+    }
+
+    fn step(&mut self) -> Vec<Packet> {
+        self.now += STEP;
+        self.disk.drive.borrow_mut().observations.clear();
+        for queue in [DiskQueue::Log, DiskQueue::Bulk].into_iter().flat_map(|it| iter::repeat_n(it, 4)) {
+            let done = self.disk.drive.borrow_mut().work(0, queue);
+            done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
+        }
+        let mut sent =
+            Vec::from_iter(self.host.poll(self.now).map(|(to, it)| Packet::Replica(to, it.into())));
+        sent.extend(self.host.take_mark_requests(0).map(|(to, it)| Packet::Request(to, it)));
+        assert!(
+            self.host.take_round().is_none() && self.host.take_mark_reads().is_empty(),
+            "it used the archive"
+        );
+        sent
+    }
+}

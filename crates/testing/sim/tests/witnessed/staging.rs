@@ -1,0 +1,73 @@
+//! The moves from which the scripts are made.
+
+use crate::cluster::{Cluster, Name, node};
+use crate::process::SHARD;
+
+impl Cluster {
+    /// Links these sides and pauses every process that is on none. Marks reach only the witnesses in `markable`.
+    pub fn only(&mut self, sides: &str, markable: &str) {
+        self.link(sides);
+        self.processes.iter_mut().for_each(|(&name, process)| process.is_paused = !sides.contains(name));
+        self.unmarkable = ('1'..='6').filter(|&it| !markable.contains(it)).collect();
+    }
+
+    pub fn heal(&mut self) {
+        (self.links, self.unmarkable, self.stops_reads) = (None, String::new(), false);
+        self.processes.values_mut().for_each(|process| process.is_paused = false);
+    }
+
+    pub fn kill(&mut self, names: &str) {
+        self.processes.retain(|&name, _| !names.contains(name));
+        self.witnesses.retain(|&name, _| !names.contains(name));
+    }
+
+    #[track_caller]
+    pub fn until(&mut self, is_done: impl FnMut(&mut Self) -> bool) {
+        assert!(self.reaches(10.0, is_done), "the script has gone astray\n{}", self.describe());
+    }
+
+    pub fn has_won(&self, name: Name) -> bool {
+        self.processes[&name].host.route(SHARD).unwrap().leader == Some(node(name))
+    }
+
+    pub fn term(&self, name: Name) -> u64 {
+        self.processes[&name].host.route(SHARD).unwrap().term
+    }
+
+    pub fn count(&self, witness: Name) -> u64 {
+        self.mark(witness, SHARD).unwrap().count
+    }
+
+    pub fn is_committed(&self, word: &str) -> bool {
+        self.history[&SHARD].iter().any(|it| it == word)
+    }
+
+    /// The leader and one follower sync the word, and its mark reaches only `markable`.
+    pub fn store(&mut self, word: &str, [leader, follower]: [Name; 2], markable: &str) {
+        self.only(&format!("{leader}{follower}123"), "");
+        self.write(leader, SHARD, word);
+        self.run(0.1);
+        self.only(&format!("{leader}123"), markable);
+        self.run(0.2);
+    }
+
+    /// The candidate wins a new term, which it has yet to seal.
+    #[track_caller]
+    pub fn elect(&mut self, candidate: Name, voter: Name) {
+        if self.has_won(candidate) {
+            self.restart(candidate);
+        }
+        self.only(&format!("{candidate}{voter} {candidate}123"), "");
+        self.until(|cluster| cluster.has_won(candidate));
+        self.run(0.05);
+    }
+
+    /// Stops at the moment at which the leader first sends entries, which are lost.
+    #[track_caller]
+    pub fn seal(&mut self, leader: Name, witnesses: &str) {
+        self.only(&format!("{leader}{witnesses}"), witnesses);
+        self.until(|cluster| {
+            cluster.in_flight.iter().any(|(.., packet)| format!("{packet:?}").contains("entries {"))
+        });
+    }
+}

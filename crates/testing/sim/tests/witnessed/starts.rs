@@ -1,0 +1,90 @@
+//! Nodes that start on sound, damaged and old disks.
+
+use tollgate_multiraft::WitnessWait;
+
+use crate::cluster::Cluster;
+use crate::process::{Input, SHARD};
+
+#[test]
+fn a_restart_beside_a_dead_zone_takes_under_two_seconds() {
+    for name in ['a', 'b'] {
+        let mut cluster = Cluster::form();
+        cluster.kill("c3");
+        cluster.restart(name);
+        assert!(!cluster.status(name, SHARD).unwrap().has_caught_up);
+        assert!(cluster.commits_within(2.0, SHARD, "x"));
+        cluster.until(|cluster| cluster.status(name, SHARD).unwrap().is_current);
+    }
+}
+
+#[test]
+fn a_damaged_replica_waits_for_no_dead_partner() {
+    let mut cluster = Cluster::form();
+    cluster.commit("x");
+    cluster.kill("c3");
+    cluster.at('a').disk.drive.borrow_mut().drop_replica(SHARD, false);
+    cluster.restart('a');
+    assert!(cluster.commits_within(3.0, SHARD, "y"));
+}
+
+#[test]
+fn a_holder_in_reach_makes_up_for_a_reverted_witness() {
+    let mut cluster = Cluster::form();
+    let (old, witness) = (cluster.image('a'), cluster.witnesses[&'1'].clone());
+    cluster.store("x", ['a', 'b'], "12");
+    cluster.start('a', old);
+    cluster.witnesses.insert('1', witness);
+    cluster.only("abc ac13", "13");
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    cluster.only("abc13", "13");
+    cluster.commit("y");
+}
+
+#[test]
+fn a_group_whose_disks_have_all_gone_back_refuses_even_if_the_loss_is_accepted() {
+    let mut cluster = Cluster::form();
+    let old = ['a', 'b', 'c'].map(|name| (name, cluster.image(name)));
+    cluster.commit("x");
+    let (holder, lost) = (cluster.image('b'), cluster.mark('1', SHARD).unwrap().position);
+    for (name, image) in old {
+        cluster.start(name, image);
+        cluster.at(name).take(Input::AcceptLoss);
+    }
+    assert!(!cluster.commits_within(10.0, SHARD, "y"));
+    let status = cluster.status('a', SHARD).unwrap();
+    assert_eq!(
+        (status.has_caught_up, status.witnessing.unwrap().wait),
+        (false, Some(WitnessWait::Lacks(lost)))
+    );
+    cluster.start('b', holder);
+    cluster.commit("y");
+}
+
+#[test]
+fn the_earlier_twin_exits() {
+    let mut cluster = Cluster::form();
+    cluster.start('A', cluster.image('a'));
+    cluster.only("Abc123", "123");
+    cluster.commit("x");
+    cluster.only("abc123", "123");
+    cluster.until(|cluster| !cluster.exited.is_empty());
+    cluster.heal();
+    cluster.commit("y");
+    assert_eq!(String::from_iter(cluster.processes.keys()), "Abcd");
+}
+
+#[test]
+fn an_old_disk_does_not_exit_for_a_start_that_has_ended() {
+    let mut cluster = Cluster::form();
+    let old = cluster.image('b');
+    cluster.only("ab123", "123");
+    for word in ["x", "y"] {
+        cluster.restart('b');
+        cluster.commit(word);
+    }
+    cluster.start('b', old);
+    cluster.only("bc123", "123");
+    cluster.run(3.0);
+    cluster.heal();
+    cluster.until(|cluster| cluster.at('b').host.machine(SHARD).unwrap().words.len() == 2);
+}

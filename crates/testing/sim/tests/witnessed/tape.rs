@@ -1,0 +1,72 @@
+//! A state machine that only lists its entries. A new shard begins with all of its source's.
+
+use bytes::Bytes;
+use tollgate_multiraft::{Bounds, StateMachine};
+use tollgate_topology::Now;
+
+#[derive(Default)]
+pub struct Tape {
+    pub words: Vec<String>,
+    pub proposal: Option<String>,
+    /// For a read that is open, and for one that is closed: how many words had been applied anywhere when it arrived.
+    pub open_read: Option<usize>,
+    closed_read: Option<usize>,
+    pub answered_reads: u32,
+    capture: Option<Vec<u8>>,
+}
+
+impl StateMachine for Tape {
+    fn apply(&mut self, _: Now, entry: &[u8], _: bool) {
+        self.words.push(String::from_utf8(entry.to_vec()).unwrap());
+    }
+
+    fn split(&mut self, _: u32) -> Self {
+        Self { words: self.words.clone(), ..Self::default() }
+    }
+
+    fn lead(&mut self, _: Now, _: bool) {
+        (self.proposal, self.open_read) = (None, None);
+    }
+
+    fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
+        Bounds { serial: (self.words.len() + unapplied.len()) as u64, ..Bounds::default() }
+    }
+
+    fn has_proposal(&self) -> bool {
+        self.proposal.is_some()
+    }
+
+    fn take_proposal(&mut self) -> Vec<u8> {
+        self.proposal.take().unwrap().into_bytes()
+    }
+
+    fn close_reads(&mut self) -> bool {
+        self.closed_read = self.open_read.take();
+        self.closed_read.is_some()
+    }
+
+    fn answer_reads(&mut self, _: Now) {
+        assert!(self.closed_read.take().unwrap() <= self.words.len(), "a stale read");
+        self.answered_reads += 1;
+    }
+
+    fn begin_capture(&mut self) {
+        self.capture = Some(borsh::to_vec(&self.words).unwrap());
+    }
+
+    fn capture_piece(&mut self, _: usize) -> Option<Vec<u8>> {
+        self.capture.take()
+    }
+
+    fn abandon_capture(&mut self) {
+        self.capture = None;
+    }
+
+    fn restore_piece(&mut self, piece: &[u8]) {
+        self.words = borsh::from_slice(piece).unwrap();
+    }
+
+    fn size_bytes(&self) -> u64 {
+        0
+    }
+}
