@@ -1,0 +1,255 @@
+//! What a released build has stored opens whole in this one. `tests/releases/make` says what that build did.
+//!
+//! Every process runs with its clock set back to just after the data was written, so no certificate or payment has expired.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::{Ipv4Addr, TcpListener};
+use std::process::{Command, Stdio};
+use std::time::UNIX_EPOCH;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
+use tollgate_client::{Client, Endpoint};
+use tollgate_local::{Addresses, LocalCluster, Spec};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Draft, Expiry, Input, RejectReason, SecretKey, Verdict,
+};
+
+use crate::support::{PATIENCE, eventually, to};
+
+const CRATE: &str = env!("CARGO_MANIFEST_DIR");
+const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
+
+struct Released {
+    local: LocalCluster,
+    made_at: i64,
+    _folder: TempDir,
+    /// The nodes keep their addresses, so two runs on one machine take turns.
+    _turn: TcpListener,
+}
+
+impl Released {
+    async fn unpack(release: &str) -> Self {
+        let turn = eventually("the addresses", async || TcpListener::bind((FIRST_HOST, 7303)).ok()).await;
+        let folder = TempDir::new().unwrap();
+        let at = |name: &str| folder.path().join(name).display().to_string();
+        succeed(Command::new("tar").args([
+            "-xzf",
+            &format!("{CRATE}/tests/releases/{release}.tar.gz"),
+            "-C",
+            &at(""),
+        ]));
+        let clock = format!("{CRATE}/../testing/chaos/src/faults/clock.c");
+        succeed(Command::new("cc").args(["-shared", "-fPIC", &clock, "-ldl", "-o", &at("clock.so")]));
+        let made_at: i64 = fs::read_to_string(at("made-at")).unwrap().trim().parse().unwrap();
+        let offset_s = made_at + 5 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+        fs::write(at("offset"), offset_s.to_ne_bytes()).unwrap();
+
+        let spec = Spec {
+            witnesses: 0,
+            secure: true,
+            cores_per_node: Some(2),
+            addresses: Addresses::OwnHosts { first: FIRST_HOST },
+            settings: vec![
+                ("archive".into(), at("archive")),
+                ("archive_mirrors".into(), json!([at("archive-mirror")]).to_string()),
+            ],
+            env: vec![("LD_PRELOAD".into(), at("clock.so")), ("FAULT_SIZE_FILE".into(), at("offset"))],
+            ..Spec::new(3)
+        };
+        fs::write(at("local.json"), json!({ "spec": spec, "nodes": 3 }).to_string()).unwrap();
+        let mut local = LocalCluster::open(folder.path()).unwrap().unwrap();
+        local.nodes_mut().iter_mut().for_each(|node| node.binary = env!("CARGO_BIN_EXE_tollgate").into());
+        Self { local, made_at, _folder: folder, _turn: turn }
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        command.current_dir(self.local.dir()).args(words.split(' ')).envs(self.local.spec().env.clone());
+        command
+            .env("TOLLGATE_ENDPOINTS", self.local.endpoints().join(","))
+            .env("TOLLGATE_CA", "admin/ca.pem");
+        command.env("TOLLGATE_ADMIN_DIR", "admin").env("TOLLGATE_TOKEN_FILE", "admin/admin.token");
+        command
+    }
+
+    fn run(&self, words: &str) -> Value {
+        serde_json::from_str(&succeed(self.command(words).arg("--json"))).unwrap()
+    }
+
+    fn wallet(&self, name: &str, words: &str) -> Value {
+        self.run(&format!("wallet --wallet {name} --deadline {} {words}", PATIENCE.as_secs()))
+    }
+
+    fn refusal(&self, words: &str) -> String {
+        let output = self.command(words).output().unwrap();
+        assert!(!output.status.success(), "{words} has succeeded");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// What the release printed.
+    fn recorded(&self, file: &str) -> Vec<Value> {
+        json_lines(&fs::read_to_string(self.local.dir().join(file)).unwrap())
+    }
+
+    async fn audit(&self) -> Value {
+        let passed = async || self.command("audit --json").output().ok().filter(|it| it.status.success());
+        serde_json::from_slice(&eventually("the audit to pass", passed).await.stdout).unwrap()
+    }
+}
+
+impl Drop for Released {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
+        }
+    }
+}
+
+fn succeed(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+fn by_id(lines: Vec<Value>) -> BTreeMap<String, Value> {
+    lines.into_iter().filter_map(|line| Some((line["id"].as_str()?.to_owned(), line))).collect()
+}
+
+/// A later build may print more fields.
+fn says_all_of(now: &Value, then: &Value) -> bool {
+    match (now, then) {
+        (_, Value::Object(fields)) => fields.iter().all(|(name, then)| says_all_of(&now[name], then)),
+        (Value::Array(now), Value::Array(then)) => {
+            now.len() == then.len() && now.iter().zip(then).all(|(now, then)| says_all_of(now, then))
+        }
+        _ => now == then,
+    }
+}
+
+#[tokio::test]
+async fn what_657d967a_has_stored_opens_whole() {
+    let mut old = Released::unpack("657d967a").await;
+    // The folders have moved, which the node can tell only by reading where the release had put them.
+    old.local.node_mut(0).start().unwrap();
+    let knows_its_place =
+        async || old.local.node(0).log_tail(50).contains("node-1/data on machine").then_some(());
+    eventually("the node to name its old place", knows_its_place).await;
+    old.local.kill_all();
+    for number in 1..=3 {
+        succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
+    }
+    old.local.start().await.unwrap();
+
+    check_history(&old).await;
+    check_tokens(&old);
+    let last = spend_everything(&old);
+    check_cursor(&old, &last).await;
+
+    // Both builds have now written to the same files.
+    old.local.kill_all();
+    old.local.start().await.unwrap();
+    let audit = old.audit().await;
+    assert!(says_all_of(&audit, &json!({ "minted": "1657", "unspent": "1657", "coins": 5 })), "{audit}");
+    let nodes = old.run("status")["nodes"].clone();
+    assert!(
+        says_all_of(&nodes, &json!([{ "id": 1 }, { "id": 2 }, { "id": 3 }])),
+        "a node has joined anew: {nodes}"
+    );
+    for node in old.local.nodes() {
+        assert!(!node.data_dir().join("set-aside").exists(), "{} took its data for damaged", node.name);
+    }
+    spend_again(&mut old).await;
+}
+
+/// No wallet would send these. This process has the true time, so it reaches the node without a certificate.
+async fn spend_again(old: &mut Released) {
+    old.local.node_mut(0).set("secure", false);
+    old.local.node_mut(0).restart().unwrap();
+    old.local.wait_until_ready().await.unwrap();
+    let client = Client::new([Endpoint::new(&format!("http://{}", old.local.node(0).api_address))]).unwrap();
+    let seed = hex::decode(fs::read_to_string(old.local.dir().join("alice/key")).unwrap().trim()).unwrap();
+    let alice = SecretKey::from_seed(&seed.try_into().unwrap());
+
+    let payments = old.recorded("feed.jsonl").into_iter();
+    let spent = Vec::from_iter(
+        payments.flat_map(|it| serde_json::from_value::<Vec<Input>>(it["inputs"].clone()).unwrap()),
+    );
+    assert_eq!(spent.len(), 16);
+    for coin in spent {
+        let draft = Draft::transfer(vec![coin], vec![to(&alice, coin.amount.get())]);
+        let payment = draft.expiring(Expiry(old.made_at as u32 + 3000)).seal().unwrap();
+        let signed = payment.sign(&old.local.ledger().unwrap(), &[&alice]).unwrap();
+        let is_decided =
+            async || match client.ask_once(ClientRequest::Submit(signed.bytes().clone())).await.ok()? {
+                ClientResponse::Submit(Verdict::Rejected(rejection)) => Some(rejection.reason),
+                ClientResponse::Submit(Verdict::Retry(_)) => None,
+                other => panic!("{} was spent again: {other:?}", coin.coin),
+            };
+        assert_eq!(eventually("a verdict", is_decided).await, RejectReason::SpentOrMissing);
+    }
+}
+
+async fn check_history(old: &Released) {
+    let (audit, then) = (old.audit().await, &old.recorded("audit.json")[0]);
+    assert_eq!([&audit["minted"], &audit["unspent"]], [&then["minted"], &then["unspent"]]);
+
+    // The whole record of each payment, and whether each of its coins is spent.
+    let answers = old.recorded("answers.jsonl");
+    assert_eq!(answers.len(), 80);
+    for then in answers {
+        let now = old.wallet("bob", &format!("lookup {}", then["asked"].as_str().unwrap()));
+        assert!(says_all_of(&now, &then["answer"]), "{now} was {then}");
+    }
+
+    let feed = by_id(json_lines(&succeed(&mut old.command("feed --until now --json"))));
+    for (id, then) in by_id(old.recorded("feed.jsonl")) {
+        assert!(says_all_of(&feed[&id], &then), "{} was {then}", feed[&id]);
+    }
+}
+
+fn check_tokens(old: &Released) {
+    for token in ["admin/client.token", "shop.token", "late.token"] {
+        assert_eq!(old.wallet("bob", &format!("balance --token-file {token}"))["balance"], "480");
+    }
+    assert!(old.refusal("wallet --wallet bob balance --token-file revoked.token").contains("revoked"));
+}
+
+/// Returns the payments that it has made, or has found to be accepted.
+fn spend_everything(old: &Released) -> Vec<Value> {
+    let address = old.wallet("bob", "address")["address"].as_str().unwrap().to_owned();
+    vec![
+        old.wallet("carol", "resume"),
+        old.wallet("alice", &format!("pay {address} 1120")),
+        old.wallet("bob", &format!("pay {address} 480")),
+        old.wallet("alice", "mint 7"),
+    ]
+}
+
+/// The release's cursor must give each payment after it once, and none before it.
+async fn check_cursor(old: &Released, new_payments: &[Value]) {
+    let mut expected = by_id([old.recorded("feed.jsonl"), new_payments.into()].concat());
+    by_id(old.recorded("before-cursor.jsonl")).keys().for_each(|id| _ = expected.remove(id));
+    assert_eq!(expected.len(), 9);
+
+    let mut feed = tokio::process::Command::from(
+        old.command("feed --cursor feed.cursor --token-file shop.token --json"),
+    );
+    let mut feed = feed.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
+    let read_all = async {
+        while !expected.is_empty() {
+            for id in by_id(json_lines(&lines.next_line().await.unwrap().unwrap())).keys() {
+                assert!(expected.remove(id).is_some(), "{id} was given before");
+            }
+        }
+    };
+    timeout(PATIENCE, read_all).await.expect("the feed leaves payments out");
+}
