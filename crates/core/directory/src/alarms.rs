@@ -39,6 +39,11 @@ pub(crate) fn alarms(cluster: &ClusterModel, nodes: &[NodeStatus], shards: &[Sha
 fn reported(cluster: &ClusterModel) -> Vec<Alarm> {
     let mut by_kind: BTreeMap<AlarmKind, (&Alarm, usize)> = BTreeMap::new();
     for alarm in cluster.hosts.iter().filter_map(|host| host.heard).flat_map(|heard| &heard.alarms) {
+        // A node that is down, or has only just come back, is unreachable for a plainer reason.
+        let is_steady = || cluster.hosts.iter().any(|host| Some(host.id) == alarm.node && host.steady);
+        if alarm.kind == AlarmKind::PeerUnreachable && !is_steady() {
+            continue;
+        }
         by_kind.entry(alarm.kind).and_modify(|(_, others)| *others += 1).or_insert((alarm, 0));
     }
     let sum_up = |(first, others): (&Alarm, usize)| match others {

@@ -55,6 +55,12 @@ pub enum DirectoryCommand {
     },
     /// Makes the witness of this name leave. It is removed once no group needs it.
     RemoveWitness(String),
+    /// A node says where it is now reached.
+    SetAddresses {
+        node: NodeId,
+        peer_address: String,
+        api_address: String,
+    },
 }
 
 impl DirectoryCommand {

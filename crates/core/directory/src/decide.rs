@@ -51,6 +51,15 @@ pub(crate) fn command(
             }
             _ => Vec::new(),
         },
+        DirectoryCommand::SetAddresses { node, peer_address, api_address } => {
+            // Nodes may swap addresses, so one that another node had is not refused, and nor is a node that was
+            // taken for replaced because of that.
+            let known = view.node(*node).filter(|it| it.lifecycle != NodeLifecycle::Removed);
+            let mut record = known.ok_or(CommandError::UnknownNode(*node))?.clone();
+            (record.profile.peer_address, record.profile.api_address) =
+                (peer_address.clone(), api_address.clone());
+            vec![Fact::Node(record)]
+        }
         DirectoryCommand::Remove { nodes, accept_loss } => {
             let records = nodes.iter().map(|&id| view.node(id).ok_or(CommandError::UnknownNode(id)));
             let mut records = records.collect::<Result<Vec<_>, _>>()?;

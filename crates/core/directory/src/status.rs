@@ -203,4 +203,6 @@ pub enum AlarmKind {
     ClockWrong,
     /// `tollgate export` is not running, or does not keep up.
     ExportBehind,
+    /// A node is up, but a partner cannot reach it at its peer address. The alarm's `node` is the one that is not reached.
+    PeerUnreachable,
 }

@@ -24,6 +24,7 @@ use crate::config::{NodeConfig, Threads};
 use crate::confirmation::{Confirmation, TokenPolicy};
 use crate::lanes::{self, LaneShared, Lanes};
 use crate::limits::{self, MemoryLimit};
+use crate::partners::PartnerCheck;
 use crate::peer_views::{self, PeerViews};
 use crate::upkeep::{self, ViewFollower};
 use crate::{catching_up::Progress, data_dir::DataDir, tokens::Access};
@@ -137,6 +138,7 @@ impl<'a> Parts<'a> {
             view: view.clone(),
             access: access.clone(),
             lanes: lanes.clone(),
+            peer_address: config.peer_address(),
             search: Arc::default(),
         });
         let progress = Arc::new(Progress {
@@ -214,6 +216,8 @@ impl<'a> Parts<'a> {
             tokio::spawn(voters::check_new_starts(access.clone()));
             tokio::spawn(tollgate_archiver::record_revocations_of_views(self.archiver.clone()));
         }
+        let profile = config.profile(&identity.certificate().name);
+        tokio::spawn(upkeep::announce_addresses(self.id, profile, view.subscribe(), lanes.clone()));
         let data_dir = DataDir(config.data_dir.clone());
         tokio::spawn(upkeep::save_view(
             data_dir,
@@ -271,7 +275,14 @@ impl<'a> Parts<'a> {
 
     fn start_archiver(&self) {
         tollgate_archiver::start(&self.archiver, self.genesis.clone());
+        let partners = PartnerCheck {
+            id: self.id,
+            identity: self.identity.clone(),
+            peer_ip: self.config.peer_ip(),
+            view: self.view.subscribe(),
+        };
         let watch = Watch {
+            unreached_partners: partners.start(),
             id: self.id,
             name: self.identity.certificate().name,
             role: self.config.role,

@@ -30,6 +30,7 @@ mod join;
 mod lanes;
 mod life;
 mod limits;
+mod partners;
 mod peer_call;
 mod peer_handler;
 mod peer_views;

@@ -15,6 +15,8 @@ pub enum PeerCall {
     SoundReplicas,
     ReadSpool(SpoolQuery),
     View(ViewQuery),
+    /// Answered with the node's ID.
+    Identify,
 }
 
 impl PeerCall {
@@ -49,6 +51,8 @@ pub struct ViewQuery {
     pub directory: Membership,
     pub revoked_digest: [u8; 32],
     pub wants: Wanted,
+    /// The asker, and the peer address in its settings.
+    pub asker: (NodeId, String),
 }
 
 /// When the answer should hold the view itself, which may be large.

@@ -35,7 +35,8 @@ impl Handler for PeerHandler {
                     encode(sound_replicas(self.peer_views.id, &self.lanes, &*self.progress).await)
                 }
                 Ok(PeerCall::ReadSpool(query)) => feed::answer_peer(self.feed.clone(), query).await,
-                Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &query)),
+                Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &caller, &query)),
+                Ok(PeerCall::Identify) => encode(self.peer_views.id),
                 Err(_) => Vec::new(),
             }
         })

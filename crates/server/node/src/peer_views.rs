@@ -12,7 +12,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
-use tollgate_directory::{Revision, TokenPrefix, View, token_prefix};
+use tollgate_directory::{NodeRecord, Revision, TokenPrefix, View, token_prefix};
 use tollgate_mesh::{CallSession, Mesh};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
@@ -31,10 +31,26 @@ pub struct PeerViews {
     pub identity: Identity,
     /// The address from which the node calls others.
     pub peer_ip: IpAddr,
+    pub peer_address: String,
     pub view: SharedView,
     pub access: Arc<Access>,
     pub lanes: Lanes,
     pub search: Arc<DirectorySearch>,
+}
+
+impl PeerViews {
+    /// A wrong address costs only time, since a link's handshake checks who answers.
+    fn note_address(&self, id: NodeId, address: &str) {
+        if self
+            .view
+            .current()
+            .node(id)
+            .is_some_and(|member| id != self.id && self.search.address_of(member) != address)
+        {
+            self.search.moved.write().insert(id, address.into());
+            self.view.touch();
+        }
+    }
 }
 
 /// What the [search for the directory](search_for_directory) has found.
@@ -44,12 +60,19 @@ pub struct DirectorySearch {
     /// Whether the directory was answering every lane when the search last looked.
     hears_directory: AtomicBool,
     hinted_addresses: RwLock<BTreeMap<NodeId, String>>,
+    /// Where members say that they are, if the view has another address. The directory may need them for a majority, and so
+    /// be unable to record that. They count until it answers.
+    moved: RwLock<BTreeMap<NodeId, String>>,
 }
 
 impl DirectorySearch {
     /// Whether another node has answered.
     pub fn has_compared_views(&self) -> bool {
         self.has_compared_views.load(Ordering::Acquire)
+    }
+
+    pub fn address_of(&self, member: &NodeRecord) -> String {
+        self.moved.read().get(&member.id).unwrap_or(&member.profile.peer_address).clone()
     }
 
     /// Addresses from peers whose views this node cannot take. They count for nodes that its own lacks, until the directory answers.
@@ -75,6 +98,8 @@ pub struct ViewAnswer {
     pub rival_tokens: Option<Vec<TokenPrefix>>,
     /// For an asker that searches for the directory and cannot take the view.
     directions: Option<Directions>,
+    /// For an asker that searches: this node's own address, and those of the members that it knows to have moved.
+    addresses: BTreeMap<NodeId, String>,
 }
 
 /// All that a node needs of a view to reach the directory, which then sends it the rest.
@@ -110,8 +135,8 @@ impl Directions {
     }
 }
 
-/// `None` for a node of another ledger.
-pub fn answer(peers: &PeerViews, query: &ViewQuery) -> Option<ViewAnswer> {
+/// `None` for a node of another ledger. `caller` is the name in its certificate.
+pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<ViewAnswer> {
     // Read first, so that the view is no older than what is said to be saved.
     let saved_version = peers.access.confirmation.saved_version();
     let view = peers.view.current();
@@ -145,6 +170,14 @@ pub fn answer(peers: &PeerViews, query: &ViewQuery) -> Option<ViewAnswer> {
     };
     let sends_directions =
         query.wants == Wanted::IfNewer && disputes && label.provenance.may_replace(&query.label.provenance);
+    let ((asker, address), mut addresses) = (&query.asker, BTreeMap::new());
+    if query.wants == Wanted::IfNewer && query.ledger == peers.ledger {
+        if view.node(*asker).is_some_and(|it| it.profile.name == caller) {
+            peers.note_address(*asker, address);
+        }
+        addresses = peers.search.moved.read().clone();
+        addresses.insert(peers.id, peers.peer_address.clone());
+    }
     (query.ledger == peers.ledger).then_some(ViewAnswer {
         node: peers.id,
         incarnation: peers.incarnation,
@@ -156,6 +189,7 @@ pub fn answer(peers: &PeerViews, query: &ViewQuery) -> Option<ViewAnswer> {
         rival_tokens: (has_other_tokens && is_rival())
             .then(|| view.credentials.iter().map(token_prefix).collect()),
         directions: sends_directions.then(|| Directions::of(&view)),
+        addresses,
     })
 }
 
@@ -191,6 +225,7 @@ pub async fn ask(
         directory: ours.directory.membership.clone(),
         revoked_digest: digest(&ours.revoked),
         wants,
+        asker: (peers.id, peers.peer_address.clone()),
     };
     let call = async {
         let mut open = match session.take() {
@@ -214,6 +249,7 @@ pub async fn ask(
         peers.lanes.set_view_version(view.version);
         answer.has_access_changed = !peers.view.current().label().contains(&view.label());
     }
+    answer.addresses.iter().for_each(|(&id, address)| peers.note_address(id, address));
     if let Some(directions) = answer.directions.take() {
         directions.follow(peers);
     }
@@ -234,14 +270,15 @@ pub async fn search_for_directory(peers: Arc<PeerViews>, seeds: Vec<String>, mes
         peers.search.hears_directory.store(!is_silent, Ordering::Relaxed);
         if !is_silent {
             let hints = std::mem::take(&mut *peers.search.hinted_addresses.write());
-            if !hints.is_empty() {
+            let moved = std::mem::take(&mut *peers.search.moved.write());
+            if !hints.is_empty() || !moved.is_empty() {
                 peers.view.touch();
             }
             continue;
         }
         let view = peers.view.current();
         let others = view.nodes.iter().filter(|it| it.id != peers.id && !it.lifecycle.is_retired());
-        let members = Vec::from_iter(others.map(|it| it.profile.peer_address.clone()));
+        let members = Vec::from_iter(others.map(|it| peers.search.address_of(it)));
         // One of each, since most members of an old view may be gone.
         let kinds = [&members, &seeds, &mesh.newcomers()];
         for address in kinds.iter().filter_map(|all| Some(&all[turn.checked_rem(all.len())?])) {

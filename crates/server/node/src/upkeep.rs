@@ -9,8 +9,9 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tollgate_admission::{Admission, Meters};
-use tollgate_directory::{MemoryUsage, NodeLifecycle, NodeProfile, View};
+use tollgate_directory::{DirectoryCommand, MemoryUsage, NodeLifecycle, NodeProfile, NodeRecord, View};
 use tollgate_mesh::Mesh;
+use tollgate_operator::AdminLanes;
 use tollgate_pki::Identity;
 use tollgate_process as process;
 use tollgate_topology::NodeId;
@@ -22,20 +23,45 @@ use crate::{footprint::Footprint, lanes::Lanes, peer_views::DirectorySearch, tok
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
+const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
 const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
 
-/// Compares the node's settings with the profile that it joined with. The directory keeps using that profile,
-/// and would not notice a change.
+/// Compares the node's settings with the profile that it joined with. Of those, only its
+/// [addresses](announce_addresses) can change.
 pub fn check_profile(id: NodeId, ours: &NodeProfile, view: &View) -> Result<()> {
     let Some(known) = view.node(id) else { return Ok(()) };
     let known = &known.profile;
     if ours.name != known.name {
         bail!("the data directory is that of {}, but the certificate is that of {}", known.name, ours.name);
     }
-    if (&ours.zone, &ours.peer_address, ours.role) != (&known.zone, &known.peer_address, known.role) {
-        tracing::warn!(?known, "a new zone, role or peer address takes effect only when a node joins empty");
+    if (&ours.zone, ours.role) != (&known.zone, known.role) {
+        tracing::warn!(?known, "a new zone or role takes effect only when a node joins empty");
     }
     Ok(())
+}
+
+/// Tells the directory the node's addresses, whenever its view has others.
+pub async fn announce_addresses(
+    id: NodeId,
+    ours: NodeProfile,
+    mut views: watch::Receiver<Arc<View>>,
+    lanes: Lanes,
+) {
+    let NodeProfile { peer_address, api_address, .. } = ours;
+    let differs =
+        |it: &NodeRecord| it.profile.peer_address != peer_address || it.profile.api_address != api_address;
+    let command = DirectoryCommand::SetAddresses {
+        node: id,
+        peer_address: peer_address.clone(),
+        api_address: api_address.clone(),
+    };
+    while views.wait_for(|view| view.node(id).is_some_and(differs)).await.is_ok() {
+        match lanes.command(command.clone()).await {
+            Ok(_) => tracing::info!(peer_address, api_address, "the directory has this node's new addresses"),
+            Err(error) => tracing::warn!(%error, "cannot tell the directory of this node's new addresses"),
+        }
+        sleep(ANNOUNCE_EVERY).await;
+    }
 }
 
 /// The parts that must agree with the node's view.
@@ -69,7 +95,7 @@ impl ViewFollower {
                 || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
         });
         let hints = self.search.hinted_addresses().into_iter().filter(|&(id, _)| view.node(id).is_none());
-        self.mesh.set_addresses(members.map(|it| (it.id, it.profile.peer_address.clone())).chain(hints));
+        self.mesh.set_addresses(members.map(|it| (it.id, self.search.address_of(it))).chain(hints));
         self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
             id: it.id,
             name: it.profile.name.clone(),

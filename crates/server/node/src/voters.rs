@@ -28,7 +28,7 @@ pub async fn follow_voters(peers: Arc<PeerViews>) {
             Vec::from_iter(view.directory.membership.voters().map(|it| it.node).filter(|id| *id != peers.id));
         tasks.extract_if(.., |id, _| !voters.contains(id)).for_each(|(_, task)| task.abort());
         for voter in voters.iter().filter_map(|id| view.node(*id)) {
-            let ask = || keep_asking(peers.clone(), voter.id, voter.profile.peer_address.clone());
+            let ask = || keep_asking(peers.clone(), voter.id);
             tasks.entry(voter.id).or_insert_with(|| tokio::spawn(ask()).abort_handle());
         }
         peers.access.confirmation.tick(&voters);
@@ -48,11 +48,13 @@ pub async fn check_new_starts(access: Arc<Access>) {
     }
 }
 
-async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId, address: String) {
+async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
     let (mut session, mut is_behind, mut start) = (None, true, None);
     loop {
         // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
         let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
+        let address =
+            peers.view.current().node(voter).map(|it| peers.search.address_of(it)).unwrap_or_default();
         let asked_at = Instant::now();
         let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);

@@ -21,6 +21,8 @@ const LEAST_RESERVE_BYTES: u64 = 1 << 30;
 const RESERVE_PER_CHECKPOINT_BYTE: u64 = 3;
 /// A snapshot that a shard needs may use the reserve, but must leave this much of it, or half if that is less.
 const KEPT_FROM_SNAPSHOTS_BYTES: u64 = LEAST_RESERVE_BYTES / 2;
+/// With fewer free inodes than this, a disk counts as full.
+const LEAST_INODES: u64 = 256;
 
 pub struct Watch {
     pub id: NodeId,
@@ -32,6 +34,7 @@ pub struct Watch {
     pub lanes: Lanes,
     pub storage: Storage,
     pub archiver: Arc<Archiver>,
+    pub unreached_partners: watch::Receiver<Vec<Alarm>>,
     pub raised: watch::Sender<RaisedAlarms>,
 }
 
@@ -57,18 +60,22 @@ impl Watch {
 
     /// The free bytes on the data directory's disk, and how many of them shards must leave alone.
     fn measure_disk(&self) -> (u64, u64) {
-        let free_bytes =
-            rustix::fs::statvfs(&self.data_dir).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize);
+        let free_bytes = rustix::fs::statvfs(&self.data_dir).map_or(u64::MAX, |disk| {
+            // Some file systems make inodes as they need them, and report none.
+            let lacks_inodes = disk.f_files > 0 && disk.f_favail < LEAST_INODES;
+            if lacks_inodes { 0 } else { disk.f_bavail * disk.f_frsize }
+        });
         let usual =
             || LEAST_RESERVE_BYTES + RESERVE_PER_CHECKPOINT_BYTE * self.storage.checkpoint_disk_bytes();
         (free_bytes, self.disk_reserve.map_or_else(usual, |reserve| reserve.as_u64()))
     }
 
-    /// At most one of each kind, however many shards it concerns, and the most serious first.
+    /// The most serious first. Shards with the same trouble share an alarm.
     fn alarms(&self, replicas: &[ReplicaStats], free_bytes: u64, reserve_bytes: u64) -> Vec<Alarm> {
         let (me, view) = (&self.name, self.view.borrow().clone());
         let mut alarms = replica_alarms(self.id, me, &view, replicas);
         alarms.extend(self.archiver.alarms(me, replicas));
+        alarms.extend_from_slice(&self.unreached_partners.borrow());
         if free_bytes < reserve_bytes && self.role.hosts_shards() {
             let (free, reserve) = (ByteSize(free_bytes), ByteSize(reserve_bytes));
             let message = format!(

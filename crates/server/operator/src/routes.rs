@@ -16,8 +16,8 @@ use tollgate_admin_api::{
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
-    Alarm, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings, WitnessError,
-    WitnessLifecycle, WitnessStatus,
+    Alarm, AlarmKind, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
+    WitnessError, WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::PaymentId;
@@ -142,6 +142,8 @@ async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
     alarms.extend_from_slice(&node.raised.borrow().alarms);
     alarms.extend(witnesses::alarms(&survey_witnesses(&node).await));
     alarms.sort_by_key(|alarm| alarm.kind);
+    // Only the directory can tell a partner that is cut off from one that is down.
+    alarms.retain(|alarm| alarm.kind != AlarmKind::PeerUnreachable);
     Json(alarms)
 }
 

@@ -174,7 +174,8 @@ async fn spend_again(old: &mut Released) {
     old.local.node_mut(0).set("secure", false);
     old.local.node_mut(0).restart().unwrap();
     old.local.wait_until_ready().await.unwrap();
-    let client = Client::new([Endpoint::new(&format!("http://{}", old.local.node(0).api_address))]).unwrap();
+    let client =
+        Client::new([Endpoint::new(&format!("http://{}", old.local.node(0).api_address)).unwrap()]).unwrap();
     let seed = hex::decode(fs::read_to_string(old.local.dir().join("alice/key")).unwrap().trim()).unwrap();
     let alice = SecretKey::from_seed(&seed.try_into().unwrap());
 
