@@ -29,7 +29,8 @@ pub struct Args {
     /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<IdRange>,
-    /// Only payments with timestamps after this time: a time ago such as 10min, or one in UTC such as 2030-01-31T09:00:00Z.
+    /// Only payments with timestamps after this time: a time ago such as 10min, one in UTC such as 2030-01-31T09:00:00Z,
+    /// or a timestamp in Unix microseconds.
     /// With `now`, all that are accepted once the cluster has answered, whatever the clocks say
     #[arg(long, value_name = "TIME", value_parser = parse_start)]
     since: Option<Start>,
@@ -191,6 +192,10 @@ fn parse_start(text: &str) -> Result<Start> {
 }
 
 fn parse_time(text: &str) -> Result<u64> {
+    // Ten digits or thirteen would be seconds or milliseconds.
+    if let Ok(timestamp @ (0 | 1_000_000_000_000_000..)) = text.parse() {
+        return Ok(timestamp);
+    }
     let ago = if text == "now" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
     match ago {
         Some(ago) => Ok(SystemTime::now().checked_sub(ago).map_or(0, unix_us)),

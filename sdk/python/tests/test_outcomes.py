@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 from typing import Any
@@ -11,16 +12,21 @@ import pytest
 from conftest import Cluster
 
 from tollgate import (
+    Absent,
     BadHead,
     Client,
     Denied,
     InDoubt,
     InvalidPayment,
     Ledger,
+    MaybeLost,
     Output,
     Payment,
+    RolledBack,
     SecretKey,
     SignedPayment,
+    Status,
+    SweepExpired,
     Unavailable,
 )
 
@@ -149,3 +155,36 @@ def test_each_doubt_of_a_batch_has_its_own_reason() -> None:
     codes = ["input_held", "ledger_full"]
     with gateway(lambda _: (200, {"outcomes": list(map(outcome, MINTS, codes))})) as client:
         assert [doubt.code for doubt in client.submit_all(MINTS[:2]) if isinstance(doubt, InDoubt)] == codes
+
+
+LOST = {"code": "maybe_lost", "message": "lost", "retry": False}
+
+
+def test_a_payment_that_a_restore_may_have_lost_is_called_that() -> None:
+    for for_good, name in ((False, "MAYBE_LOST"), (True, "MAYBE_LOST_FOR_GOOD")):
+        reply = {"id": ID, "status": "maybe_lost", "for_good": for_good}
+        with gateway_url(partial(lambda reply, _: (200, reply), reply)) as url, Client(url) as client:
+            assert (client.status(ID), client.payment(ID)) == (Status[name], None)
+            reply["id"] = f"{ID}:0"
+            assert client.coin(f"{ID}:0") == Absent[name]
+    with gateway_url(lambda _: (422, LOST)) as url, Client(url) as client, pytest.raises(MaybeLost):
+        client.submit(MINTS[0])
+    assert (RolledBack("epoch 0 was cut at timestamp 17").cut, RolledBack("other records").cut) == (17, None)
+
+
+@pytest.mark.parametrize(("status", "error"), [("maybe_lost", BadHead), ("unspent", SweepExpired)])
+def test_a_sweep_tells_a_lost_head_from_a_lost_link(status: str, error: type[Exception]) -> None:
+    def respond(request: Any) -> tuple[int, Any]:
+        if request:
+            return 200, {"outcomes": [{"status": "rejected", "error": LOST}]}
+        return 200, {
+            "id": f"{ID}:0",
+            "status": status,
+            "for_good": True,
+            "owner": ALICE.public,
+            "amount": "1",
+        }
+
+    with gateway_url(respond) as url, Client(url) as client, pytest.raises(error):
+        client.ledger = Ledger("00" * 16, ALICE.public)
+        list(client.sweep(MINTS[0].payment.coins[0], MINTS[1].payment.coins, ALICE, expiry=1000))

@@ -65,6 +65,8 @@ pub enum Verdict {
 impl Verdict {
     /// Final for the payment's ID, whoever signed it: it was not accepted, and now it never can be.
     pub const EXPIRED: Self = Self::Rejected(Rejection { reason: RejectReason::Expired, input: None });
+    /// Takes the place of [`Verdict::EXPIRED`] for a payment that a restore may have lost.
+    pub const MAYBE_LOST: Self = Self::Rejected(Rejection { reason: RejectReason::MaybeLost, input: None });
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,6 +77,11 @@ pub enum PaymentStatus {
     /// Final: it was not accepted, and the ledger's time is past its expiry.
     Expired,
     Unavailable(Retry),
+    /// The ledger lacks it, but it may have been accepted before a restore. Unless it is absent `for_good`, the same
+    /// bytes can still be accepted.
+    MaybeLost {
+        for_good: bool,
+    },
 }
 
 /// An accepted payment, as the ledger keeps it.
@@ -93,6 +100,7 @@ pub enum PaymentLookup {
     NotFound,
     Expired,
     Unavailable(Retry),
+    MaybeLost { for_good: bool },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -103,6 +111,10 @@ pub enum CoinStatus {
     /// Its parent is not accepted so far.
     NotFound,
     Unavailable(Retry),
+    /// Its parent is [`PaymentStatus::MaybeLost`].
+    MaybeLost {
+        for_good: bool,
+    },
 }
 
 #[derive(
@@ -191,6 +203,7 @@ reasons!(RejectReason {
     WrongAmount = "wrong_amount", "the coin has another amount";
     SpentOrMissing = "spent_or_missing", "another payment spent the coin, or there never was one with this owner";
     Expired = "expired", "the payment expired without being accepted";
+    MaybeLost = "maybe_lost", "the ledger lacks the payment for good, but may have accepted it before a restore";
 });
 
 reasons!(RetryReason {

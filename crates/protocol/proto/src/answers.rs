@@ -95,6 +95,9 @@ impl From<PaymentStatus> for v1::PaymentStatus {
             PaymentStatus::Accepted => payment_status::Is::Accepted(Empty {}),
             PaymentStatus::NotFound => payment_status::Is::NotFound(Empty {}),
             PaymentStatus::Expired => payment_status::Is::Expired(Empty {}),
+            PaymentStatus::MaybeLost { for_good } => {
+                payment_status::Is::MaybeLost(v1::MaybeLost { for_good })
+            }
             PaymentStatus::Unavailable(retry) => payment_status::Is::Unavailable(retry.into()),
         };
         Self { is: Some(is) }
@@ -109,6 +112,7 @@ impl TryFrom<v1::PaymentStatus> for PaymentStatus {
             payment_status::Is::Accepted(_) => Self::Accepted,
             payment_status::Is::NotFound(_) => Self::NotFound,
             payment_status::Is::Expired(_) => Self::Expired,
+            payment_status::Is::MaybeLost(v1::MaybeLost { for_good }) => Self::MaybeLost { for_good },
             payment_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })
     }
@@ -122,6 +126,9 @@ impl From<PaymentLookup> for v1::PaymentLookup {
             }
             PaymentLookup::NotFound => payment_lookup::Is::NotFound(Empty {}),
             PaymentLookup::Expired => payment_lookup::Is::Expired(Empty {}),
+            PaymentLookup::MaybeLost { for_good } => {
+                payment_lookup::Is::MaybeLost(v1::MaybeLost { for_good })
+            }
             PaymentLookup::Unavailable(retry) => payment_lookup::Is::Unavailable(retry.into()),
         };
         Self { is: Some(is) }
@@ -138,6 +145,7 @@ impl TryFrom<v1::PaymentLookup> for PaymentLookup {
             }
             payment_lookup::Is::NotFound(_) => Self::NotFound,
             payment_lookup::Is::Expired(_) => Self::Expired,
+            payment_lookup::Is::MaybeLost(v1::MaybeLost { for_good }) => Self::MaybeLost { for_good },
             payment_lookup::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })
     }
@@ -151,6 +159,7 @@ impl From<CoinStatus> for v1::CoinStatus {
             }
             CoinStatus::SpentOrMissing => coin_status::Is::SpentOrMissing(Empty {}),
             CoinStatus::NotFound => coin_status::Is::NotFound(Empty {}),
+            CoinStatus::MaybeLost { for_good } => coin_status::Is::MaybeLost(v1::MaybeLost { for_good }),
             CoinStatus::Unavailable(retry) => coin_status::Is::Unavailable(retry.into()),
         };
         Self { is: Some(is) }
@@ -168,6 +177,7 @@ impl TryFrom<v1::CoinStatus> for CoinStatus {
             }),
             coin_status::Is::SpentOrMissing(_) => Self::SpentOrMissing,
             coin_status::Is::NotFound(_) => Self::NotFound,
+            coin_status::Is::MaybeLost(v1::MaybeLost { for_good }) => Self::MaybeLost { for_good },
             coin_status::Is::Unavailable(retry) => Self::Unavailable(retry.try_into()?),
         })
     }

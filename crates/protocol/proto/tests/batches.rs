@@ -25,6 +25,8 @@ fn any_response() -> impl Strategy<Value = ClientResponse> {
         ClientResponse::Status(PaymentStatus::Expired),
         ClientResponse::Coin(CoinStatus::SpentOrMissing),
         ClientResponse::Coin(CoinStatus::NotFound),
+        ClientResponse::Status(PaymentStatus::MaybeLost { for_good: true }),
+        ClientResponse::Coin(CoinStatus::MaybeLost { for_good: false }),
     ];
     prop_oneof![
         select(plain),

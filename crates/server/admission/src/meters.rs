@@ -59,6 +59,7 @@ pub enum OutcomeLabel {
     Accepted,
     NotFound,
     Expired,
+    MaybeLost,
     Unspent,
     Spent,
     Rejected(RejectReason),
@@ -78,6 +79,7 @@ impl OutcomeLabel {
             Self::Accepted => ("accepted", None),
             Self::NotFound => ("not_found", None),
             Self::Expired => ("expired", None),
+            Self::MaybeLost => ("maybe_lost", None),
             Self::Unspent => ("unspent", None),
             Self::Spent => ("spent", None),
             Self::Rejected(reason) => ("rejected", Some(reason.code())),
@@ -98,12 +100,16 @@ fn classify(answer: &ClientResponse) -> (RequestLabel, OutcomeLabel) {
         ClientResponse::Status(PaymentStatus::Accepted) => (RequestLabel::Status, OutcomeLabel::Accepted),
         ClientResponse::Status(PaymentStatus::NotFound) => (RequestLabel::Status, OutcomeLabel::NotFound),
         ClientResponse::Status(PaymentStatus::Expired) => (RequestLabel::Status, OutcomeLabel::Expired),
+        ClientResponse::Status(PaymentStatus::MaybeLost { .. }) => {
+            (RequestLabel::Status, OutcomeLabel::MaybeLost)
+        }
         ClientResponse::Status(PaymentStatus::Unavailable(retry)) => {
             (RequestLabel::Status, OutcomeLabel::Retry(retry.reason))
         }
         ClientResponse::Coin(CoinStatus::Unspent(_)) => (RequestLabel::Coin, OutcomeLabel::Unspent),
         ClientResponse::Coin(CoinStatus::SpentOrMissing) => (RequestLabel::Coin, OutcomeLabel::Spent),
         ClientResponse::Coin(CoinStatus::NotFound) => (RequestLabel::Coin, OutcomeLabel::NotFound),
+        ClientResponse::Coin(CoinStatus::MaybeLost { .. }) => (RequestLabel::Coin, OutcomeLabel::MaybeLost),
         ClientResponse::Coin(CoinStatus::Unavailable(retry)) => {
             (RequestLabel::Coin, OutcomeLabel::Retry(retry.reason))
         }

@@ -30,6 +30,9 @@ impl dyn Service {
             ClientResponse::Status(PaymentStatus::Accepted) => self.clone().record(caller.client, id).await,
             ClientResponse::Status(PaymentStatus::NotFound) => return Ok(PaymentLookup::NotFound),
             ClientResponse::Status(PaymentStatus::Expired) => return Ok(PaymentLookup::Expired),
+            ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
+                return Ok(PaymentLookup::MaybeLost { for_good });
+            }
             ClientResponse::Status(PaymentStatus::Unavailable(retry)) => {
                 return Ok(PaymentLookup::Unavailable(retry));
             }
@@ -52,6 +55,7 @@ impl dyn Service {
             PaymentLookup::Accepted(record) => SignedPayment::decode(record.signed),
             PaymentLookup::NotFound => return Ok(CoinStatus::NotFound),
             PaymentLookup::Expired => return Ok(CoinStatus::SpentOrMissing),
+            PaymentLookup::MaybeLost { for_good } => return Ok(CoinStatus::MaybeLost { for_good }),
             PaymentLookup::Unavailable(retry) => return Ok(CoinStatus::Unavailable(retry)),
         };
         // The parent is dropped before the next wait, since no quota counts it.

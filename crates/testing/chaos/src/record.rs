@@ -184,6 +184,14 @@ impl From<Option<ClientResponse>> for RecordedReply {
             Some(
                 ClientResponse::Status(PaymentStatus::NotFound) | ClientResponse::Coin(CoinStatus::NotFound),
             ) => Self::NotFound,
+            // The checker allows no restore to lose an ack, so it judges this like the answer that it replaces.
+            Some(
+                ClientResponse::Status(PaymentStatus::MaybeLost { for_good })
+                | ClientResponse::Coin(CoinStatus::MaybeLost { for_good }),
+            ) => match response {
+                Some(ClientResponse::Status(_)) if for_good => Self::Expired,
+                _ => Self::NotFound,
+            },
             Some(ClientResponse::Coin(CoinStatus::Unspent(_))) => Self::Unspent,
             Some(ClientResponse::Coin(CoinStatus::SpentOrMissing)) => Self::Spent,
             Some(

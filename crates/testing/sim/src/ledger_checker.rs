@@ -98,6 +98,8 @@ impl LedgerChecker {
                 PaymentStatus::NotFound => !self.was_accepted(id, asked),
                 PaymentStatus::Expired => !self.was_accepted(id, now),
                 PaymentStatus::Unavailable(_) => true,
+                // This ledger is never restored.
+                PaymentStatus::MaybeLost { .. } => false,
             },
             (&ClientRequest::Coin(Input { coin, owner, amount }), ClientResponse::Coin(status)) => {
                 match status {
@@ -114,6 +116,7 @@ impl LedgerChecker {
                     }
                     CoinStatus::NotFound => !self.was_accepted(coin.payment, asked),
                     CoinStatus::Unavailable(_) => true,
+                    CoinStatus::MaybeLost { .. } => false,
                 }
             }
             _ => false,

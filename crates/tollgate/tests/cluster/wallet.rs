@@ -189,6 +189,8 @@ async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
     let (all, one) = (feed(""), feed(&format!(" --owner {}", requests[1])));
     assert!(all.lines().count() == 2 && all.contains(&a[..64]) && all.contains(&b[..64]), "{all}");
     assert!(one.lines().count() == 1 && one.contains(&b[..64]), "{one}");
+    let timestamp = shop.run(&format!("lookup {} --full", &a[..64]))["timestamp_us"].clone();
+    assert_eq!(feed(&format!(" --since {}", timestamp.as_str().unwrap())), one);
 }
 
 #[tokio::test]

@@ -110,7 +110,7 @@ impl Minter {
                 progress.inc(request.coins.into());
                 Ok(())
             }
-            ClientResponse::Submit(Verdict::EXPIRED) => expired(request.position),
+            ClientResponse::Submit(Verdict::EXPIRED | Verdict::MAYBE_LOST) => expired(request.position),
             ClientResponse::Submit(Verdict::Rejected(rejection)) => {
                 bail!("the cluster rejected a mint: {rejection}")
             }

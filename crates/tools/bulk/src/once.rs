@@ -31,7 +31,7 @@ const MICROSECONDS: u64 = 1_000_000;
 
 /// What [`Ladder`] asks of a cluster. Each call waits for final answers.
 pub trait MintService {
-    /// Signs and submits the mints. Returns the positions of those that expired; the others were accepted.
+    /// Signs and submits the mints. Returns the positions of those that are absent for good; the others were accepted.
     fn submit(
         &mut self,
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,

@@ -44,6 +44,9 @@ pub enum PaymentState {
     NotFound,
     /// Final: it was not accepted, and never will be. Only now is it safe to sign again with a later expiry.
     Expired,
+    /// The ledger lacks it, but may have accepted it before a restore. Send the same bytes again. Only once it is
+    /// absent `for_good` is it safe to sign again.
+    MaybeLost { for_good: bool },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -53,6 +56,10 @@ pub enum CoinState {
     SpentOrMissing,
     /// Its parent is not accepted so far.
     NotFound,
+    /// Its parent is [`PaymentState::MaybeLost`].
+    MaybeLost {
+        for_good: bool,
+    },
 }
 
 /// Clones share their connections, and calls made at the same time travel in one batch.
@@ -172,6 +179,9 @@ impl Client {
             ClientResponse::Status(PaymentStatus::Accepted) => Some(PaymentState::Accepted),
             ClientResponse::Status(PaymentStatus::NotFound) => Some(PaymentState::NotFound),
             ClientResponse::Status(PaymentStatus::Expired) => Some(PaymentState::Expired),
+            ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
+                Some(PaymentState::MaybeLost { for_good })
+            }
             _ => None,
         };
         self.ask(ClientRequest::Status(payment), read, Error::Unavailable).await
@@ -189,6 +199,9 @@ impl Client {
             ClientResponse::Coin(CoinStatus::Unspent(output)) => Some(CoinState::Unspent(output)),
             ClientResponse::Coin(CoinStatus::SpentOrMissing) => Some(CoinState::SpentOrMissing),
             ClientResponse::Coin(CoinStatus::NotFound) => Some(CoinState::NotFound),
+            ClientResponse::Coin(CoinStatus::MaybeLost { for_good }) => {
+                Some(CoinState::MaybeLost { for_good })
+            }
             _ => None,
         };
         self.ask(ClientRequest::Coin(coin), read, Error::Unavailable).await

@@ -93,4 +93,10 @@ impl Error {
     pub fn is_expired(&self) -> bool {
         matches!(self, Self::Rejected(Rejection { reason: RejectReason::Expired, .. }))
     }
+
+    /// Whether the payment is absent for good, but may have been accepted before a restore. It is safe to sign it
+    /// again, and its payee may already have delivered.
+    pub fn is_maybe_lost(&self) -> bool {
+        matches!(self, Self::Rejected(Rejection { reason: RejectReason::MaybeLost, .. }))
+    }
 }

@@ -12,6 +12,8 @@ pub enum FoundPayment {
     NotFound,
     /// Final: it was not accepted, and never will be.
     Expired,
+    /// See [`PaymentState::MaybeLost`](crate::PaymentState::MaybeLost).
+    MaybeLost { for_good: bool },
 }
 
 impl Client {
@@ -30,6 +32,7 @@ impl Client {
                 },
                 PaymentLookup::NotFound => Ok(FoundPayment::NotFound),
                 PaymentLookup::Expired => Ok(FoundPayment::Expired),
+                PaymentLookup::MaybeLost { for_good } => Ok(FoundPayment::MaybeLost { for_good }),
                 PaymentLookup::Unavailable(retry) => Err(TryError::Retry(retry)),
             }
         };
@@ -44,6 +47,7 @@ impl Client {
             }
             FoundPayment::Accepted { .. } | FoundPayment::Expired => Ok(CoinState::SpentOrMissing),
             FoundPayment::NotFound => Ok(CoinState::NotFound),
+            FoundPayment::MaybeLost { for_good } => Ok(CoinState::MaybeLost { for_good }),
         }
     }
 }

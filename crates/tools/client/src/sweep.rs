@@ -19,7 +19,7 @@ use tollgate_payment::{
     PublicKey, Retry, RetryReason, SecretKey, SignError, SignedPayment, Verdict,
 };
 
-use crate::{Client, ConnectionError, Error, Tag, TryError, dispatch::open_stream};
+use crate::{Client, CoinState, ConnectionError, Error, Tag, TryError, dispatch::open_stream};
 
 /// The largest window, which is the number of links that are sent and not yet accepted.
 const WIDEST_WINDOW: usize = 8192;
@@ -53,10 +53,14 @@ pub enum SweepError {
     Invalid(Swept, InvalidPayment),
     #[error("link {}: no secret key was given for {}", .0.links, .1)]
     MissingKey(Swept, PublicKey),
-    /// The next link expired, so no later one can be accepted, and no receipt is at fault. Save this head with a new
+    /// The next link expired, or was lost in a restore, so no later one can be accepted, and no receipt is at fault. Save this head with a new
     /// expiry, and sweep all the remaining receipts from there.
     #[error("link {}: it expired", .0.links)]
     Expired(Swept),
+    /// A restore has lost the link that made this head. Sweep again from the last head that is unspent, with the expiry
+    /// and the receipts that followed it.
+    #[error("link {}: a restore has lost its head", .0.links)]
+    HeadLost(Swept),
     /// Unless it was rejected, later links may have been accepted too. To resume, sweep from this head with the same
     /// expiry, however late it is, and the remaining receipts in the same order: that makes the same links.
     #[error("link {}: {}", .0.links, .1)]
@@ -103,7 +107,15 @@ impl Client {
             failures: 0,
             ending: None,
         };
-        chain.run().await
+        let outcome = chain.run().await;
+        // A link whose head is lost only waits for it, and then expires.
+        if let Err(SweepError::Expired(swept) | SweepError::Stopped(swept, Error::InDoubt(_))) = outcome
+            && let Ok(CoinState::MaybeLost { .. }) =
+                self.with_deadline(self.timeouts.patience.min(self.timeouts.deadline)).coin(swept.head).await
+        {
+            return Err(SweepError::HeadLost(swept));
+        }
+        outcome
     }
 }
 
@@ -278,6 +290,8 @@ impl<L: Stream<Item = SignedChunk> + Unpin, A: FnMut(&SignedPayment)> Chain<'_, 
                     // earlier link replaces it.
                     self.ending = Some(Err(if error.is_expired() {
                         self.client.heard_expired(self.window[position].0.payment().expiry());
+                        SweepError::Expired(before)
+                    } else if error.is_maybe_lost() {
                         SweepError::Expired(before)
                     } else {
                         SweepError::Stopped(before, error)

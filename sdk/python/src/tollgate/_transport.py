@@ -19,13 +19,14 @@ import httpx
 
 from ._balancer import Balancer, Peer
 from ._settings import Settings
-from .errors import Denied, Expired, InDoubt, Rejected, RequestError, Unavailable
+from .errors import Denied, Expired, InDoubt, MaybeLost, Rejected, RequestError, Unavailable
 
 T = TypeVar("T")
 Json = dict[str, Any]
 Send = Callable[[str, Json | None], Json]
 """Makes one request to a path: a POST if there is a body, and otherwise a GET."""
 
+_REJECTIONS: dict[str, type[Rejected]] = {"expired": Expired, "maybe_lost": MaybeLost}
 _FIRST_PAUSE_S = 0.005
 _LONGEST_PAUSE_S = 0.5
 # An endpoint that has been silent for this long is sent a request that it can answer at once.
@@ -59,7 +60,7 @@ def failure(error: Any) -> Rejected | TryError:
             elsewhere = error.get("retry_elsewhere", code != "rate_limited") is True
             return TryError(f"{message} ({code})", after_ms / 1000, elsewhere, code)
         case {"retry": False, "code": str(code), "message": str(message)}:
-            return (Expired if code == "expired" else Rejected)(code, message, error.get("input"))
+            return _REJECTIONS.get(code, Rejected)(code, message, error.get("input"))
     return unexpected(error)
 
 

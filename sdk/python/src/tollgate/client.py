@@ -20,6 +20,7 @@ from .errors import (
     Expired,
     InDoubt,
     InvalidPayment,
+    MaybeLost,
     Rejected,
     RequestError,
     SweepExpired,
@@ -44,6 +45,10 @@ class Status(Enum):
     """Not accepted so far. It may still be."""
     EXPIRED = "expired"
     """Final: it was not accepted, and never will be."""
+    MAYBE_LOST = "maybe_lost"
+    """The ledger lacks it, but may have accepted it before a restore. Submit the same bytes again."""
+    MAYBE_LOST_FOR_GOOD = "maybe_lost_for_good"
+    """Final: the same, but it can no longer be accepted. Only now is it safe to sign again."""
 
 
 class Absent(Enum):
@@ -53,6 +58,10 @@ class Absent(Enum):
     """Final: it is spent, or there never was one with this owner and amount."""
     NOT_FOUND = "not_found"
     """Its parent is not accepted so far."""
+    MAYBE_LOST = "maybe_lost"
+    """Its parent is `Status.MAYBE_LOST`."""
+    MAYBE_LOST_FOR_GOOD = "maybe_lost_for_good"
+    """Final: its parent is `Status.MAYBE_LOST_FOR_GOOD`."""
 
 
 @dataclass(frozen=True)
@@ -143,6 +152,8 @@ class Client:
             match reply if reply.get("id") == payment_id else None:
                 case {"status": "accepted" | "not_found" | "expired" as status}:
                     return Status(status)
+                case {"status": "maybe_lost", "for_good": bool(for_good)}:
+                    return Status.MAYBE_LOST_FOR_GOOD if for_good else Status.MAYBE_LOST
             raise unexpected(reply)
 
         return self._look_up(f"/v1/payments/{payment_id}", read)
@@ -152,7 +163,7 @@ class Client:
         return self.status(payment_id) == Status.ACCEPTED
 
     def payment(self, payment_id: str) -> Record | None:
-        """The payment itself, however old, or None if it is not accepted. It costs far more than its status."""
+        """The payment itself, however old, or None if the ledger lacks it. It costs far more than its status."""
         check_hex(payment_id, "a payment ID")
 
         def read(reply: Json) -> Record | None:
@@ -162,7 +173,7 @@ class Client:
                         record = Record(SignedPayment.decode(bytes.fromhex(encoded)), int(timestamp_us))
                         if record.signed.id == payment_id:
                             return record
-                case {"status": "not_found" | "expired"}:
+                case {"status": "not_found" | "expired" | "maybe_lost"}:
                     return None
             raise unexpected(reply)
 
@@ -179,6 +190,8 @@ class Client:
                     return Coin(wanted, owner, int(amount))
                 case {"status": "spent_or_missing" | "not_found" as status}:
                     return Absent(status)
+                case {"status": "maybe_lost", "for_good": bool(for_good)}:
+                    return Absent.MAYBE_LOST_FOR_GOOD if for_good else Absent.MAYBE_LOST
             raise unexpected(reply)
 
         return self._look_up(f"/v1/coins/{wanted}{query}", read)
@@ -204,6 +217,8 @@ class Client:
                 case Expired() as expired:
                     self._clock.heard_expired(expiry)
                     raise SweepExpired(f"the link {window[0].id} expired") from expired
+                case MaybeLost() as lost:
+                    raise SweepExpired(f"the link {window[0].id} may have been lost in a restore") from lost
                 case Rejected(input=0) as rejected:
                     raise BadHead(f"{window[0].payment.inputs[0].id}: {rejected}") from rejected
                 case Exception() as failed if None not in failures:
@@ -219,10 +234,22 @@ class Client:
                 unbuilt = error
             if not window:
                 break
-            for _ in range(self._transport.persist(accepted_prefix, InDoubt)):
+            try:
+                accepted = self._transport.persist(accepted_prefix, InDoubt)
+            except (SweepExpired, InDoubt) as stopped:
+                # A link whose head is lost only waits for it, and then expires.
+                if isinstance(stopped, SweepExpired) or stopped.code == "parent_unseen":
+                    self._check_head(window[0].payment.inputs[0])
+                raise
+            for _ in range(accepted):
                 yield window.popleft().payment.coins[0]
         if unbuilt:
             raise unbuilt
+
+    def _check_head(self, head: Coin) -> None:
+        with suppress(Unavailable):
+            if self.coin(head) in (Absent.MAYBE_LOST, Absent.MAYBE_LOST_FOR_GOOD):
+                raise BadHead(f"{head.id}: a restore has lost it; go on from the last head that is unspent")
 
     def _links(
         self, head: Coin, receipts: Iterable[Coin], keys: Iterable[SecretKey], expiry: int

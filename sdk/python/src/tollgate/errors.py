@@ -1,5 +1,7 @@
 """What can go wrong. Of the errors of a submission, only `Rejected` says that it did not happen."""
 
+import re
+
 
 class TollgateError(Exception):
     """The base class of every error in this package."""
@@ -18,6 +20,13 @@ class Rejected(TollgateError):
 
 class Expired(Rejected):
     """Final: the payment was not accepted, and never will be. Only now is it safe to sign it again with a later expiry."""
+
+
+class MaybeLost(Rejected):
+    """Final: the ledger lacks the payment for good, but may have accepted it before a restore.
+
+    It is safe to sign it again, and its payee may already have delivered.
+    """
 
 
 class InvalidPayment(Rejected, ValueError):
@@ -51,7 +60,7 @@ class BadHead(TollgateError):
 
 
 class SweepExpired(TollgateError):
-    """A sweep's next link expired, so no later one can be accepted. No receipt is at fault."""
+    """A sweep's next link expired or was lost, so no later one can be accepted. No receipt is at fault."""
 
 
 class Denied(TollgateError):
@@ -67,6 +76,12 @@ class RequestError(TollgateError):
 
 class RolledBack(TollgateError):
     """A cursor of the feed has passed something that the ledger no longer has, as after a restore."""
+
+    @property
+    def cut(self) -> int | None:
+        """The timestamp from which to read again, as `since`, if the node named one."""
+        found = re.search(r"was cut at timestamp (\d+)", str(self))
+        return int(found[1]) if found else None
 
 
 class InsufficientFunds(TollgateError):

@@ -137,6 +137,11 @@ class FeedReader:
         """Every wanted payment with a timestamp at or below this has been given."""
         return min((place.watermark for place in self._places.values()), default=0)
 
+    @property
+    def epoch(self) -> int | None:
+        """It rises when the reader passes a restore. None until the first batch."""
+        return next((place.epoch for place in self._places.values()), None)
+
     def __iter__(self) -> Iterator[list[Accepted]]:
         unusable: dict[str, bool] = dict.fromkeys(self._endpoints, False)
         failures = 0

@@ -164,6 +164,9 @@ async fn get_payment(
         ClientResponse::Status(PaymentStatus::Accepted) => Ok(Json(PaymentReply::accepted(id))),
         ClientResponse::Status(PaymentStatus::NotFound) => Ok(Json(PaymentReply::not_found(id))),
         ClientResponse::Status(PaymentStatus::Expired) => Ok(Json(PaymentReply::expired(id))),
+        ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
+            Ok(Json(PaymentReply::maybe_lost(id, for_good)))
+        }
         ClientResponse::Status(PaymentStatus::Unavailable(retry)) => Err(retry.into()),
         other => unreachable!("{other:?} answers another request"),
     }
@@ -190,6 +193,7 @@ async fn get_record(
         },
         PaymentLookup::NotFound => RecordReply::NotFound { id },
         PaymentLookup::Expired => RecordReply::Expired { id },
+        PaymentLookup::MaybeLost { for_good } => RecordReply::MaybeLost { id, for_good },
         PaymentLookup::Unavailable(retry) => return Err(retry.into()),
     }))
 }
@@ -223,6 +227,7 @@ async fn get_coin(
         CoinStatus::Unspent(output) => CoinReply::Unspent { id, owner: output.owner, amount: output.amount },
         CoinStatus::SpentOrMissing => CoinReply::SpentOrMissing { id },
         CoinStatus::NotFound => CoinReply::NotFound { id },
+        CoinStatus::MaybeLost { for_good } => CoinReply::MaybeLost { id, for_good },
         CoinStatus::Unavailable(retry) => return Err(retry.into()),
     }))
 }

@@ -54,6 +54,10 @@ pub struct PaymentReply {
     id: PaymentId,
     #[schema(inline)]
     status: PaymentStatus,
+    /// With `maybe_lost`: whether the payment can no longer be accepted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    for_good: Option<bool>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -62,19 +66,24 @@ enum PaymentStatus {
     Accepted,
     NotFound,
     Expired,
+    MaybeLost,
 }
 
 impl PaymentReply {
     pub fn accepted(id: PaymentId) -> Self {
-        Self { id, status: PaymentStatus::Accepted }
+        Self { id, status: PaymentStatus::Accepted, for_good: None }
     }
 
     pub fn not_found(id: PaymentId) -> Self {
-        Self { id, status: PaymentStatus::NotFound }
+        Self { id, status: PaymentStatus::NotFound, for_good: None }
     }
 
     pub fn expired(id: PaymentId) -> Self {
-        Self { id, status: PaymentStatus::Expired }
+        Self { id, status: PaymentStatus::Expired, for_good: None }
+    }
+
+    pub fn maybe_lost(id: PaymentId, for_good: bool) -> Self {
+        Self { id, status: PaymentStatus::MaybeLost, for_good: Some(for_good) }
     }
 }
 
@@ -100,6 +109,13 @@ pub enum RecordReply {
         #[schema(value_type = text::Id32)]
         id: PaymentId,
     },
+    /// The ledger lacks it, but may have accepted it before a restore.
+    MaybeLost {
+        #[schema(value_type = text::Id32)]
+        id: PaymentId,
+        /// Whether it can no longer be accepted.
+        for_good: bool,
+    },
 }
 
 #[derive(Serialize, ToSchema)]
@@ -123,6 +139,13 @@ pub enum CoinReply {
     NotFound {
         #[schema(value_type = text::CoinId)]
         id: CoinId,
+    },
+    /// The ledger lacks its parent, but may have accepted that before a restore.
+    MaybeLost {
+        #[schema(value_type = text::CoinId)]
+        id: CoinId,
+        /// Whether the parent can no longer be accepted.
+        for_good: bool,
     },
 }
 

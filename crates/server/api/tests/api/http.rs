@@ -73,6 +73,22 @@ async fn unavailable_is_never_mistaken_for_not_found() {
 }
 
 #[tokio::test]
+async fn every_look_up_passes_on_maybe_lost() {
+    let mut api = TestServer::open().await;
+    for for_good in [false, true] {
+        let answer = ClientResponse::Status(PaymentStatus::MaybeLost { for_good });
+        for path in [format!("payments/{ID}"), format!("payments/{ID}/record"), format!("coins/{ID}:0")] {
+            let reply = answered(&mut api, &format!("GET /v1/{path}"), &Value::Null, &[answer]).await.json;
+            assert_eq!(
+                (&reply["status"], &reply["for_good"]),
+                (&json!("maybe_lost"), &json!(for_good)),
+                "{path}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn amounts_are_strings() {
     let mut api = TestServer::open().await;
     let coin = CoinStatus::Unspent(Output { owner: LEDGER.issuer, amount: Amount::new(u64::MAX).unwrap() });

@@ -149,7 +149,7 @@ async fn with_archive(client: &RecordingClient, reader: &Client, kept: &Accepted
     let parent = reader.payment(payment.payment().input(0).coin.payment).await?;
     let timestamp = |found: &FoundPayment| match found {
         FoundPayment::Accepted { timestamp_us, .. } => Some(*timestamp_us),
-        FoundPayment::NotFound | FoundPayment::Expired => None,
+        FoundPayment::NotFound | FoundPayment::Expired | FoundPayment::MaybeLost { .. } => None,
     };
     ensure!(
         timestamp(&parent).is_some() && timestamp(&parent) < timestamp(found),

@@ -312,6 +312,7 @@ async fn look_up_payment(client: &Client, id: PaymentId) -> Result<WalletReport>
         PaymentState::Accepted => ("accepted", "accepted"),
         PaymentState::NotFound => ("not found, so far", "not_found"),
         PaymentState::Expired => ("expired: it was not accepted, and never will be", "expired"),
+        PaymentState::MaybeLost { for_good } => return Ok(maybe_lost(id, for_good)),
     };
     Ok(WalletReport { text: text.into(), json: json!({ "id": id, "status": status }) })
 }
@@ -357,9 +358,18 @@ fn coin_report(id: CoinId, state: CoinState) -> WalletReport {
             text: "spent, or it never had that owner and amount".into(),
             json: json!({ "id": id, "status": "spent_or_missing" }),
         },
+        CoinState::MaybeLost { for_good } => maybe_lost(id, for_good),
         CoinState::NotFound => WalletReport {
             text: "not found, so far".into(),
             json: json!({ "id": id, "status": "not_found" }),
         },
+    }
+}
+
+fn maybe_lost(id: impl ToString, for_good: bool) -> WalletReport {
+    let until = if for_good { "and never will be" } else { "so far" };
+    WalletReport {
+        text: format!("maybe lost in a restore: it is not on the ledger, {until}"),
+        json: json!({ "id": id.to_string(), "status": "maybe_lost", "for_good": for_good }),
     }
 }

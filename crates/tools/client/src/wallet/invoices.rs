@@ -3,7 +3,7 @@
 use tollgate_payment::{Amount, CoinId, Input, Output, Payment, PaymentRequest};
 
 use super::{Wallet, WalletError, WalletEvent};
-use crate::{CoinState, FoundPayment};
+use crate::{CoinState, FoundPayment, PaymentState};
 
 impl Wallet {
     /// `amount` is needed if the request names none. A request that names one is paid only once.
@@ -24,9 +24,14 @@ impl Wallet {
             if let WalletEvent::Sent { id, reference, coins } = event
                 && reference == request.reference()
                 && coins.iter().any(|coin| (coin.owner, Some(coin.amount)) == (payee.owner, request.amount()))
-                && self.client.is_accepted(*id).await?
             {
-                return Err(WalletError::AlreadyPaid(*id));
+                match self.client.status(*id).await? {
+                    PaymentState::Accepted => return Err(WalletError::AlreadyPaid(*id)),
+                    PaymentState::MaybeLost { for_good: false } | PaymentState::NotFound => {
+                        return Err(WalletError::MayReturn(*id));
+                    }
+                    PaymentState::MaybeLost { for_good: true } | PaymentState::Expired => {}
+                }
             }
         }
         self.pay(&[payee], request.reference().as_bytes()).await
@@ -88,6 +93,7 @@ impl Wallet {
                 CoinState::SpentOrMissing if self.holdings.found.contains(&id) => {}
                 CoinState::SpentOrMissing => continue,
                 CoinState::NotFound => return Err(WalletError::NoSuchCoin),
+                CoinState::MaybeLost { .. } => return Err(WalletError::LostCoin),
             }
             if let FoundPayment::Accepted { signed, .. } = self.client.payment(id.payment).await?
                 && signed.payment().coins().any(|made| made == coin)

@@ -65,6 +65,14 @@ pub enum WalletError {
     InDoubt(PaymentId, #[source] Option<Error>),
     #[error("payment {0} expired: it was not made and never will be, so it is safe to pay again")]
     Expired(PaymentId),
+    #[error(
+        "payment {0} may have been lost in a restore: it is not on the ledger and never will be, so pay again if it is still owed"
+    )]
+    Lost(PaymentId),
+    #[error(
+        "the ledger lacks the coin, and may have lost it in a restore; the payer must send the payment again"
+    )]
+    LostCoin,
     #[error("that key is not this ledger's issuer, which is {0}")]
     NotIssuer(PublicKey),
     #[error("the coin is no new payment: this wallet made it, or has received it before")]
@@ -83,6 +91,10 @@ pub enum WalletError {
     NoAmount,
     #[error("this wallet has already paid that request, with payment {0}")]
     AlreadyPaid(PaymentId),
+    #[error(
+        "a restore has lost payment {0} of that request, but it may yet be sent again; wait until it has expired"
+    )]
+    MayReturn(PaymentId),
     #[error("the coin is worth {paid}, and {due} is due")]
     Underpaid { paid: Amount, due: Amount },
     #[error("the coin is already spent, or is not one of that amount to the address that was expected")]
@@ -138,7 +150,7 @@ struct Holdings {
     /// Coins that do not count until the ledger says that they are unspent.
     #[serde(default)]
     unconfirmed: Vec<Input>,
-    /// Since the last complete search, a coin has proved to be spent elsewhere. Its change is not known.
+    /// Since the last complete search, a coin has proved to be spent elsewhere or lost, so others may have taken its place.
     #[serde(default)]
     is_stale: bool,
 }
@@ -287,7 +299,11 @@ impl Wallet {
     /// so the payment is signed once more.
     async fn send(&mut self, draft: Draft, issuer: Option<&SecretKey>) -> Result<Payment, WalletError> {
         match self.sign_and_send(draft.clone(), issuer).await {
-            Err(WalletError::Expired(_)) => self.sign_and_send(draft, issuer).await,
+            Err(WalletError::Expired(_) | WalletError::Lost(_))
+                if draft.inputs.iter().all(|input| self.coins().contains(input)) =>
+            {
+                self.sign_and_send(draft, issuer).await
+            }
             outcome => outcome,
         }
     }
@@ -331,8 +347,13 @@ impl Wallet {
             Err(open) => return Err(WalletError::InDoubt(payment.id(), Some(open))),
         }
         self.in_doubt = None;
+        if outcome.as_ref().is_err_and(|error| error.is_expired() || error.is_maybe_lost()) {
+            // It may have waited for an input that a restore has lost. If this check fails, the outcome still stands.
+            _ = self.check_coins().await;
+        }
         self.save()?;
         match outcome {
+            Err(error) if error.is_maybe_lost() => Err(WalletError::Lost(payment.id())),
             Err(error) if error.is_expired() => Err(WalletError::Expired(payment.id())),
             outcome => Ok(outcome.map(|()| payment)?),
         }

@@ -57,7 +57,7 @@ impl Wallet {
         self.save()
     }
 
-    async fn check_coins(&mut self) -> Result<(), WalletError> {
+    pub(super) async fn check_coins(&mut self) -> Result<(), WalletError> {
         let holdings = &mut self.holdings;
         let (counted, all) = (holdings.coins.len(), [&holdings.coins[..], &holdings.unconfirmed].concat());
         let states = try_join_all(all.iter().map(|coin| self.client.coin(*coin))).await?;
@@ -73,7 +73,10 @@ impl Wallet {
                         .is_some_and(|own| own.payment().inputs().any(|input| input == coin));
                     holdings.is_stale |= position < counted && !is_our_doing;
                 }
-                CoinState::NotFound => holdings.unconfirmed.push(coin),
+                CoinState::MaybeLost { for_good: true } => holdings.is_stale = true,
+                CoinState::MaybeLost { for_good: false } | CoinState::NotFound => {
+                    holdings.unconfirmed.push(coin)
+                }
             }
         }
         holdings.keep(unspent);

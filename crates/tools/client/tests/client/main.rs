@@ -2,6 +2,7 @@
 
 mod balance;
 mod calls;
+mod restore;
 mod sweep;
 mod wallet;
 
@@ -9,11 +10,12 @@ use std::collections::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_client::{Client, Endpoint, Error, Timeouts};
+use tollgate_feed::{Accepted, FeedBatch, FeedCursor, FeedError, FeedPlace, FeedRequest, IdRange};
 use tollgate_payment::*;
 use tollgate_topology::ClientId;
 
@@ -47,7 +49,11 @@ fn client(endpoints: &[Endpoint]) -> Client {
 #[derive(Default)]
 struct StubLedger {
     accepted: HashSet<PaymentId>,
-    records: HashMap<PaymentId, Bytes>,
+    /// In the order of their acceptance.
+    records: Vec<SignedPayment>,
+    epoch: u32,
+    /// The payments that a restore has dropped.
+    lost: HashSet<PaymentId>,
     unspent: HashMap<CoinId, Output>,
     /// The ledger's time, in Unix seconds.
     time: u32,
@@ -62,6 +68,9 @@ impl StubLedger {
             ClientRequest::Status(id) if self.accepted.contains(id) => {
                 ClientResponse::Status(PaymentStatus::Accepted)
             }
+            ClientRequest::Status(id) if self.lost.contains(id) => {
+                ClientResponse::Status(PaymentStatus::MaybeLost { for_good: id.expiry().0 < self.time })
+            }
             ClientRequest::Status(id) if id.expiry().0 < self.time => {
                 ClientResponse::Status(PaymentStatus::Expired)
             }
@@ -74,8 +83,46 @@ impl StubLedger {
         match self.unspent.get(&coin).filter(|it| **it == Output { owner, amount }) {
             Some(output) => CoinStatus::Unspent(*output),
             None if self.accepted.contains(&coin.payment) => CoinStatus::SpentOrMissing,
+            None if self.lost.contains(&coin.payment) => {
+                CoinStatus::MaybeLost { for_good: coin.payment.expiry().0 < self.time }
+            }
             None => CoinStatus::NotFound,
         }
+    }
+
+    /// The next batch of a feed with one shard.
+    fn feed(&self, cursor: &FeedCursor) -> Result<FeedBatch, FeedError> {
+        let (epoch, end) = (self.epoch, self.records.len() as u64);
+        let Some(&before) = cursor.places().find(|place| !place.is_ended) else {
+            let origin = FeedPlace {
+                epoch,
+                range: IdRange::ALL,
+                position: 0,
+                serial: 0,
+                watermark: 0,
+                is_ended: false,
+            };
+            let place =
+                cursor.places().next().map_or(origin, |&ended| FeedPlace { epoch, is_ended: false, ..ended });
+            return Ok(FeedBatch::Epoch { ledger: ledger().id, places: vec![place] });
+        };
+        if before.epoch < epoch && before.position > end {
+            return Err(FeedError::RolledBack("it was cut".into()));
+        }
+        let accepted = |it: &SignedPayment| Accepted {
+            id: it.id(),
+            serial: 0,
+            timestamp: 0,
+            signed: it.bytes().clone(),
+        };
+        let is_ended = before.epoch < epoch;
+        let watermark =
+            if is_ended { before.watermark } else { u64::from(Expiry::after(Duration::ZERO).0) * 1_000_000 };
+        Ok(FeedBatch::Stream {
+            before,
+            payments: self.records[before.position as usize..].iter().map(accepted).collect(),
+            after: vec![FeedPlace { position: end, watermark, is_ended, ..before }],
+        })
     }
 
     fn submit(&mut self, signed: SignedPayment) -> Verdict {
@@ -84,7 +131,7 @@ impl StubLedger {
             return Verdict::Accepted;
         }
         if payment.expiry().0 < self.time {
-            return Verdict::EXPIRED;
+            return if self.lost.contains(&payment.id()) { Verdict::MAYBE_LOST } else { Verdict::EXPIRED };
         }
         for (position, input) in (0..).zip(payment.inputs()) {
             match self.coin(input) {
@@ -94,7 +141,7 @@ impl StubLedger {
                         input: Some(position),
                     });
                 }
-                CoinStatus::NotFound => {
+                CoinStatus::NotFound | CoinStatus::MaybeLost { .. } => {
                     return Verdict::Retry(Retry::new(RetryReason::ParentUnseen, 5));
                 }
                 _ => {}
@@ -106,7 +153,7 @@ impl StubLedger {
         self.unspent
             .extend((0..).zip(payment.outputs()).map(|(index, output)| (payment.id().coin(index), output)));
         self.accepted.insert(payment.id());
-        self.records.insert(payment.id(), signed.bytes().clone());
+        self.records.push(signed.clone());
         Verdict::Accepted
     }
 }
@@ -137,11 +184,25 @@ impl Service for StubNode {
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {
-        token.map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Pay.into() }), |_| Err(Denied::Unknown))
+        token
+            .map_or(Ok(Caller { client: ClientId(0), scopes: Scope::Admin.into() }), |_| Err(Denied::Unknown))
+    }
+
+    fn feed(
+        self: Arc<Self>,
+        _: ClientId,
+        request: FeedRequest,
+    ) -> BoxStream<'static, Result<FeedBatch, FeedError>> {
+        Box::pin(futures::stream::try_unfold((self, request.cursor), |(node, mut cursor)| async {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            let batch = node.ledger_state.lock().feed(&cursor)?;
+            cursor.apply(&batch).map(|()| Some((batch, (node, cursor))))
+        }))
     }
 
     fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
-        let signed = self.ledger_state.lock().records.get(&id).cloned();
+        let signed =
+            self.ledger_state.lock().records.iter().find(|it| it.id() == id).map(|it| it.bytes().clone());
         Box::pin(async { Some(PaymentRecord { signed: signed?, timestamp_us: 1 }) })
     }
 
@@ -200,6 +261,15 @@ impl StubCluster {
         let coins = (0..amounts.len() as u16).map(|index| signed.payment().spend(index)).collect();
         self.0.lock().submit(signed);
         coins
+    }
+
+    /// Begins a new epoch, which keeps only the first so many payments.
+    fn restore(&self, kept: usize) {
+        let mut ledger = self.0.lock();
+        let old = std::mem::take(&mut *ledger);
+        (ledger.epoch, ledger.lost) =
+            (old.epoch + 1, old.records[kept..].iter().map(SignedPayment::id).collect());
+        old.records.into_iter().take(kept).for_each(|signed| _ = ledger.submit(signed));
     }
 
     fn spend_elsewhere(&self, input: Input) {

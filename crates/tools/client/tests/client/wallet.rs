@@ -5,7 +5,7 @@ use tollgate_client::wallet::{Wallet, WalletError};
 
 use super::*;
 
-async fn wallet_with(cluster: &StubCluster, amounts: &[u64]) -> (TempDir, Wallet) {
+pub async fn wallet_with(cluster: &StubCluster, amounts: &[u64]) -> (TempDir, Wallet) {
     let folder = TempDir::new().unwrap();
     let owner = Wallet::create(folder.path()).unwrap().0;
     let mut wallet = Wallet::open(folder.path(), client(&[cluster.healthy().await])).await.unwrap();

@@ -1,0 +1,95 @@
+//! Clients of a ledger that has been restored without its last payments.
+
+use futures::stream;
+use tollgate_client::wallet::{Search, Wallet, WalletError};
+use tollgate_client::{CoinState, FoundPayment, PaymentState, SweepError};
+
+use super::*;
+use crate::wallet::wallet_with;
+
+#[tokio::test]
+async fn a_wallet_drops_the_coins_of_lost_payments_and_regains_their_inputs() {
+    for has_read_past_the_cut in [false, true] {
+        let cluster = StubCluster::default();
+        let (_folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+        wallet.search().await.unwrap();
+        let request =
+            PaymentRequest::new(ledger().id, Address(key(5).public()), Amount::new(30), "rent").unwrap();
+        wallet.pay_request(&request, None).await.unwrap();
+        let gift = cluster.give(wallet.owner(), &[7])[0];
+        if has_read_past_the_cut {
+            assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 77));
+        }
+
+        cluster.restore(1);
+        assert!(matches!(
+            wallet.receive(gift.coin, gift.amount, None, None).await,
+            Err(WalletError::LostCoin)
+        ));
+        assert_eq!((wallet.search().await.unwrap(), wallet.balance()), (Search::Complete, 100));
+        assert!(matches!(wallet.pay_request(&request, None).await, Err(WalletError::MayReturn(_))));
+        wallet.pay(&[output(key(5).public(), 100)], b"").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_wallet_that_spends_a_lost_coin_says_so_and_then_does_without_it() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    let payee = [output(key(5).public(), 30)];
+    wallet.pay(&payee, b"").await.unwrap();
+    wallet.acknowledge().unwrap();
+    drop(wallet);
+    cluster.restore(1);
+
+    let client = client(&[cluster.healthy().await]);
+    client.ledger().await.and(client.expiry().await).unwrap();
+    let mut wallet = Wallet::open(folder.path(), client.with_deadline(PATIENCE)).await.unwrap();
+    let Err(WalletError::InDoubt(id, _)) = wallet.pay(&payee, b"").await else { panic!() };
+    drop(wallet);
+
+    cluster.0.lock().time = id.expiry().0 + 1;
+    let mut wallet = Wallet::open(folder.path(), client).await.unwrap();
+    assert!(matches!(wallet.resume().await, Err(WalletError::Expired(_))));
+    wallet.pay(&payee, b"").await.unwrap();
+    assert_eq!(wallet.balance(), 70);
+}
+
+#[tokio::test]
+async fn a_lost_payment_can_be_sent_again_until_it_expires_and_is_never_called_expired() {
+    let cluster = StubCluster::default();
+    let (folder, mut wallet) = wallet_with(&cluster, &[100]).await;
+    let lost = wallet.pay(&[output(key(5).public(), 30)], b"").await.unwrap();
+    drop(wallet);
+    let client = client(&[cluster.healthy().await]);
+    let resume = async || Wallet::open(folder.path(), client.clone()).await.unwrap().resume().await;
+    for for_good in [false, true] {
+        cluster.restore(1);
+        cluster.0.lock().time = lost.expiry().0 + u32::from(for_good);
+        assert_eq!(client.status(lost.id()).await, Ok(PaymentState::MaybeLost { for_good }));
+        assert_eq!(client.payment(lost.id()).await, Ok(FoundPayment::MaybeLost { for_good }));
+        assert_eq!(client.coin_by_id(lost.id().coin(0)).await, Ok(CoinState::MaybeLost { for_good }));
+        match resume().await {
+            Ok(Some(payment)) if !for_good => assert_eq!(payment, lost),
+            Err(WalletError::Lost(id)) if for_good => assert_eq!(id, lost.id()),
+            other => panic!("{other:?}"),
+        }
+    }
+    assert_eq!(resume().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_sweep_from_a_lost_head_says_so() {
+    let cluster = StubCluster::default();
+    let (coins, keys) = (cluster.give(key(1).public(), &[1; 3]), [key(1)]);
+    let client = client(&[cluster.healthy().await]);
+    let sweep =
+        async |head, receipt| client.sweep(head, Expiry(1000), stream::iter([receipt]), &keys, |_| {}).await;
+    let head = sweep(coins[0], coins[1]).await.unwrap().head;
+    cluster.restore(1);
+    cluster.0.lock().time = 1001;
+    assert!(matches!(sweep(head, coins[2]).await, Err(SweepError::HeadLost(swept)) if swept.head == head));
+    assert!(
+        matches!(sweep(coins[0], coins[1]).await, Err(SweepError::Expired(swept)) if swept.head == coins[0])
+    );
+}
