@@ -142,6 +142,10 @@ pub(crate) enum Payload {
         cursor: Cursor,
         read: Option<(Piece, Option<Cursor>)>,
     },
+    /// The shard that was split off at this prefix has committed an entry.
+    NewShardCommitted {
+        at: u32,
+    },
 }
 
 /// What one replica, or the tombstone of one, knows of its group.

@@ -75,3 +75,17 @@ fn a_quorum_is_a_majority_of_named_starts_or_everybody() {
     assert!(!is_quorum(5, &[(1, 0, 0), (2, 0, 0), (3, 0, 1), (4, 0, 1)], Standing::Checked));
     assert!(is_quorum(5, &[(1, 0, 0), (2, 0, 0), (5, 0, 0)], Standing::Checked));
 }
+
+#[test]
+fn the_stored_form_of_a_record_stays_the_same() {
+    let mark = Mark { roster: roster(1, 1), rank: 3, ..mark(1, 2, 4) };
+    let stored = hex_literal::hex!(
+        "00 0000000000000100"
+        "0100000000000000 01000000 01000000 0000000000000000 01 0000000000000000"
+        "0200000000000000 0300000000000000 0000000000000000 0000000000000000"
+        "0000000000000000 0000000000000000 0400000000000000 00 00000000 ffffffff"
+        "0000000000000000 0000000000000000 00000000"
+        "01"
+    );
+    assert_eq!(borsh::to_vec(&[Record::Mark(GROUP, mark), Record::Retired]).unwrap(), stored);
+}
