@@ -2,7 +2,7 @@
 
 ## The problem
 
-`tollgate-node` had 9,047 lines. Its struct `Node` had 24 public fields and was passed whole in 121 places, so any function could
+`tollgate-node` had 9,047 lines. Its struct `Node` had 26 public fields and was passed whole in 121 places, so any function could
 reach any state, and nothing could be built without a mesh, a disk and lanes.
 
 ## Options

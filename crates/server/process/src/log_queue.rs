@@ -1,7 +1,7 @@
 //! A bounded queue in front of the log's destination, so that no thread which logs ever waits for the log's reader.
 
 use std::io::{self, Write};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,6 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub struct LogQueue {
     lines: mpsc::Sender<Vec<u8>>,
     counts: Arc<Counts>,
+    is_closed: AtomicBool,
 }
 
 #[derive(Default)]
@@ -25,7 +26,7 @@ impl LogQueue {
     /// Starts the thread that writes to `destination`.
     pub fn start(destination: impl Write + Send + 'static) -> io::Result<Self> {
         let ((lines, queued), counts) = (mpsc::channel(), Arc::new(Counts::default()));
-        let queue = Self { lines, counts: counts.clone() };
+        let queue = Self { lines, counts: counts.clone(), is_closed: false.into() };
         thread::Builder::new()
             .name("stderr".into())
             .spawn(move || write_out(queued, destination, &counts))?;
@@ -33,7 +34,7 @@ impl LogQueue {
     }
 
     pub fn push(&self, line: &[u8]) {
-        if self.counts.waiting_bytes.load(SeqCst) >= MAX_WAITING_BYTES {
+        if self.is_closed.load(SeqCst) || self.counts.waiting_bytes.load(SeqCst) >= MAX_WAITING_BYTES {
             self.counts.dropped_lines.fetch_add(1, SeqCst);
         } else {
             self.counts.waiting_bytes.fetch_add(line.len(), SeqCst);
@@ -45,8 +46,9 @@ impl LogQueue {
         self.counts.dropped_lines.load(SeqCst)
     }
 
-    /// Waits until every line is written, but for no longer than `limit`.
-    pub fn drain(&self, limit: Duration) {
+    /// Takes no more lines, so that the reason for an exit stays the last. Waits for up to `limit` until all are written.
+    pub fn close(&self, limit: Duration) {
+        self.is_closed.store(true, SeqCst);
         let began = Instant::now();
         while self.counts.waiting_bytes.load(SeqCst) > 0 && began.elapsed() < limit {
             thread::sleep(POLL_INTERVAL);
@@ -89,10 +91,11 @@ mod tests {
         let (reader, writer) = io::pipe().unwrap();
         let (queue, line) = (LogQueue::start(writer).unwrap(), "x".repeat(999) + "\n");
         (0..LINES).for_each(|_| queue.push(line.as_bytes()));
-        queue.drain(POLL_INTERVAL);
+        queue.close(POLL_INTERVAL);
         let dropped = queue.dropped_lines() as usize;
         assert!(dropped > 0 && (LINES - dropped) * line.len() >= MAX_WAITING_BYTES, "{dropped}");
 
+        queue.push(b"late\n");
         drop(queue);
         assert!(io::read_to_string(reader).unwrap() == line.repeat(LINES - dropped));
     }

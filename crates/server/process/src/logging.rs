@@ -54,6 +54,6 @@ pub fn finish(outcome: Result<()>) -> ! {
 }
 
 pub(crate) fn exit(status: i32) -> ! {
-    QUEUE.get().inspect(|queue| queue.drain(DRAIN_WITHIN));
+    QUEUE.get().inspect(|queue| queue.close(DRAIN_WITHIN));
     std::process::exit(status)
 }
