@@ -47,10 +47,14 @@ witness could outlast. Now an answer binds for as long as that partner repeats i
 **A read waits until the confirming mark is applied.** A reverted leader may be about to commit that mark for the second time.
 
 **The table of starts stays, but safety no longer rests on it.** It only makes twins exit. A start that does not wait for every voter may later hear of a dead start with a higher generation. It would have exited,
-so it now outranks that one once.
+so it now outranks that one once. Two groups could also order two twins differently, and both exited in 7 of 12 seeds of the attack `twin-in-new-shard`. A lane now remembers which starts
+came before its process, and outranks those in every group. One order of starts in the directory would be simpler, and is not built.
 
 **Campaigning at once after the wait for a dead partner was a mistake.** Five replicas with two dead then took over 2 s to commit in simulated time. The survivors were already standing.
 The replica now leaves them three heartbeats, and it takes under 2 s.
+
+**Followers tell the leader when a split can be closed.** A leader whose node had skipped the split used to learn that from the answers to its rejoin. Using the answers to its start instead still
+stalled 1 of 20 seeds of `unclosed-split`, in which that node heard nothing at all from the new shard. With the followers' word, 60 seeds pass.
 
 A mark need not stop at a change of members, as the model shows. It does so anyway, since one rule for every entry about the group is simpler.
 

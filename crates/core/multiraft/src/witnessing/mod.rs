@@ -11,6 +11,7 @@
 
 mod canvass;
 mod contacts;
+mod earlier_starts;
 mod fence;
 mod log_view;
 mod marker;
@@ -26,6 +27,7 @@ use tollgate_witness_rules::{Roster, Seat, WitnessSet};
 
 pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
+pub(crate) use self::earlier_starts::EarlierStarts;
 use self::fence::Fence;
 pub(crate) use self::log_view::LogView;
 use self::marker::{Marker, Progress};

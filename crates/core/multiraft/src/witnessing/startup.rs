@@ -31,13 +31,14 @@ pub(crate) struct Startup {
     /// Where the log of the first leader ended that this start has heard.
     target: Option<Position>,
     has_caught_up: bool,
-    earlier_starts: BTreeSet<Incarnation>,
+    /// The replica is as old as its process, and was not made later by a message or a split.
+    is_from_disk: bool,
     outranked_since_joining: BTreeSet<Incarnation>,
 }
 
 impl Startup {
-    pub fn new(round: u64) -> Self {
-        Self { round, ..Self::default() }
+    pub fn new(round: u64, is_from_disk: bool) -> Self {
+        Self { round, is_from_disk, ..Self::default() }
     }
 
     /// For the start during which the replica became a member. It has had nothing to forget.
@@ -121,21 +122,19 @@ impl Startup {
         self.has_caught_up
     }
 
-    pub fn note_earlier_start(&mut self, start: Incarnation) {
-        self.earlier_starts.insert(start);
+    /// Whether any start of this node that a voter reports is likely to have come before this process.
+    pub fn meets_earlier_starts(&self) -> bool {
+        self.is_from_disk && !self.has_joined
     }
 
-    /// Whether to outrank another start of this node that ranks no lower, instead of giving way to it. That start may have ended long ago,
-    /// unknown to this disk and to the voters that have answered. If it outranks this one a second time, it runs.
-    /// The voters are then asked afresh, in `round`.
-    pub fn outranks(&mut self, rival: Incarnation, round: u64) -> bool {
-        let may_be_earlier = !self.is_known_to_all || self.earlier_starts.contains(&rival);
-        let outranks = !self.has_joined || (may_be_earlier && self.outranked_since_joining.insert(rival));
-        if outranks {
-            self.round = round;
-            self.earlier_starts.insert(rival);
-            self.answered.values_mut().for_each(|has_answered| *has_answered = false);
-        }
-        outranks
+    /// Whether a higher start of this node may have ended long ago, unknown to this disk and to the voters that have answered. One
+    /// that outranks this start a second time is running.
+    pub fn may_have_ended(&mut self, rival: Incarnation) -> bool {
+        !self.has_joined || (!self.is_known_to_all && self.outranked_since_joining.insert(rival))
+    }
+
+    pub fn ask_afresh(&mut self, round: u64) {
+        self.round = round;
+        self.answered.values_mut().for_each(|has_answered| *has_answered = false);
     }
 }
