@@ -4,7 +4,7 @@
 //! applied entry is final, whatever any replica forgets.
 //!
 //! - [`marker`] is the leader's part, on which that rests.
-//! - [`screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
+//! - [`mod@screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
 //! - [`fence`] and [`startup`] keep a replica that lacks a committed entry from getting in the way of one that has it.
 //!
 //! Each part owns its state, and sees the log only through a [`LogView`]. [`Witnessing`] carries out their decisions in Raft.
