@@ -39,6 +39,10 @@ enum Command {
     Status(status::Args),
     Audit(audit::Args),
     Export(export::Args),
+    /// State that the archive has moved to these stores for good
+    ///
+    /// Until then, nodes that find only copies of their stores take them for mounted backups, and archive nothing.
+    MoveArchive(stores::StoreArgs),
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
@@ -74,6 +78,7 @@ fn run(command: Command) -> Result<()> {
         Command::Witness(command) => block_on(witness::run(*command)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Audit(args) => tollgate_process::finish(block_on(audit::run(args))),
+        Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),

@@ -55,3 +55,12 @@ pub fn open(locations: &[ArchiveLocation]) -> Result<Vec<Store>> {
     faults.iter().for_each(|fault| tracing::warn!("{fault}"));
     Ok(stores)
 }
+
+/// `tollgate move-archive`.
+pub async fn declare_moved(args: StoreArgs) -> Result<()> {
+    for location in args.locations()? {
+        location.declare_original().await?;
+        println!("{location} is now an original store of the archive. Never throw it away.");
+    }
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! A cluster with witnesses takes copies of all its stores for the archive only on the operator's word.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Command;
+
+use tempfile::TempDir;
+use tollgate_local::Spec;
+
+use crate::archive::spec;
+use crate::commands::{refusal_of, tollgate};
+use crate::support::*;
+
+async fn cluster_that_knows_its_stores() -> TestCluster {
+    let cluster = TestCluster::start_as(Spec { witnesses: 3, ..spec(&[]) }).await;
+    cluster.wait_until_stores_are_known().await;
+    cluster
+}
+
+async fn wait_until_every_node_refuses(cluster: &TestCluster) {
+    for node in 0..3 {
+        cluster.own_alarm(node, "no store is an original").await;
+    }
+}
+
+#[tokio::test]
+async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
+    cluster.local.stop().await;
+    let copies = cluster.copy_stores();
+    cluster.mount(&[0, 1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    wait_until_every_node_refuses(&cluster).await;
+
+    cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    for store in &stores {
+        assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+}
+
+#[tokio::test]
+async fn the_last_original_is_replaced_only_once_the_operator_has_moved_the_archive() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let ([_, mirror], shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
+    cluster.local.stop().await;
+    let copies = cluster.copy_stores();
+    cluster.mount(&[0, 1, 2], &[copies[0].clone(), mirror]).await;
+    let identity = cluster.open_store(&copies[0]).await.identity().await.unwrap();
+    for node in cluster.local.nodes() {
+        let checked = node.data_dir().join("archive-checked");
+        let knows_it = async || fs::read_to_string(&checked).ok()?.contains(&identity).then_some(());
+        eventually("the first copy to be believed", knows_it).await;
+    }
+
+    cluster.mount(&[0, 1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    wait_until_every_node_refuses(&cluster).await;
+
+    let mut command = tollgate(&cluster, "move-archive --archive archive.copy --archive archive-mirror.copy");
+    assert!(command.output().unwrap().status.success());
+    cluster.wait_until_archived().await;
+    for store in &copies {
+        assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+}
+
+#[test]
+fn init_refuses_one_store_under_two_names() {
+    let (mut init, folder) = (Command::new(env!("CARGO_BIN_EXE_tollgate")), TempDir::new().unwrap());
+    fs::create_dir(folder.path().join("one")).unwrap();
+    symlink("one", folder.path().join("two")).unwrap();
+    init.current_dir(&folder)
+        .args("init --node a --replicas 1 --archive one --archive-mirror two".split(' '));
+    assert!(refusal_of(init).contains("is the same place as"));
+}
