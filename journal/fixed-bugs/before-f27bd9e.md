@@ -2,7 +2,7 @@
 
 - **Decision:** We record every bug that a fault test finds, and have every change to a fault test reviewed by somebody who did not make it.
 - **Status:** A running record. Some of the fixes below have since been replaced, as their links say. The bugs that the first
-  version's tests missed are listed in [the guarantees](../../docs/guarantees.md#what-the-first-version-got-wrong).
+  version's tests missed are listed in [the guarantees](../retired/what-earlier-versions-got-wrong.md#what-the-first-version-got-wrong).
 - **Key figure:** 23 of the simulator's first 100 seeds failed. At 4b0d03b, one of 226,000 did.
 - **What lost:** Trusting 20,000 clean seeds, and several changes to tests that the review found too lenient.
 
