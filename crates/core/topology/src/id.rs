@@ -154,6 +154,7 @@ impl FineRange {
     pub const ALL: Self = Self { first: 0, last: u64::MAX };
 
     /// Where an ID lies among such ranges.
+    #[inline]
     pub fn place_of(id: &PaymentId) -> u64 {
         u64::from_be_bytes(*id.0.first_chunk().expect("an ID has 32 bytes"))
     }

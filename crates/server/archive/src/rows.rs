@@ -183,16 +183,16 @@ impl Row for CoinRow {
     fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
         let (payments, outputs, owners) = (group.keys()?, group.column::<Int32Type>()?, group.keys()?);
         let (amounts, spent) = (group.column::<Int64Type>()?, group.column::<BoolType>()?);
-        let row = |n: usize| {
-            Some(Self {
-                payment: PaymentId(payments[n]),
-                output: outputs[n] as u16,
-                spent: spent[n],
-                owner: PublicKey(owners[n]),
-                amount: Amount::new(amounts[n] as u64)?,
-            })
+        if amounts.contains(&0) {
+            return Err(ParquetError::General("an amount is zero".into()));
+        }
+        let row = |n: usize| Self {
+            payment: PaymentId(payments[n]),
+            output: outputs[n] as u16,
+            spent: spent[n],
+            owner: PublicKey(owners[n]),
+            amount: Amount::new(amounts[n] as u64).expect("none is zero"),
         };
-        let rows: Option<_> = (0..payments.len()).map(row).collect();
-        rows.ok_or_else(|| ParquetError::General("an amount is zero".into()))
+        Ok((0..payments.len()).map(row).collect())
     }
 }

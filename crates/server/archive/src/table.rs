@@ -9,14 +9,19 @@ use std::{io::Write, ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parquet::{
-    column::reader::ColumnReaderImpl,
-    data_type::{ByteArray, DataType, FixedLenByteArrayType},
+    basic::Encoding,
+    column::{
+        page::{CompressedPage, Page, PageWriter},
+        reader::ColumnReaderImpl,
+        writer::ColumnCloseResult,
+    },
+    data_type::DataType,
     errors::{ParquetError, Result as ParquetResult},
     file::{
         metadata::{ColumnChunkMetaData, RowGroupMetaData},
         properties::{EnabledStatistics, WriterProperties},
         serialized_reader::SerializedPageReader,
-        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+        writer::{SerializedFileWriter, SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
     },
     schema::types::SchemaDescriptor,
 };
@@ -86,8 +91,9 @@ impl<H> Index<H> {
 
     /// Decodes what was read from [`Self::bytes_of`] these groups.
     pub fn decode<R: Row>(&self, name: &str, groups: Range<usize>, mut bytes: Bytes) -> Result<Vec<R>> {
-        let mut rows = Vec::new();
-        for group in &self.groups[groups] {
+        let groups = &self.groups[groups];
+        let mut rows = Vec::with_capacity(groups.iter().map(|group| group.rows as usize).sum());
+        for group in groups {
             let length = (group.range().end - group.range().start) as usize;
             rows.append(&mut group.decode(name, bytes.split_to(length.min(bytes.len())))?);
         }
@@ -146,7 +152,7 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
     writer.write_all(&frame::encode(ledger, &index))?;
     for (part, group) in parts.into_iter().zip(&mut index.groups) {
         group.offset = writer.bytes_written() as u64;
-        let mut columns = GroupWriter(writer.next_row_group()?);
+        let mut columns = GroupWriter { schema: R::schema(), writer: writer.next_row_group()?, column: 0 };
         R::write(part, &mut columns)?;
         group.column_bytes = columns.close()?.columns().iter().map(|c| c.compressed_size() as u32).collect();
         assert_eq!(group.range().end, writer.bytes_written() as u64, "a group's columns are adjacent");
@@ -197,24 +203,57 @@ pub(crate) fn decode<R: Row>(name: &str, ledger: LedgerId, file: &Bytes) -> Resu
 }
 
 /// Takes a row group's columns in the schema's order.
-pub(crate) struct GroupWriter<'a, 'b>(SerializedRowGroupWriter<'a, &'b mut Vec<u8>>);
+pub(crate) struct GroupWriter<'a, 'b> {
+    schema: &'static SchemaDescriptor,
+    writer: SerializedRowGroupWriter<'a, &'b mut Vec<u8>>,
+    column: usize,
+}
 
 impl GroupWriter<'_, '_> {
     pub fn column<T: DataType>(&mut self, values: impl Iterator<Item = T::T>) -> ParquetResult<()> {
-        let mut column = self.0.next_column()?.expect("the schema has this column");
+        self.column += 1;
+        let mut column = self.writer.next_column()?.expect("the schema has this column");
         column.typed::<T>().write_batch(&values.collect::<Vec<_>>(), None, None)?;
         column.close()
     }
 
     fn close(self) -> ParquetResult<Arc<RowGroupMetaData>> {
-        self.0.close()
+        self.writer.close()
     }
 
+    /// A plain page of keys is just those keys. Parquet's own writer and reader would count a reference for each.
     pub fn keys(&mut self, keys: impl Iterator<Item = Key>) -> ParquetResult<()> {
-        // One allocation for all, since Parquet wants each value as `Bytes`.
-        let all = Bytes::from(keys.collect::<Vec<_>>().into_flattened());
-        let values = all.chunks(32).map(|id| ByteArray::from(all.slice_ref(id)).into());
-        self.column::<FixedLenByteArrayType>(values)
+        let buf = Bytes::from(keys.collect::<Vec<_>>().into_flattened());
+        let (length, rows) = (buf.len(), buf.len() / size_of::<Key>());
+        let page = Page::DataPage {
+            buf,
+            num_values: rows as u32,
+            encoding: Encoding::PLAIN,
+            def_level_encoding: Encoding::RLE,
+            rep_level_encoding: Encoding::RLE,
+            statistics: None,
+        };
+        let mut chunk = TrackedWrite::new(Vec::with_capacity(length + GROUP_OVERHEAD_BYTES));
+        let bytes_written = SerializedPageWriter::new(&mut chunk)
+            .write_page(CompressedPage::new(page, length))?
+            .bytes_written;
+        let metadata = ColumnChunkMetaData::builder(self.schema.column(self.column))
+            .set_encodings(vec![Encoding::PLAIN, Encoding::RLE])
+            .set_num_values(rows as i64)
+            .set_total_compressed_size(bytes_written as i64)
+            .set_total_uncompressed_size(bytes_written as i64)
+            .build()?;
+        let (bloom_filter, column_index, offset_index) = (None, None, None);
+        let closed = ColumnCloseResult {
+            bytes_written,
+            rows_written: rows as u64,
+            metadata,
+            bloom_filter,
+            column_index,
+            offset_index,
+        };
+        self.column += 1;
+        self.writer.append_column(&Bytes::from(chunk.into_inner()?), closed)
     }
 }
 
@@ -229,18 +268,9 @@ pub(crate) struct GroupReader<'a> {
 impl GroupReader<'_> {
     /// One value for each row.
     pub fn column<T: DataType>(&mut self) -> ParquetResult<Vec<T::T>> {
-        let short = || ParquetError::General("a column is short of values".into());
-        let (descriptor, rows) = (self.schema.column(self.column), self.group.rows as usize);
-        let length = *self.group.column_bytes.get(self.column).ok_or_else(short)?;
-        self.column += 1;
-        let chunk = ColumnChunkMetaData::builder(descriptor.clone())
-            .set_data_page_offset(0)
-            .set_total_compressed_size(length.into())
-            .build()?;
-        let pages =
-            SerializedPageReader::new(Arc::new(self.rest.split_to(length as usize)), &chunk, rows, None)?;
-        let mut values = Vec::new();
-        ColumnReaderImpl::<T>::new(descriptor, Box::new(pages)).read_records(
+        let (descriptor, rows, mut values) =
+            (self.schema.column(self.column), self.group.rows as usize, Vec::new());
+        ColumnReaderImpl::<T>::new(descriptor, Box::new(self.pages()?)).read_records(
             rows,
             None,
             None,
@@ -250,7 +280,29 @@ impl GroupReader<'_> {
     }
 
     pub fn keys(&mut self) -> ParquetResult<Vec<Key>> {
-        let keys = self.column::<FixedLenByteArrayType>()?;
-        Ok(keys.iter().map(|key| key.data().try_into().expect("the schema fixes the width")).collect())
+        let mut keys = Vec::new();
+        for page in self.pages()? {
+            keys.extend_from_slice(page?.buffer().as_chunks().0);
+        }
+        if keys.len() == self.group.rows as usize { Ok(keys) } else { Err(short()) }
     }
+
+    fn pages(&mut self) -> ParquetResult<SerializedPageReader<Bytes>> {
+        let length = *self.group.column_bytes.get(self.column).ok_or_else(short)?;
+        let chunk = ColumnChunkMetaData::builder(self.schema.column(self.column))
+            .set_data_page_offset(0)
+            .set_total_compressed_size(length.into())
+            .build()?;
+        self.column += 1;
+        SerializedPageReader::new(
+            Arc::new(self.rest.split_to(length as usize)),
+            &chunk,
+            self.group.rows as usize,
+            None,
+        )
+    }
+}
+
+fn short() -> ParquetError {
+    ParquetError::General("a column is short of values".into())
 }

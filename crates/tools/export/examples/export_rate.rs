@@ -35,19 +35,22 @@ struct Args {
     payments: usize,
     #[arg(long, default_value_t = 1)]
     stores: usize,
+    /// A small buffer makes as many runs as a very large ledger has
+    #[arg(long, default_value_t = 256)]
+    buffer_mib: usize,
     /// Keep the folder, so that --only-export can be profiled on copies of it
     #[arg(long)]
     only_prepare: bool,
     /// Export a prepared folder
-    #[arg(long)]
-    only_export: bool,
+    #[arg(long, value_name = "FOLDER")]
+    only_export: Option<PathBuf>,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
     let args = Args::parse();
-    if args.only_export {
-        return measure(&args).await;
+    if let Some(folder) = &args.only_export {
+        return measure(folder, &args).await;
     }
     let folder = tempfile::tempdir_in(&args.folder)?;
     prepare(folder.path(), &args).await?;
@@ -55,13 +58,8 @@ async fn main() -> Result<()> {
         println!("{}", folder.keep().display());
         return Ok(());
     }
-    let flags = [
-        "--only-export".into(),
-        format!("--payments={}", args.payments),
-        format!("--stores={}", args.stores),
-    ];
-    let status =
-        std::process::Command::new(std::env::current_exe()?).arg(folder.path()).args(flags).status()?;
+    let mut child = std::process::Command::new(std::env::current_exe()?);
+    let status = child.args(std::env::args_os().skip(1)).arg("--only-export").arg(folder.path()).status()?;
     ensure!(status.success(), "the export failed");
     Ok(())
 }
@@ -74,14 +72,18 @@ fn stores(folder: &Path, count: usize) -> Result<Vec<Store>> {
     (0..count).map(|number| open(folder.join(number.to_string()))).collect()
 }
 
-async fn export(stores: Vec<Store>) -> Result<u64> {
-    let mut exporter = Exporter::new(Source::open(stores, None).await?, Worker::ALONE, Limits::default());
+async fn export(stores: Vec<Store>, limits: Limits) -> Result<u64> {
+    let mut exporter = Exporter::new(Source::open(stores, None).await?, Worker::ALONE, limits);
     Ok(exporter.export_now().await?.totals.coins())
 }
 
-async fn measure(args: &Args) -> Result<()> {
+async fn measure(folder: &Path, args: &Args) -> Result<()> {
     let began = Instant::now();
-    let coins = export(stores(&args.folder, args.stores)?).await?;
+    let coins = export(
+        stores(folder, args.stores)?,
+        Limits { buffer_bytes: args.buffer_mib << 20, ..Limits::default() },
+    )
+    .await?;
     let (wall, payments, me) =
         (began.elapsed().as_secs_f64(), args.payments as f64, procfs::process::Process::myself()?);
     let [user, system] =
@@ -115,7 +117,7 @@ async fn prepare(folder: &Path, args: &Args) -> Result<()> {
         coins.extend((0..mint.output_count()).map(|index| mint.spend(index)));
     }
     ledger.upload().await?;
-    export(stores).await?;
+    export(stores, Limits::default()).await?;
     coins.shuffle(&mut rand::rng());
     for inputs in coins.chunks(2).take(args.payments) {
         ledger.accept(Draft::transfer(inputs.into(), (0..2).map(output).collect()), 2).await?;

@@ -10,6 +10,7 @@ use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
 use tollgate_payment::{Backend, Ledger, PaymentKind, SignedPayment, Verifier};
 
 use crate::manifest::{Frontier, Manifest, Place, Run};
+use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
 use crate::walk::Walk;
 use crate::{Error, Result, Source, Totals, Violation, spawn};
@@ -172,7 +173,8 @@ async fn write_runs(mut batches: mpsc::Receiver<Vec<CoinRow>>, sink: &Sink) -> R
 async fn write_run(buffer: &mut Vec<CoinRow>, sink: &Sink) -> Result<Run> {
     let mut rows = std::mem::take(buffer);
     *buffer = compute(move || {
-        rows.sort_unstable();
+        rows.sort_unstable_by_key(CoinRow::place);
+        order_within_places(&mut rows);
         rows
     })
     .await;

@@ -55,7 +55,7 @@ impl Merge {
                 None => _ = PeekMut::pop(head),
             }
         }
-        batch.chunk_by_mut(|a, b| a.place() == b.place()).for_each(<[CoinRow]>::sort_unstable);
+        order_within_places(&mut batch);
         Ok((!batch.is_empty()).then_some(batch))
     }
 
@@ -68,6 +68,17 @@ impl Merge {
             }
         }
         Ok(None)
+    }
+}
+
+/// Finishes a sort that has compared only places, which is far quicker than comparing whole IDs.
+pub(crate) fn order_within_places(rows: &mut [CoinRow]) {
+    for rows in rows.chunk_by_mut(|a, b| a.place() == b.place()) {
+        if rows.iter().all(|row| row.payment == rows[0].payment) {
+            rows.sort_unstable_by_key(|row| (row.output, row.spent));
+        } else {
+            rows.sort_unstable();
+        }
     }
 }
 
@@ -89,4 +100,22 @@ fn cancel(sorted: &[CoinRow]) -> Result<Vec<CoinRow>, Violation> {
         return Err(violation(rows[0].coin().coin));
     }
     Ok(unspent)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Amount, Expiry, PaymentId, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn payments_that_share_a_place_are_kept_apart() {
+        let row = |(expiry, output, spent)| {
+            let payment = PaymentId([1; 32]).with_expiry(Expiry(expiry));
+            CoinRow { payment, output, spent, owner: PublicKey([2; 32]), amount: Amount::new(3).unwrap() }
+        };
+        let mut rows = [(1, 0, true), (2, 0, false), (1, 1, false), (1, 0, false)].map(row);
+        order_within_places(&mut rows);
+        assert_eq!(cancel(&rows).unwrap(), [(1, 1, false), (2, 0, false)].map(row));
+    }
 }
