@@ -109,16 +109,19 @@ async fn look(admin: &Admin, wait: Duration) -> Result<(Audit, bool)> {
     let deadline = Instant::now() + wait;
     let once = || admin.audit_until(deadline.saturating_duration_since(Instant::now()), |_| true);
     let mut looks = Looks::default();
-    looks.shows_load(once().await?);
+    // Under load, one look that meets a change of leader must not decide.
+    let mut has_seen_load = looks.shows_load(once().await?);
     while !looks.last.problems.is_empty() {
         let overtime = Instant::now().checked_duration_since(deadline);
-        if overtime.is_some_and(|it| it > LOAD_SHOWS_WITHIN || !looks.may_be_load()) {
+        if overtime.is_some_and(|it| it > LOAD_SHOWS_WITHIN || !(has_seen_load || looks.may_be_load())) {
             return Ok((looks.fault.unwrap_or(looks.last), false));
         }
         sleep(LOOK_EVERY).await;
-        if looks.shows_load(once().await?) && overtime.is_some() {
+        let shows_load = looks.shows_load(once().await?);
+        if shows_load && overtime.is_some() {
             return Ok((looks.last, true));
         }
+        has_seen_load |= shows_load;
     }
     Ok((looks.last, false))
 }

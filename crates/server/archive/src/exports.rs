@@ -232,13 +232,13 @@ impl Exports<'_> {
         Ok(index.map(|index| CoinGroups { groups: index.groups_between(&first, &last), index: index.into() }))
     }
 
-    /// Reads what [`CoinGroups::take`] gave.
+    /// Reads what [`CoinGroups::take`] gave. It decodes on the caller's thread, since that takes less than a hand-over.
     pub async fn read_coins(self, taken: &CoinGroups) -> Result<Option<Vec<CoinRow>>> {
         let CoinGroups { index, groups } = taken.clone();
         let name = index.header.to_string();
         let Some(bytes) = self.0.store.get_range(&name, index.bytes_of(&groups)).await? else {
             return Ok(None);
         };
-        compute(move || index.decode(&name, groups, bytes).map(Some)).await
+        index.decode(&name, groups, bytes).map(Some)
     }
 }

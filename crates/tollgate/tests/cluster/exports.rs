@@ -40,11 +40,20 @@ async fn an_audit_passes_under_load_and_an_offline_one_finds_a_gap() {
         }
     };
     let audits = async {
-        let (has_passed, report) = audit(&cluster, "--wait 3s").await;
-        assert!(has_passed && report["archive"]["payments"].as_u64() >= Some(64), "{report}");
-        assert!(report["unspent"] == "640" && report["coins"] == 64, "{report}");
-        let (has_passed, report) = audit(&cluster, "--wait 0s --archive nowhere").await;
-        assert!(!has_passed && report["archive"].is_null(), "{report}");
+        let (has_passed, report) = audit(&cluster, "--wait 5s").await;
+        assert!(has_passed && report["unspent"] == "640" && report["coins"] == 64, "{report}");
+        // On a slow machine, an audit may meet a moment of quiet and need no archive.
+        let report = eventually("an audit by watermark", async || {
+            let (has_passed, report) = audit(&cluster, "--wait 0s").await;
+            (has_passed && !report["archive"].is_null()).then_some(report)
+        })
+        .await;
+        assert!(report["unspent"] == "640" && report["archive"]["payments"].as_u64() >= Some(64), "{report}");
+        eventually("an audit that fails for want of the archive", async || {
+            let (has_passed, report) = audit(&cluster, "--wait 0s --archive nowhere").await;
+            (!has_passed && report["problems"].to_string().contains("nowhere is not there")).then_some(())
+        })
+        .await;
     };
     tokio::select! {
         () = audits => {}

@@ -167,10 +167,7 @@ async fn an_export_with_the_right_sums_and_a_wrong_coin_is_found() {
 
 #[tokio::test]
 async fn an_archive_of_version_2_is_read_and_has_the_books_that_its_cluster_had() {
-    let folder = TempDir::new().unwrap();
-    let packed =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../server/archive/tests/data/archive-2.tar.gz");
-    run(Command::new("tar").arg("-xzf").arg(packed).current_dir(&folder));
+    let folder = unpack(&["archive-2.tar.gz"]);
     let json =
         |name: &str| serde_json::from_slice::<Value>(&fs::read(folder.path().join(name)).unwrap()).unwrap();
     assert_eq!(json("archive/archive.json")["version"], 2);
@@ -194,4 +191,26 @@ async fn an_archive_of_version_2_is_read_and_has_the_books_that_its_cluster_had(
     let payment = archive.segment_at(&survey.streams[0].origin).await.unwrap().unwrap().payments.remove(0);
     assert_eq!(archive.fetch(&payment.id, payment.serial).await.unwrap().as_ref(), Some(&payment));
     assert!(matches!(archive.lookup(&payment.id.with_expiry(Expiry(9))).await, Ok(Lookup::NeverAccepted)));
+}
+
+#[tokio::test]
+async fn a_stored_export_of_version_4_has_the_coins_of_its_streams() {
+    let folder = unpack(&["archive-2.tar.gz", "exports-4.tar.gz"]);
+    let source =
+        Source::open(vec![Store::directory(&folder.path().join("archive")).unwrap()], None).await.unwrap();
+    let time = source.lowest_watermark().await.unwrap();
+    fs::remove_dir_all(folder.path().join("archive/epochs/000000/streams")).unwrap();
+    let books = audit_books(&source, folder.path(), SMALL).await.unwrap();
+    assert_eq!((books.time, books.totals.coins(), books.totals.unspent()), (time, 18, 7467));
+}
+
+fn unpack(names: &[&str]) -> TempDir {
+    let (folder, data) = (
+        TempDir::new().unwrap(),
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../server/archive/tests/data"),
+    );
+    for name in names {
+        run(Command::new("tar").arg("-xzf").arg(data.join(name)).current_dir(&folder));
+    }
+    folder
 }
