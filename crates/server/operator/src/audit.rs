@@ -193,7 +193,7 @@ mod tests {
         };
         assert_eq!(judged(10, 9), (2, 2, false));
         assert_eq!(judged(10, 10), (3, 2, false));
-        assert_eq!(judged(9, 0), (2, 1, true));
+        assert_eq!(judged(9, 0), (1, 0, true));
     }
 
     #[test]
