@@ -243,7 +243,7 @@ mod tests {
             ("toll1pmistyped,5\nKEY,7", "line 1: that is not an address"),
             ("KEY,5\nowner,amount\nKEY,7", "line 2: that is not an address"),
             ("KEY;5\nowner,amount\nKEY,7", "line 2: that is not an address"),
-            ("owner,amount\nKEY,5\nTotal,5", "the owner is \"Total\""),
+            ("owner,amount\nKEY,5\nTotal,5", "\"Total\"; remove any row of totals"),
             ("17,KEY,5", NEEDS_A_HEADER),
             ("owner,debit,credit\nKEY,5,7", NEEDS_A_HEADER),
             ("owner,amount,Amount\nKEY,5,7", "several columns named `amount`"),
