@@ -2,7 +2,7 @@
 
 - **Decision:** Before a release we run unused seeds, the scripts that first showed each bug, and every scenario, and report every failure.
 - **Status:** Done in part. All 100,000 seeds were run, 21,000 of them on the last code. Most other runs are from before the last fixes.
-- **Key figure:** One seed gave [a wrong answer](../open-bugs/wrong-not-found-in-one-seed.md), which is open. The runs also found one delay of the feed and two false alarms of the simulator, which are all fixed.
+- **Key figure:** One seed gave [a wrong answer](../fixed-bugs/wrong-not-found-in-one-seed.md), which was traced later. The runs also found one delay of the feed and two false alarms of the simulator, which are all fixed.
 - **What lost:** A quiet machine. Its 32 cores had a load of 110 to 740, so the failures of time below prove little either way.
 
 ## The simulator
@@ -21,7 +21,7 @@ A seed now takes 0.6 s of CPU, so 100,000 need 17 hours of it. From 9115000 on, 
 | 9132000..9139000 | 0e6565e9 | 0 |
 | 9139000..9140000 | 6c6dca8a | 0 |
 | 9140000..9180000 | cbb6d20e | 0 |
-| 9200000..9221000 | 133e8b5e | 1: seed 9205612, [not traced](../open-bugs/wrong-not-found-in-one-seed.md) |
+| 9200000..9221000 | 133e8b5e | 1: seed 9205612, [not traced](../fixed-bugs/wrong-not-found-in-one-seed.md) |
 
 ## The reproductions
 

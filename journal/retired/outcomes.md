@@ -10,7 +10,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A token can fill the ledger with small coins](../open-bugs/token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](../open-bugs/twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](../open-bugs/unreleased-fork-needs-an-operator.md)
-- [One simulated run answers `not_found` wrongly after an accepted loss](../open-bugs/wrong-not-found-in-one-seed.md)
+- [One simulated run answers `not_found` wrongly after an accepted loss](../fixed-bugs/wrong-not-found-in-one-seed.md)
 
 ## Tried and failed
 

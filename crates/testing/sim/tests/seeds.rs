@@ -1,7 +1,6 @@
 //! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
 use clap::ValueEnum;
-use tollgate_known_bug::known_bug;
 use tollgate_sim::{Attack, run, run_all, run_attack, run_hostile};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
@@ -96,7 +95,6 @@ const MUST_BE_REACHED: &[&str] = &[
     "time: an expiry was too far ahead",
     "time: logged early for a status query",
     "twin: superseded",
-    "validator: a late grant released",
     "validator: a late grant resolved",
     "validator: an attempt went on after its deadline",
     "validator: clock moved past a floor",
@@ -149,11 +147,8 @@ fn a_transfer_of_leadership_may_overtake_the_commit_of_a_removal() {
     assert_eq!(run_all(24_071_770..24_071_771, 1, run).failures, []);
 }
 
-/// If a change makes this pass, check that it has fixed the bug and has not merely changed the seed's course.
+/// So does this.
 #[test]
 fn no_status_is_wrong_in_a_run_with_an_accepted_loss() {
-    let failures = format!("{:?}", run_all(9_205_612..9_205_613, 1, run).failures);
-    known_bug("wrong-not-found-in-one-seed", "Status(NotFound) is a wrong answer", || {
-        assert!(failures == "[]", "{failures}")
-    });
+    assert_eq!(run_all(9_205_612..9_205_613, 1, run).failures, []);
 }

@@ -56,7 +56,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         } else if let Some(learner) = membership.learner() {
             self.advance_learner(io, learner, &membership);
         } else if membership.leaving == Some(self.id) {
-            if self.has_fresh_round(io) {
+            if self.has_fresh_round(io) && !self.stays_for_old_tail(io) {
                 self.hand_over(io, &membership);
             }
         } else if let Some(leaving) = membership.leaving
