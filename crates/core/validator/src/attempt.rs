@@ -3,12 +3,12 @@
 //! This is two-phase commit. Claims are the prepare phase, and the decision is logged by the payment's home.
 //!
 //! The one rule that keeps coins safe: **a claim is released only when its ticket can never commit.** That
-//! is so if Commit was never sent for the ticket, if the home says that the ticket is dead, or if the home
-//! shows that the payment can never be accepted. Any other refusal proves nothing, since a delayed copy of
-//! the Commit may still land; then we ask the home to abort first.
+//! is so if the home says that the ticket is dead, or if a shard shows that the payment can never be accepted.
+//! Otherwise we ask the home to abort first, since a delayed Commit may still land. That holds even if this
+//! attempt remembers sending none: its machine may have been reverted or cloned with its memory.
 //!
 //! A first attempt **offers** its Commit: it goes out with the Claims, and the home takes it up when the inputs' shards
-//! have granted them. That saves a hop. But an offered Commit counts as sent, and may be accepted before the
+//! have granted them. That saves a hop. But an offered Commit may be accepted before the
 //! validator has heard a single grant.
 //!
 //! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
@@ -64,6 +64,8 @@ pub enum Effect {
     CommitOffer { payment: PaymentId, after: Timestamp },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
+    /// Ask the home what has become of this claim, and end it accordingly. That may outlast the attempt.
+    Resolve(StaleTicket),
     /// The ticket is given up, but its Claim may still be waiting for this coin. Losing this costs only time.
     Withdraw { coin: CoinId, ticket: Ticket },
     /// Another payment spent this coin.
@@ -72,30 +74,6 @@ pub enum Effect {
     TooOld,
     /// The attempt is over.
     Answer(Verdict),
-}
-
-/// What to do about a Claim that turns out to be granted when its attempt no longer waits for it.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum LateGrant {
-    /// The ticket was given up while the Claim was outstanding, so no Commit was sent for it.
-    Release(Write),
-    /// The ticket was offered, so this very grant may have committed it. Only the home knows.
-    Resolve(StaleTicket),
-}
-
-impl LateGrant {
-    /// `None` unless the request is a Claim.
-    pub fn of(request: &Op) -> Option<Self> {
-        match *request {
-            Op::Offer(Write::Claim { payment, ticket, input }) if !planted(Bug::LateGrant) => {
-                Some(Self::Resolve(StaleTicket { coin: input.coin, payment, ticket }))
-            }
-            Op::Write(Write::Claim { ticket, input, .. }) | Op::Offer(Write::Claim { ticket, input, .. }) => {
-                Some(Self::Release(Write::Release { coin: input.coin, ticket }))
-            }
-            _ => None,
-        }
-    }
 }
 
 /// Invariants, which are asserted after every step:
@@ -266,11 +244,11 @@ impl Attempt {
                     Obstacle::Spent { spender: Some(_) } => self.let_go(next, world),
                     Obstacle::Spent { .. } if planted(Bug::TrustSpent) => self.let_go(next, world),
                     Obstacle::Held { .. } if planted(Bug::TrustRefusal) => self.let_go(next, world),
-                    _ => self.stop_claiming(next, world),
+                    _ => self.abort(next, world),
                 }
             }
             (CallKind::Claim { .. } | CallKind::DryRun { .. }, ShardReply::Busy(reason), _) => {
-                self.stop_claiming(retry(reason), world)
+                self.abort(retry(reason), world)
             }
             (CallKind::Commit(_), ShardReply::Refused { input, obstacle }, _) => {
                 match self.facing(input, obstacle, world) {
@@ -354,13 +332,21 @@ impl Attempt {
         }
     }
 
-    /// Ends the attempt with the outcome open. Claims that may yet be committed are left to the resolver.
+    /// Ends the attempt with the outcome open. Claims that may yet be committed are left to their shards.
     pub fn give_up(&mut self, reason: RetryReason, world: &mut impl AttemptContext) {
         let reason = self.cause_of_delay(reason);
-        match self.stage {
-            AttemptStage::DryRun { .. } | AttemptStage::Claiming if !self.is_offered => {
-                self.let_go(retry(reason), world)
+        if !self.is_offered && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Aborting(_)) {
+            let (payment, ticket) = (self.payment.id(), self.ticket);
+            for input in self.inputs_that_are(Hold::Granted) {
+                world.emit(Effect::Resolve(StaleTicket {
+                    coin: self.payment.input(input).coin,
+                    payment,
+                    ticket,
+                }));
             }
+            self.withdraw(world);
+        }
+        match self.stage {
             AttemptStage::Aborting(Next::Answer(verdict)) => self.end(verdict, world),
             AttemptStage::Over => {}
             _ => self.end(deferred(reason), world),
@@ -526,21 +512,33 @@ impl Attempt {
         }
     }
 
-    /// Gives up a ticket that was refused a claim. If it was offered, another copy of that Claim may still be granted,
-    /// and the home would then commit it.
-    fn stop_claiming(&mut self, next: Next, world: &mut impl AttemptContext) {
-        if self.is_offered { self.abort(next, world) } else { self.let_go(next, world) }
-    }
-
-    /// Asks the home to abort the ticket, which is necessary when its Commit was sent and may yet be applied.
+    /// Gives up the ticket. If it has claims to release, the home must abort it first.
     fn abort(&mut self, next: Next, world: &mut impl AttemptContext) {
-        if self.inputs_that_are(Hold::Granted).next().is_none() || planted(Bug::TrustBusy) {
+        let is_trusting = planted(Bug::TrustBusy)
+            || (planted(Bug::TrustUnsent) && !self.is_offered && self.stage == AttemptStage::Claiming);
+        if self.inputs_that_are(Hold::Granted).next().is_none() || is_trusting {
+            if !self.is_offered && self.inputs_that_are(Hold::Asked).count() > 1 {
+                // Another claim may be in a log already. Its release will need the Abort, so both are written at once.
+                world.emit(Effect::Tell(Write::Abort { payment: self.payment.id(), ticket: self.ticket }));
+            }
             return self.let_go(next, world);
         }
         reached("attempt: aborted");
+        self.withdraw(world);
         self.stage = AttemptStage::Aborting(next);
         let op = Op::Write(Write::Abort { payment: self.payment.id(), ticket: self.ticket });
         self.ask(CallKind::Abort(self.ticket), op, false, world);
+    }
+
+    /// Gives up the claims that are only asked for.
+    fn withdraw(&mut self, world: &mut impl AttemptContext) {
+        for (input, hold) in self.payment.inputs().zip(&mut self.inputs).filter(|(_, it)| **it == Hold::Asked)
+        {
+            *hold = Hold::Wanted;
+            if self.is_slowed {
+                world.emit(Effect::Withdraw { coin: input.coin, ticket: self.ticket });
+            }
+        }
     }
 
     /// Releases the claims. The ticket must be unable ever to commit, or have nothing to release.
@@ -551,9 +549,7 @@ impl Attempt {
                 ticket: self.ticket,
             }));
         }
-        for input in self.inputs_that_are(Hold::Asked).filter(|_| self.is_slowed) {
-            world.emit(Effect::Withdraw { coin: self.payment.input(input).coin, ticket: self.ticket });
-        }
+        self.withdraw(world);
         self.inputs.fill(Hold::Wanted);
         (self.after, self.is_offered) = (Timestamp::ZERO, false);
         match next {

@@ -15,6 +15,6 @@ mod tickets;
 mod validator;
 
 pub use archive_queries::ArchiveAnswer;
-pub use attempt::{Attempt, AttemptContext, CallKind, Effect, LateGrant};
+pub use attempt::{Attempt, AttemptContext, CallKind, Effect};
 pub use shard_client::Dispatch;
 pub use validator::{FenceOutcome, Validator, ValidatorOutput, ValidatorTuning};

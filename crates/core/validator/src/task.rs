@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{FenceToken, Op, Read, ShardReply, Ticket, Waiting, Write};
+use tollgate_ledger::{FenceToken, Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, RetryReason,
 };
@@ -68,6 +68,7 @@ pub(crate) struct TaskContext<'a> {
     pub tickets: &'a mut TicketClock,
     pub contested: &'a mut Vec<(CoinId, PaymentId)>,
     pub answer: Option<ClientResponse>,
+    pub unresolved: Vec<StaleTicket>,
     pub is_too_old: bool,
 }
 
@@ -223,7 +224,11 @@ impl AttemptContext for TaskContext<'_> {
             Effect::Ask { call, op, empty_handed, seniority, is_slowed } => {
                 let waiting = self.waiting(empty_handed, seniority, is_slowed);
                 if let Op::Offer(Write::Commit { .. }) = op {
-                    assert_eq!(self.offer.replace(self.shard_client.next_call()), None, "a task offers once");
+                    assert_eq!(
+                        self.offer.replace(self.shard_client.next_call(self.now, &op)),
+                        None,
+                        "a task offers once"
+                    );
                 }
                 let purpose = CallOwner { place: self.task.0, number: self.task.1, call };
                 let call = Call { purpose, client: self.client, waiting, op };
@@ -245,6 +250,7 @@ impl AttemptContext for TaskContext<'_> {
                 self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
             }
             Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
+            Effect::Resolve(ticket) => self.unresolved.push(ticket),
             Effect::Withdraw { coin, ticket } => {
                 self.shard_client.tell(self.client, Op::Withdraw { coin, ticket })
             }

@@ -9,7 +9,7 @@ use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, p
 use tollgate_payment::{
     ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
 };
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
@@ -20,7 +20,7 @@ use crate::health::restraint;
 use crate::shard_client::{Call, ShardClient, shrink_after_burst};
 use crate::task::{CallOwner, Task, TaskContext, TaskKind, is_wanted};
 use crate::tickets::TicketClock;
-use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect, LateGrant};
+use crate::{Attempt, AttemptContext, CallKind, Dispatch, Effect};
 
 /// The longest that a payment delays its children's Commits. Its attempt may be stuck although the payment was
 /// accepted long ago.
@@ -202,6 +202,7 @@ impl Validator {
             tickets,
             contested,
             answer: None,
+            unresolved: Vec::new(),
             is_too_old: false,
         });
         self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
@@ -239,15 +240,17 @@ impl Validator {
                 }
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
             } else if let ShardReply::Claimed { .. } = reply {
-                match LateGrant::of(&op).expect("only a Claim is granted") {
-                    LateGrant::Release(release) => {
-                        reached("validator: a late grant released");
-                        self.shard_client.tell(ClientId(0), Op::Write(release));
-                    }
-                    LateGrant::Resolve(ticket) => {
-                        reached("validator: a late grant resolved");
-                        self.resolve(now, ticket);
-                    }
+                let (Op::Write(Write::Claim { payment, ticket, input })
+                | Op::Offer(Write::Claim { payment, ticket, input })) = op
+                else {
+                    panic!("only a Claim is granted")
+                };
+                reached("validator: a late grant resolved");
+                match planted(Bug::LateGrant) {
+                    true => self
+                        .shard_client
+                        .tell(ClientId(0), Op::Write(Write::Release { coin: input.coin, ticket })),
+                    false => self.resolve(now, StaleTicket { coin: input.coin, payment, ticket }),
                 }
             }
         }
@@ -308,9 +311,11 @@ impl Validator {
             tickets,
             contested,
             answer: None,
+            unresolved: Vec::new(),
             is_too_old: false,
         };
         let is_over = act(work, &mut world);
+        let unresolved = std::mem::take(&mut world.unresolved);
         if let (true, &mut TaskKind::Resolve { payment, ticket, ref mut coins }) =
             (world.is_too_old, &mut *work)
         {
@@ -344,6 +349,7 @@ impl Validator {
                 _ => {}
             }
         }
+        unresolved.into_iter().for_each(|ticket| self.resolve(now, ticket));
     }
 
     /// The payments to look up in the archive, each with a tag. Each must end in one [`Self::take_archive_answer`].

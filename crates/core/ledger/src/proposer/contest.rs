@@ -44,6 +44,10 @@ pub(super) struct Contests {
 struct Holder {
     seniority: Option<Ticket>,
     slowed: Vec<SlowedTicket>,
+    /// Those whose Releases are queued.
+    releasing: Vec<Ticket>,
+    /// The seniority and the payment of the Claim that is queued behind them all.
+    heir: Option<(Ticket, PaymentId)>,
     /// The one payment whose first attempts give way to this holder at once.
     first_to_yield: Option<PaymentId>,
 }
@@ -125,6 +129,14 @@ impl Contests {
         if now >= self.generation_ends {
             (self.older, self.generation_ends) = (std::mem::take(&mut self.newer), now + GENERATION);
         }
+    }
+}
+
+/// The seniority and the payment of a Claim that has passed a dry run.
+fn claimant(pending: &PendingWrite) -> Option<(Ticket, PaymentId)> {
+    match pending.write {
+        Write::Claim { payment, .. } if !pending.is_dry_run => Some((pending.waiting.seniority?, payment)),
+        _ => None,
     }
 }
 
@@ -230,21 +242,41 @@ impl Proposer {
         pending.waiting.seniority.is_some_and(|own| holder.is_none_or(|holder| own <= holder))
     }
 
+    /// Queues the most senior waiting Claim right behind the Release that will free its coin, so that one sync serves both.
+    pub(super) fn queue_heir<H: History>(&mut self, state: &ShardState<H>, coin: CoinId, released: Ticket) {
+        if !self.contests.has(&coin) || !state.has_ticket(&coin, released) {
+            return;
+        }
+        let (tickets, releasing) = (state.tickets(&coin), &mut self.contests.mark(coin).releasing);
+        releasing.retain(|it| *it != released && tickets.contains(it));
+        releasing.push(released);
+        if releasing.len() < tickets.len() || self.taking.get(&coin).is_some() {
+            return;
+        }
+        let waiters = self.parking.waiting_for(Awaited::Coin(coin));
+        let Some((senior, heir)) = waiters.filter_map(|it| Some((claimant(it)?, it))).min_by_key(|it| it.0)
+        else {
+            return;
+        };
+        let claim = heir.write.clone();
+        if self.refusal(state, &claim, false).is_none() {
+            reached("proposer: a claim was queued behind a release");
+            self.contests.mark(coin).heir = Some(senior);
+            for Parked { pending, .. } in
+                self.parking.take_waiters(coin, |it| it.write == claim && !it.is_dry_run)
+            {
+                self.enqueue(state.range(), pending);
+            }
+        }
+    }
+
     /// Gives a coin that has just been released to the most senior attempt that waits for it. The others must do a new
     /// dry run: any number of them may have lost another input meanwhile, and each would hold the coin in its turn.
     pub(super) fn hand_over<H: History>(&mut self, state: &ShardState<H>, coin: CoinId) {
         let mut waiters: Vec<PendingWrite> = Vec::new();
         self.parking.wake(Awaited::Coin(coin), &mut waiters);
-        if self.contests.has(&coin) {
-            *self.contests.mark(coin) = Holder::default();
-        }
-        let claimant = |pending: &PendingWrite| match pending.write {
-            Write::Claim { payment, .. } if !pending.is_dry_run => {
-                Some((pending.waiting.seniority?, payment))
-            }
-            _ => None,
-        };
-        let winner = waiters.iter().filter_map(claimant).min();
+        let former = self.contests.has(&coin).then(|| std::mem::take(self.contests.mark(coin)));
+        let winner = waiters.iter().filter_map(claimant).chain(former.and_then(|it| it.heir)).min();
         for pending in waiters {
             match winner.filter(|_| !pending.is_dry_run) {
                 None => self.backlog.push(pending),

@@ -336,6 +336,10 @@ impl Proposer {
                         if planted(Bug::EarlyGrant) {
                             self.grant(&pending, ShardReply::Claimed { watermark: state.watermark() });
                         }
+                        if let Write::Release { coin, ticket } = pending.write {
+                            self.enqueue(range, pending);
+                            return self.queue_heir(state, coin, ticket);
+                        }
                         return self.enqueue(range, pending);
                     }
                 }

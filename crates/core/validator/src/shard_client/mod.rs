@@ -29,6 +29,9 @@ const LATE_GRANT_WITHIN: Duration = PARK_LIMIT.saturating_mul(3);
 /// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
 /// that reuse one index.
 const PLACE_BITS: u32 = 24;
+/// Between them lies noise from the clock and the request's ID. A machine that is reverted or cloned with its memory repeats
+/// its counter, and would otherwise take the replies to requests that it has forgotten for those to its new ones.
+const NOISE_BITS: u32 = 20;
 
 /// Something to send to a node.
 #[derive(Debug)]
@@ -156,15 +159,17 @@ impl<T: Copy> ShardClient<T> {
     }
 
     /// The number that the next call will have.
-    pub fn next_call(&self) -> u64 {
+    pub fn next_call(&self, now: Now, op: &Op) -> u64 {
         let place = self.calls.vacant_key() as u64;
         assert!(place < 1 << PLACE_BITS, "too many calls are outstanding");
-        (self.issued + 1) << PLACE_BITS | place
+        let noise =
+            if planted(Bug::CountCalls) { 0 } else { (now.subsec_nanos() ^ op.prefix()) % (1 << NOISE_BITS) };
+        ((self.issued + 1) << NOISE_BITS | u64::from(noise)) << PLACE_BITS | place
     }
 
     pub fn ask(&mut self, now: Now, Call { purpose, client, waiting, op }: Call<T>) {
         let owed_since = (!matches!(op, Op::Offer(Write::Commit { .. }))).then_some(now);
-        let request = ShardRequest { call: self.next_call(), client, waiting, op };
+        let request = ShardRequest { call: self.next_call(now, &op), client, waiting, op };
         self.issued += 1;
         let sent_to = self.send(request.clone());
         if sent_to.is_none() {
@@ -389,12 +394,12 @@ impl<T: Copy> ShardClient<T> {
                 false => !call.copied && !call.parked && is_passed_over(),
             };
             if lost || (call.sent_to != self.outbox.destination(position) && !is(&|it| it.leaderless)) {
-                due.push((call.request.call, place));
+                due.push((call.began, call.request.call, place));
             }
         }
         // Resend in the original order, so that in a chain of payments each parent arrives before its child.
         due.sort_unstable();
-        for (_, place) in due {
+        for (.., place) in due {
             if wanted(&self.calls[place].purpose) {
                 self.resend(now, place);
             } else {

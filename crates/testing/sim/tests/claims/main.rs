@@ -51,9 +51,13 @@ fn check(submissions: Vec<(Payment, bool)>, spare_tickets: u64) {
     explore(submissions, spare_tickets, false);
 }
 
+fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) {
+    search(case(submissions, spare_tickets, offers));
+}
+
 /// If any validator believes that the first two slots are one shard, they start as one, which may
 /// split.
-fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) {
+fn case(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) -> ModelCase {
     let joined = submissions.iter().any(|(_, joins_slots)| *joins_slots);
     let slots: &[(u32, u32)] = if joined { &[(0, 1), (2, 2)] } else { &[(0, 0), (1, 1), (2, 2)] };
     let shard = |&(first, last): &(u32, u32)| {
@@ -77,11 +81,14 @@ fn explore(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) 
     }
 
     let has_expiry = submissions[0].0.expiry() == SOON;
-    let case = ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers };
+    ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers, reverts: false }
+}
+
+fn search(case: ModelCase) {
     // A few large cases outlast the rest, and would leave most of a large machine idle.
     let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 4).clamp(2, 8);
     let checker = case.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    println!("{} states, offers: {offers}", checker.unique_state_count());
+    println!("{} states, offers: {}", checker.unique_state_count(), checker.model().offers);
     checker.assert_properties();
 }
 

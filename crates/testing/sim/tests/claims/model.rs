@@ -20,7 +20,7 @@ use tollgate_ledger::{Grant, Obstacle, Offers, Op, Read, ShardReply, Ticket, Wri
 use tollgate_payment::{CoinId, Expiry, Input, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{ClientId, Now, Timestamp};
-use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect, LateGrant};
+use tollgate_validator::{Attempt, AttemptContext, CallKind, Effect};
 
 use crate::shard::ModelShard;
 
@@ -36,12 +36,17 @@ pub struct ModelCase {
     pub has_expiry: bool,
     /// Whether first attempts offer their Commits.
     pub offers: bool,
+    /// Whether the first validator may once go back in time with its memory.
+    pub reverts: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct ModelState {
     shards: Vec<Arc<ModelShard>>,
     validators: Vec<ModelValidator>,
+    /// What the first validator may go back to.
+    snapshot: Option<Box<ModelValidator>>,
+    has_reverted: bool,
     /// Every operation that was ever sent, encoded.
     sent: BTreeSet<Arc<[u8]>>,
     /// Every grant that an offered Claim ever got.
@@ -85,6 +90,8 @@ pub enum Action {
     /// The first payment's home seals it, and forgets it.
     RaiseHorizon,
     Split,
+    TakeSnapshot,
+    Revert,
 }
 
 /// What one validator sees, and what it does.
@@ -202,13 +209,13 @@ impl ModelCase {
         let mut world = self.context(validator, &mut state.tickets_drawn);
         act(&mut attempt, &mut world);
         let effects = world.effects;
-        // Any Claim that is left unanswered may be granted late. What the validator would then send need never arrive,
-        // so it can be sent now. If it would resolve the ticket instead, that is `Action::Resolve`.
+        // Any Claim that is left unanswered may be granted late. The validator then resolves it, which is `Action::Resolve`.
         for (call, op) in calls.extract_if(.., |(call, _)| !attempt.wants(*call)) {
-            if let (Some(LateGrant::Release(release)), true) =
-                (LateGrant::of(&decode(&op)), Some(call) != answered)
+            if let Op::Offer(Write::Claim { ticket, input, .. }) = decode(&op)
+                && Some(call) != answered
+                && planted(Bug::LateGrant)
             {
-                state.sent.insert(encode(&Op::Write(release)));
+                state.sent.insert(encode(&Op::Write(Write::Release { coin: input.coin, ticket })));
             }
         }
         state.validators[validator] = ModelValidator::Attempting(attempt, calls);
@@ -264,6 +271,7 @@ impl ModelCase {
                     Effect::Ask { .. }
                     | Effect::CommitOffer { .. }
                     | Effect::Contested { .. }
+                    | Effect::Resolve(_)
                     | Effect::Withdraw { .. },
                     _,
                 ) => {}
@@ -335,6 +343,8 @@ impl Model for ModelCase {
         let mut state = ModelState {
             shards,
             validators: Vec::new(),
+            snapshot: None,
+            has_reverted: false,
             sent: BTreeSet::new(),
             grants: BTreeSet::new(),
             tickets_drawn: 0,
@@ -400,6 +410,9 @@ impl Model for ModelCase {
             actions.push(Action::RaiseHorizon);
         }
         actions.extend(state.shards[0].range.contains_prefix(1 << 16).then_some(Action::Split));
+        if self.reverts && !state.has_reverted {
+            actions.push(if state.snapshot.is_some() { Action::Revert } else { Action::TakeSnapshot });
+        }
     }
 
     fn next_state(&self, before: &ModelState, action: Action) -> Option<ModelState> {
@@ -446,6 +459,11 @@ impl Model for ModelCase {
                 state.sealed_status = Some(status);
                 Arc::make_mut(&mut state.shards[home]).raise_horizon(Expiry(first.expiry().0 + 1));
             }
+            Action::TakeSnapshot => {
+                let is_attempting = matches!(state.validators[0], ModelValidator::Attempting(..));
+                state.snapshot = is_attempting.then(|| state.validators[0].clone().into());
+            }
+            Action::Revert => (state.validators[0], state.has_reverted) = (*state.snapshot.take()?, true),
             Action::Split => {
                 let new_shard = Arc::make_mut(&mut state.shards[0]).split(1 << 16);
                 state.shards.push(Arc::new(new_shard));

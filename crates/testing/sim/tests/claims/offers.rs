@@ -1,6 +1,6 @@
 //! The cases in which first attempts offer their Commits, and the shortcuts that they must catch.
 
-use crate::{A, B, ELSEWHERE, SOON, explore, pay, pay_by};
+use crate::{A, B, ELSEWHERE, SOON, case, explore, model::ModelCase, pay, pay_by, search};
 
 #[test]
 fn two_claims_race_a_rival() {
@@ -31,6 +31,14 @@ fn a_second_ticket_follows_an_offer() {
 #[test]
 fn an_offer_races_the_expiry() {
     explore(vec![(pay_by(SOON, &[A], ELSEWHERE), false), (pay(&[A], A), false)], 0, true);
+}
+
+#[test]
+fn a_validator_goes_back_with_its_memory() {
+    for offers in [false, true] {
+        let submissions = vec![(pay(&[A, B], ELSEWHERE), false), (pay(&[B], B), false)];
+        search(ModelCase { reverts: true, ..case(submissions, 0, offers) });
+    }
 }
 
 /// Runs a case in a new process with each bug planted, and expects it to fail. Run this through `plant-bugs.sh`.

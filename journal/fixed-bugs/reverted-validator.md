@@ -1,0 +1,45 @@
+# One validator that went back with its memory could spend a coin twice
+
+- **Outcome:** Fixed.
+- **Test:** The attacks `reverted-validator` and `reverted-command`, and `a_validator_goes_back_with_its_memory` in the model of claims. The planted bugs `count-calls` and `trust-unsent` put the validator's two faults back.
+- **Cost:** An attempt that has met a rival logs an Abort before it releases a claim. Contests take as long as before on average, and a little longer at the 99th percentile. A payment with no rival pays nothing.
+
+## How it showed
+
+The manual promised that one machine may be reverted with its memory. Our tests of that ran bare Raft groups, with no validator. The simulator then learned to revert whole nodes, and 8 of its first 500 seeds failed in a validator:
+one coin was spent twice, three answers were wrong, and four replies of the wrong kind stopped a node. Two more seeds stopped the directory's leader. Witnesses do not help, since no log has gone back.
+
+## Three causes
+
+1. **Calls were numbered by a counter.** A reverted validator gave a new request the number of one that it had forgotten, and took the old request's reply for it. So `Accepted` or `Claimed` went to another payment.
+2. **Commands were numbered in the same way.** The directory answered a new command with the receipt of an old one, so it could confirm a revocation that it had not made.
+3. **A claim was released with no Abort if its ticket's Commit had never been sent.** A reverted validator cannot know that. It may have sent the Commit and forgotten, or may forget the release and then commit. We found this one by reading, and the model confirmed it.
+
+## The fixes
+
+A command's number now follows the clock's nanoseconds. A claim is released only after the home has aborted its ticket, or a shard has shown that the payment can never be accepted. That removes the separate rule for offered tickets.
+
+A call's number has 24 bits for its place in a table, and 40 that must differ from every forgotten call's.
+
+| those 40 bits | verdict |
+| --- | --- |
+| A hash of the clock | Any stale reply would then have a chance in 2^40, with no revert at all. That adds up in a long overload. |
+| The clock's nanoseconds | Calls of one turn take consecutive numbers, so two turns can overlap. |
+| 20 of a counter, and 20 of the clock | The script failed, since it asks at the very instant of the snapshot, as a coarse clock would. |
+| 20 of a counter, and 20 of the clock mixed with the request's ID | Chosen. |
+
+So a reply that is in flight across a revert still has about one chance in a million, if its counter and its place match too. A ticket can likewise be drawn twice, which matters only if a rival for the same coin draws it in the same microsecond.
+Replies that name their request by its hash would end the first, for more bytes on the wire.
+
+## What the Abort cost, and how we won it back
+
+Giving way now took three writes in turn: the Abort, the Release and the winner's Claim. The attack `slow-rivals` failed. It has 20 contests on disks that take 600 ms for a write, and allows 10 s. These are 400 seeds with witnesses, in simulated seconds until the last contest is decided.
+
+| | mean | p90 | longest | runs over 10 s |
+| --- | --- | --- | --- | --- |
+| before, unsafe | 4.65 | 5.65 | 7.1 | 0 |
+| with the Abort | 5.34 | 8.35 | over 10 | 23 |
+| and the winner's Claim queued right behind the last Release | 4.70 | 6.15 | over 10 | 1 |
+| and an Abort sent at once for claims that are still in a log | 4.66 | 6.00 | 8.8 | 0 |
+
+Without witnesses, 100 seeds had 1, 13, 3 and 2 runs over the limit in those four rows, and 7 with the early Abort alone. Our first version of the queued Claim waited for a claim with a single ticket, and left 5: copies of a payment usually share a claim.
