@@ -42,6 +42,11 @@ impl Stamp {
     }
 }
 
+/// The hash of the log up to a stored entry.
+pub fn hash_of(entry: &Entry) -> Option<LogHash> {
+    Stamp::of(entry).map(|stamp| stamp.hash)
+}
+
 /// The hashes of an applied log, at each entry from the last that is known to be released.
 ///
 /// No older hash is ever needed. Of any two released logs one contains the other, so a mark at or below a released

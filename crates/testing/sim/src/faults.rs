@@ -411,6 +411,7 @@ impl World {
         self.targeted_faults.clear();
         self.set_workload_time();
         self.mix.conditions.make_reliable();
+        (0..self.witnesses.len()).for_each(|witness| self.start_witness(witness));
         for server in 0..self.servers.len() {
             self.end_twin(server);
             if let Some(process) = &mut self.servers[server].process {

@@ -59,7 +59,7 @@ mod workload;
 mod world;
 mod zone_loss;
 
-pub use attacks::Attack;
+pub use attacks::{Attack, WitnessedAttack};
 pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
 pub use report::{SimReport, Violation, run_all};
 pub use rng::SimRng;

@@ -3,9 +3,9 @@
 use std::{ops::Range, process::ExitCode};
 
 use anyhow::{Context, ensure};
-use clap::Parser;
+use clap::{Parser, builder::PossibleValuesParser};
 use indicatif::ProgressBar;
-use tollgate_sim::{Attack, Scenario, SimReport, run_all};
+use tollgate_sim::{Scenario, SimReport, run_all};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -18,8 +18,8 @@ struct Args {
     #[arg(long, default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
     /// Run this scripted scenario instead of random faults.
-    #[arg(long)]
-    attack: Option<Attack>,
+    #[arg(long, value_parser = PossibleValuesParser::new(Scenario::attacks().map(|it| it.0)))]
+    attack: Option<String>,
     /// Draw random faults that are mostly twins: hung processes that wake after a stand-in has run.
     #[arg(long, conflicts_with = "attack")]
     twins: bool,
@@ -72,12 +72,16 @@ fn main() -> anyhow::Result<ExitCode> {
     }
     rayon::ThreadPoolBuilder::new().num_threads(args.threads.unwrap_or(0)).build_global()?;
 
-    let scenario = match args.attack {
-        Some(attack) => Scenario::Attack(attack),
+    let scenario = match Scenario::attacks().find(|it| args.attack.as_deref() == Some(it.0.get_name())) {
+        Some((_, attack)) => attack,
         None if args.twins => Scenario::Twins,
         None if args.hostile => Scenario::Hostile,
         None => Scenario::Storm,
     };
+    ensure!(
+        !args.no_witnesses || !matches!(scenario, Scenario::WitnessedAttack(_)),
+        "that attack needs witnesses"
+    );
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
     let report = run_all(args.seeds, args.stop_after, |seed| {
         let report =

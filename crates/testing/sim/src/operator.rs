@@ -61,7 +61,7 @@ pub fn profile(number: usize, zone: String) -> NodeProfile {
 
 impl World {
     pub fn change(&mut self, change: OperatorAction) -> Option<()> {
-        let (node, id) = (self.rng.pick(&self.nodes()), self.any_group()?);
+        let (node, id) = (self.rng.try_pick(&self.nodes())?, self.any_group()?);
         let group = &self.raft_checker.groups[&id];
         let member = self.rng.pick(&group.membership.members).id.node;
         tracing::info!(?change, %node, group = %id, %member, "changing");
@@ -166,6 +166,7 @@ impl World {
     }
 
     pub fn commanded(&mut self, tag: u64, outcome: CommandOutcome) {
+        self.confirmed_commands.extend(outcome.is_ok().then_some(tag));
         let Ok(CommandReply::Joined(join_info)) = outcome else { return };
         let Some((server, _)) = self.joining.extract_if(.., |_, token| *token == tag).next() else { return };
         reached("operator: a node joined");

@@ -3,7 +3,7 @@
 //! A lane cannot be copied, but it is deterministic. So a process records what is done to it, and a snapshot is a point
 //! in that record. To resume one, the record is played again on a copy of the disk that the process started with.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use tollgate_directory::View;
 use tollgate_lane::{LaneConfig, LaneOutput};
@@ -13,7 +13,8 @@ use tollgate_topology::{Now, Timestamp};
 use crate::addresses::AddressBook;
 use crate::disk::{DiskQueue, Drive};
 use crate::faults::FaultStep;
-use crate::server::SimInput;
+use crate::horizon::HorizonEvent;
+use crate::server::{LaneAddress, SimInput};
 use crate::world::World;
 
 #[derive(Clone)]
@@ -117,15 +118,33 @@ impl World {
         past.calls.truncate(calls);
         self.count_reached();
         let drive = Rc::new(RefCell::new(past.drive.clone()));
+        // What the lanes have asked of the archive, and not yet had answered. The node would go on with that.
+        let (mut uploads, mut seals) = (BTreeMap::new(), BTreeMap::new());
         let mut process = tracing::subscriber::with_default(tracing::subscriber::NoSubscriber::new(), || {
             let mut process = self.new_process(&drive, &past.view, &past.configs);
             for (number, call) in past.calls.iter().cloned() {
                 let lane = &mut process.threads[number].lane;
                 match call {
-                    Call::Feed(now, input) => input.give_to(lane, now),
+                    Call::Feed(now, input) => {
+                        match *input {
+                            SimInput::Uploaded(group, _) => drop(uploads.remove(&(number, group))),
+                            SimInput::Sealed(_) => drop(seals.remove(&number)),
+                            _ => {}
+                        }
+                        input.give_to(lane, now);
+                    }
                     Call::Poll(now, wall_clock) => {
                         lane.set_wall_clock(wall_clock);
-                        lane.poll(now, &mut LaneOutput::default());
+                        let mut output = LaneOutput::default();
+                        lane.poll(now, &mut output);
+                        for (group, mut upload) in output.uploads {
+                            upload
+                                .slice
+                                .pages_on_disk()
+                                .for_each(|(at, page)| *page = drive.borrow().page(group, at));
+                            uploads.insert((number, group), upload);
+                        }
+                        seals.extend(output.seals.into_iter().map(|rows| (number, rows)));
                     }
                     Call::Work(queue) => _ = drive.borrow_mut().work(number, queue),
                 }
@@ -144,9 +163,14 @@ impl World {
             self.later(Duration::from_secs(1), FaultStep::Restart(server));
         }
         process.recorder = Recorder(Some(Rc::new(past.into())));
-        let machine = &mut self.servers[server];
+        let (number, machine) = (process.number, &mut self.servers[server]);
         (machine.process, machine.drive, machine.view) = (Some(process), drive, saved_view);
         self.copied.insert(server);
+        let place = |lane| LaneAddress { server, process: number, lane };
+        uploads.into_iter().for_each(|((lane, group), upload)| self.begin_upload(place(lane), group, upload));
+        seals
+            .into_iter()
+            .for_each(|(lane, rows)| self.send_to_archive(HorizonEvent::Seal(place(lane), rows)));
         // The node measures these again, and the faults behind them may be over.
         self.feed_all(server, || SimInput::Memory(Default::default()));
         self.feed_all(server, || SimInput::DiskFull(false));

@@ -1,9 +1,11 @@
 //! The kinds of run.
 
+use clap::{ValueEnum, builder::PossibleValue};
+
 use crate::mix::Mix;
 use crate::report::{SimReport, judge};
 use crate::rng::SimRng;
-use crate::{Attack, world::World};
+use crate::{Attack, WitnessedAttack, world::World};
 
 #[derive(Debug, Clone, Copy)]
 pub enum Scenario {
@@ -15,15 +17,27 @@ pub enum Scenario {
     Hostile,
     /// The seed chooses only its timings and sizes.
     Attack(Attack),
+    WitnessedAttack(WitnessedAttack),
 }
 
 impl Scenario {
+    /// Every attack, with its name and description.
+    pub fn attacks() -> impl Iterator<Item = (PossibleValue, Self)> {
+        fn all<A: ValueEnum + 'static>(
+            wrap: fn(A) -> Scenario,
+        ) -> impl Iterator<Item = (PossibleValue, Scenario)> {
+            A::value_variants().iter().filter_map(move |it| Some((it.to_possible_value()?, wrap(it.clone()))))
+        }
+        all(Self::Attack).chain(all(Self::WitnessedAttack))
+    }
+
     pub fn run(self, seed: u64) -> SimReport {
         self.play(seed, |rng| match self {
             Self::Storm => Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
             Self::Attack(attack) => attack.witnessed_mix(rng),
+            Self::WitnessedAttack(attack) => attack.mix(rng),
         })
     }
 
@@ -35,6 +49,7 @@ impl Scenario {
                 world.play();
             }
             Self::Attack(attack) => attack.play(world),
+            Self::WitnessedAttack(attack) => attack.play(world),
         })
     }
 }

@@ -9,6 +9,7 @@ impl Scenario {
             Self::Twins => Mix::draw_twins(rng),
             Self::Hostile => Mix::draw_hostile(rng),
             Self::Attack(attack) => attack.mix(rng),
+            Self::WitnessedAttack(attack) => panic!("{attack:?} needs witnesses"),
         })
     }
 }

@@ -66,6 +66,8 @@ pub struct World {
     pub processes: u64,
     /// The join token of each server that has asked to join the cluster.
     pub joining: BTreeMap<usize, u64>,
+    /// The tags of the commands that the directory has confirmed.
+    pub confirmed_commands: BTreeSet<u64>,
     pub cuts: Vec<Cut>,
     pub witness_cuts: Vec<WitnessCut>,
     pub tap: Option<Tap>,
@@ -148,6 +150,7 @@ impl World {
             event_queue: EventQueue::new(),
             genesis,
             joining: BTreeMap::new(),
+            confirmed_commands: BTreeSet::new(),
             cuts: Vec::new(),
             witness_cuts: Vec::new(),
             tap: None,

@@ -109,6 +109,9 @@ pub fn tail_of_two(script: &mut AttackScript) {
     script.world.start(server);
     script.link_only(&[(leader, partner)]);
     script.keep_asking_status(&[leader, partner], payment);
+    if script.world.is_witnessed() {
+        return assert!(script.has_leader(SHARD), "the shard waits for an entry that was never marked");
+    }
     assert!(!script.has_leader(SHARD), "the dropped replica elected a partner that lacks its last entry");
     script.world.vouch(leader, Vouch { accepts_loss: true, ..Vouch::whole_disk(Duration::from_secs(30)) });
     script.pay(partner);

@@ -37,6 +37,7 @@ impl<'a> AttackScript<'a> {
     /// Ends the attack, and runs the same recovery checks as after a storm.
     pub fn clear(self) {
         self.world.cuts.clear();
+        self.world.witness_cuts.clear();
         self.world.mix.storm = self.world.event_queue.now();
         self.world.begin();
         self.world.finish();

@@ -1,12 +1,12 @@
 //! Checks that no loss of an applied entry could go unnoticed, whether or not one happens in this run.
 //!
 //! An entry may be marked only once a majority of the voters has synced it, and applied only once a majority of the
-//! witnesses has synced a mark that covers it.
+//! witnesses has synced a mark that covers it. All that any replica applies must be one history.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_lane::Lane;
-use tollgate_topology::{GroupId, NodeId, WitnessId};
+use tollgate_topology::{GroupId, LogHash, NodeId, WitnessId};
 use tollgate_witness_rules::{Mark, MarkNumber, Record, Roster};
 
 use crate::disk::SimDisk;
@@ -16,6 +16,8 @@ use crate::raft_checker::RaftChecker;
 pub struct WitnessChecker {
     /// Each group's last applied entry, and its roster there.
     applied: BTreeMap<GroupId, (u64, Roster)>,
+    /// The hash of the log wherever a replica has stopped applying.
+    hashes: BTreeMap<(GroupId, u64), LogHash>,
     /// The highest mark that a majority of its roster has ever synced, and that its sender's own term ranks.
     chosen: BTreeMap<GroupId, Mark>,
     /// The marks beyond that one, with the witnesses that have ever synced them.
@@ -52,6 +54,10 @@ impl WitnessChecker {
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
         for status in lane.statuses() {
             let (group, Some(witnessing)) = (status.group, status.witnessing) else { continue };
+            if let Some(applied) = status.applied_mark {
+                let first = *self.hashes.entry((group, applied.position.index)).or_insert(applied.hash);
+                assert!(first == applied.hash, "{node} has applied another history of {group}");
+            }
             let known =
                 self.applied.entry(group).or_insert_with(|| (status.applied, witnessing.roster.clone()));
             if status.applied == known.0 {
@@ -73,10 +79,5 @@ impl WitnessChecker {
 
     pub fn has_left_founding_roster(&self, group: GroupId) -> bool {
         self.chosen.get(&group).is_some_and(|it| it.roster.number > 0)
-    }
-
-    /// The marks that a new leader may have to contain.
-    pub fn standing_marks(&self, group: GroupId) -> impl Iterator<Item = &Mark> {
-        self.chosen.get(&group).into_iter().chain(self.open.get(&group).into_iter().flatten().map(|it| &it.0))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tollgate_directory::WitnessProfile;
 use tollgate_topology::{GroupId, Incarnation, NodeId};
-use tollgate_witness_rules::{DiskId, MarkReply, MarkRequest, Record, Slot, Witness, WitnessId};
+use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Record, Slot, Witness, WitnessId};
 
 pub use self::checker::WitnessChecker;
 pub use self::faults::WitnessFault;
@@ -84,6 +84,10 @@ impl SimWitness {
 
     pub fn running(&self) -> Option<&Witness> {
         self.machines.first()?.1.running()
+    }
+
+    pub fn mark(&self, group: GroupId) -> Option<&Mark> {
+        self.running()?.marks().find(|it| it.0 == group).map(|it| it.1)
     }
 
     fn machine(&mut self, id: MachineId) -> Option<&mut WitnessMachine> {
@@ -222,6 +226,7 @@ impl World {
                 }
             }
         }
+        self.any_running().into_iter().for_each(|server| self.save_view(server));
         self.follow_directory();
     }
 

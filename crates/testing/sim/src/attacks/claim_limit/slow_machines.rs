@@ -8,10 +8,11 @@ use tollgate_payment::{ClientRequest, Draft};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{GroupId, NodeId};
 
-use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run};
+use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run, run_with};
 use crate::attacks::resolver::{merge, output};
 use crate::attacks::script::{AttackScript, MOMENT, SHARD};
 use crate::attacks::{Attack, rivals};
+use crate::mix::Mix;
 use crate::world::World;
 
 /// Processes that are starved of processor time: each runs for one turn, and then stands still for up to `stall`.
@@ -301,4 +302,17 @@ fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_ar
     known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
         expect_within_limit(Case::SharedDisk(300, 450), MANY, "a contest", |it| it.longest_contest)
     });
+}
+
+#[test]
+fn with_witnesses_claims_end_when_a_node_dies_beside_a_very_slow_archive() {
+    let witnessed = |mix: &mut Mix| {
+        (mix.witnesses, mix.witness_delay) = (3, mix.log_delay);
+        mix.archive_delay = Duration::from_secs(3);
+    };
+    for seed in 0..3 {
+        let took =
+            run_with(seed, witnessed, |script| slow_failover(script, Case::SlowArchive(2500))).longest_claim;
+        assert!(took <= CLAIM_LIMIT, "a claim lasted {took:?} with seed {seed}");
+    }
 }
