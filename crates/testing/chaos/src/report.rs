@@ -71,6 +71,7 @@ impl ScenarioReport {
         self.figure("p50_ms", window.quantile_ms(0.5));
         self.figure("p99_ms", window.quantile_ms(0.99));
         self.figure("slowest_ms", window.quantile_ms(1.0));
+        self.worst("slowest_payment_s", window.quantile_ms(1.0) / 1e3);
         self.figure("unanswered", window.unanswered() as f64);
         self.accepted_each_second = tally.seconds.iter().map(|second| second.accepted).collect();
         self.p99_ms_each_second = tally.seconds.iter().map(|it| it.quantile_ms(0.99).ceil() as u64).collect();

@@ -22,6 +22,23 @@ pub fn copy(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Copies of folders, whose processes must be paused or dead whenever they are taken or put back.
+pub struct Backup(Vec<(PathBuf, tempfile::TempDir)>);
+
+impl Backup {
+    pub fn of(folders: impl IntoIterator<Item = PathBuf>, kept_in: &Path) -> io::Result<Self> {
+        let back_up = |folder: PathBuf| {
+            let backup = tempfile::tempdir_in(kept_in)?;
+            copy(&folder, backup.path()).map(|()| (folder, backup))
+        };
+        folders.into_iter().map(back_up).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn put_back(&self) -> io::Result<()> {
+        self.0.iter().try_for_each(|(folder, backup)| copy(backup.path(), folder))
+    }
+}
+
 /// Leaves an empty folder.
 pub fn wipe(folder: &Path) -> io::Result<()> {
     if folder.exists() {

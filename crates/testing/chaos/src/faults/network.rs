@@ -1,4 +1,4 @@
-//! Partitions that need no privileges: a TCP proxy in front of every node's peer port.
+//! Partitions that need no privileges: a TCP proxy in front of the peer port of every node and witness.
 //!
 //! Each node dials from a loopback address of its own, which tells the proxy who is calling. A cut stalls
 //! the bytes of one direction, as lost packets would, and closes nothing. What was sent meanwhile arrives
@@ -13,8 +13,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-/// One direction of traffic: the sender's address and the receiver's.
-type Direction = (IpAddr, IpAddr);
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    Node(IpAddr),
+    /// It dials nobody, and may share a node's address.
+    Witness(usize),
+}
+
+/// One direction of traffic: the sender and the receiver.
+type Direction = (Party, Party);
 type Cuts = watch::Receiver<BTreeSet<Direction>>;
 
 /// Dropping it closes every proxy.
@@ -25,42 +32,43 @@ pub struct Network {
 }
 
 impl Network {
-    /// Passes what reaches `front` on to `node`, whose IP address names it in cuts.
-    pub async fn proxy(&mut self, front: SocketAddr, node: SocketAddr) -> std::io::Result<()> {
+    /// Passes what reaches `front` on to `party`, which listens at `back`.
+    pub async fn proxy(&mut self, front: SocketAddr, back: SocketAddr, party: Party) -> std::io::Result<()> {
         let listener = TcpListener::bind(front).await?;
         let cuts = self.cuts.subscribe();
         self.proxies.spawn(async move {
             let mut links = JoinSet::new();
             while let Ok((caller, from)) = listener.accept().await {
-                links.spawn(link(caller, from.ip(), node, cuts.clone()));
+                links.spawn(link(caller, back, (Party::Node(from.ip()), party), cuts.clone()));
                 while links.try_join_next().is_some() {}
             }
         });
         Ok(())
     }
 
-    pub fn cut(&self, from: IpAddr, to: IpAddr) {
+    pub fn cut(&self, from: Party, to: Party) {
         self.cuts.send_modify(|cuts| _ = cuts.insert((from, to)));
     }
 
     /// Ends the cuts that have both ends among `hosts`.
-    pub fn heal(&self, hosts: &[IpAddr]) {
+    pub fn heal(&self, hosts: &[Party]) {
         self.cuts.send_modify(|cuts| cuts.retain(|(from, to)| !(hosts.contains(from) && hosts.contains(to))));
     }
 
-    pub fn is_cut(&self) -> bool {
-        !self.cuts.borrow().is_empty()
+    /// Returns whether there was any cut.
+    pub fn heal_all(&self) -> bool {
+        !self.cuts.send_replace(BTreeSet::new()).is_empty()
     }
 }
 
-async fn link(caller: TcpStream, from: IpAddr, node: SocketAddr, cuts: Cuts) -> std::io::Result<()> {
-    let callee = TcpStream::connect(node).await?;
+async fn link(caller: TcpStream, back: SocketAddr, (from, to): Direction, cuts: Cuts) -> std::io::Result<()> {
+    let callee = TcpStream::connect(back).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((caller_says, to_caller), (callee_says, to_callee)) = (caller.into_split(), callee.into_split());
     tokio::join!(
-        pump(caller_says, to_callee, (from, node.ip()), cuts.clone()),
-        pump(callee_says, to_caller, (node.ip(), from), cuts),
+        pump(caller_says, to_callee, (from, to), cuts.clone()),
+        pump(callee_says, to_caller, (to, from), cuts),
     );
     Ok(())
 }
@@ -91,19 +99,19 @@ mod tests {
         let node = TcpListener::bind((b, 0)).await.unwrap();
         let front = TcpListener::bind((b, 0)).await.unwrap().local_addr().unwrap();
         let mut network = Network::default();
-        network.proxy(front, node.local_addr().unwrap()).await.unwrap();
+        network.proxy(front, node.local_addr().unwrap(), Party::Node(b)).await.unwrap();
 
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((a, 0).into()).unwrap();
         let mut caller = socket.connect(front).await.unwrap();
         let (mut callee, _) = node.accept().await.unwrap();
 
-        network.cut(a, b);
+        network.cut(Party::Node(a), Party::Node(b));
         caller.write_u8(1).await.unwrap();
         callee.write_u8(2).await.unwrap();
         assert_eq!(caller.read_u8().await.unwrap(), 2);
         assert!(timeout(Duration::from_millis(100), callee.read_u8()).await.is_err());
-        network.heal(&[a, b]);
+        network.heal(&[a, b].map(Party::Node));
         assert_eq!(callee.read_u8().await.unwrap(), 1);
     }
 }

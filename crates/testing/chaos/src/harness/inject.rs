@@ -4,6 +4,7 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::Harness;
+use crate::faults::network::Party;
 
 impl Harness {
     /// The nodes that have a process.
@@ -79,7 +80,7 @@ impl Harness {
         self.fault(format_args!("cut between {} and {}", self.names(one_side), self.names(other_side)));
     }
 
-    /// Cuts them off from all other nodes, running or not.
+    /// Cuts them off from all other nodes, running or not. They still reach the witnesses.
     pub fn isolate(&mut self, nodes: &[usize]) {
         let others: Vec<_> = (0..self.cluster.nodes().len()).filter(|node| !nodes.contains(node)).collect();
         self.cut(nodes, &others);
@@ -87,16 +88,17 @@ impl Harness {
 
     /// Ends the cuts between these nodes.
     pub fn reconnect(&mut self, nodes: &[usize]) {
-        let hosts: Vec<_> = nodes.iter().map(|&node| self.cluster.node(node).peer_listen.ip()).collect();
+        let hosts: Vec<_> = nodes.iter().map(|&node| self.party_of(node)).collect();
         self.network.heal(&hosts);
         self.note(format_args!("reconnect {}", self.names(nodes)));
     }
 
-    /// Ends every cut, and brings back every node that was killed or paused.
+    /// Ends every cut, and brings back every node and witness that was killed or paused.
     pub fn end_faults(&mut self) -> Result<()> {
-        if self.network.is_cut() {
-            self.reconnect(&Vec::from_iter(0..self.cluster.nodes().len()));
+        if self.network.heal_all() {
+            self.note("reconnect everybody");
         }
+        self.run_witnesses()?;
         let absent = Vec::from_iter(self.absent.iter().copied());
         if absent.is_empty() { Ok(()) } else { self.bring_back(&absent) }
     }
@@ -105,8 +107,12 @@ impl Harness {
         nodes.iter().map(|&node| self.cluster.node(node).name.as_str()).collect::<Vec<_>>().join(", ")
     }
 
+    pub(super) fn party_of(&self, node: usize) -> Party {
+        Party::Node(self.cluster.node(node).peer_listen.ip())
+    }
+
     fn hold_back(&self, from: &[usize], to: &[usize]) {
-        let host = |node: &usize| self.cluster.node(*node).peer_listen.ip();
+        let host = |node: &usize| self.party_of(*node);
         for from in from.iter().map(host) {
             to.iter().for_each(|to| self.network.cut(from, host(to)));
         }

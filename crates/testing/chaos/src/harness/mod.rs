@@ -7,6 +7,7 @@ mod archive;
 mod feed;
 mod inject;
 mod watch;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
@@ -25,7 +26,7 @@ use self::feed::CrashingReader;
 use self::watch::ClaimWatch;
 use crate::Args;
 use crate::check::{self, Promise};
-use crate::faults::network::Network;
+use crate::faults::network::{Network, Party};
 use crate::operator::Operator;
 use crate::record::{Micros, Outage, RecordEntry};
 use crate::recording_client::RecordingClient;
@@ -69,6 +70,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         FREQUENT_UPKEEP.iter().filter(|_| !scenario.is_timed).map(|&(key, value)| (key.into(), value.into()));
     let nodes = if scenario.is_large { args.nodes.into() } else { scenario.nodes };
     let mut spec = Spec {
+        witnesses: scenario.witnesses,
         proxied: !scenario.is_timed && !scenario.is_large,
         settings: frequent_upkeep.chain(args.node_settings.clone()).collect(),
         cores_per_node: Some((machine / (nodes + scenario.spare_nodes)).max(1)),
@@ -91,9 +93,13 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     }
     let mut network = Network::default();
     for node in cluster.nodes().iter().filter(|_| cluster.spec().proxied) {
-        network.proxy(node.peer_address, node.peer_listen).await?;
+        network.proxy(node.peer_address, node.peer_listen, Party::Node(node.peer_listen.ip())).await?;
+    }
+    for (number, witness) in cluster.witnesses().iter().enumerate().filter(|_| cluster.spec().proxied) {
+        network.proxy(witness.peer_address, witness.peer_listen, Party::Witness(number)).await?;
     }
     let started = Instant::now();
+    (0..scenario.witnesses).try_for_each(|number| cluster.witness_mut(number).start())?;
     cluster.nodes_mut()[..founders].iter_mut().try_for_each(|node| node.start())?;
     cluster.wait_until_ready().await?;
 
@@ -151,7 +157,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
 
     harness.record_disturbance();
     let Harness { mut cluster, recording_client, mut report, .. } = harness;
-    cluster.kill_all();
+    cluster.cut_power();
     recording_client.record.finish()?;
     report.judgement = check::judge(&[record])?;
     if args.keep || report.judgement.violations > 0 {

@@ -26,6 +26,7 @@ impl Harness {
         loop {
             sleep_until(until.min(Instant::now() + LOOK_EVERY)).await;
             self.restart_stopped_nodes();
+            self.notice_stopped_witnesses();
             if Instant::now() >= until {
                 return;
             }
@@ -48,7 +49,7 @@ impl Harness {
         self.wait_until(async |harness| harness.unready(nodes).await).await
     }
 
-    /// Ends all faults, and waits until every node is ready and every group has all its replicas.
+    /// Ends all faults, and waits until every node is ready and every group has all its replicas and witnesses.
     pub async fn recover(&mut self) -> Result<f64> {
         self.end_faults()?;
         let seconds = self.wait_until(Self::health_problem).await?;
@@ -101,6 +102,9 @@ impl Harness {
     async fn health_problem(&self) -> Option<String> {
         if let Some(unready) = self.unready(&self.running()).await {
             return Some(unready);
+        }
+        if let Err(problem) = self.check_rosters().await {
+            return Some(format!("the witnesses are not whole: {problem:#}"));
         }
         match self.operator.status().await {
             Ok(status) => self.health_problem_in(&status).await,

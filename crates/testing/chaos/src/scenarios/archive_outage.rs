@@ -26,6 +26,7 @@ pub const SCENARIO: Scenario = Scenario {
 };
 
 pub const STORE_AND_NODE: Scenario = Scenario {
+    witnesses: 0,
     adjust: SCENARIO.adjust,
     ..Scenario::new(
         "store-and-node",

@@ -5,6 +5,7 @@
 //! to record when they took a majority away, since that restarts the 10 s that a claim is allowed.
 
 mod archive_outage;
+mod bad_days;
 mod clock_jump;
 mod corrupt_disk;
 mod feed;
@@ -13,6 +14,7 @@ mod heal;
 mod hot;
 mod http;
 mod kill_all;
+mod last_second;
 mod leader_kill;
 mod lost_disk;
 mod mixed;
@@ -27,6 +29,7 @@ mod scale_in;
 mod scale_out;
 mod thousand;
 mod validator_crash;
+mod witnesses;
 mod zone_loss;
 
 use anyhow::Result;
@@ -46,9 +49,14 @@ pub const ALL: &[Scenario] = &[
     partition::SCENARIO,
     no_majority::SCENARIO,
     zone_loss::SCENARIO,
+    bad_days::ZONE_AND_STORE,
+    bad_days::LOSS_AND_RESTART,
     kill_all::SCENARIO,
     lost_disk::OLD,
     lost_disk::EMPTY,
+    last_second::SCENARIO,
+    witnesses::FAULTS,
+    witnesses::OLD_DISK,
     corrupt_disk::SCENARIO,
     full_disk::SCENARIO,
     hot::slow_disk::SCENARIO,
@@ -90,6 +98,8 @@ pub struct Scenario {
     pub nodes: usize,
     /// Further nodes, which the scenario may start. Clients know their addresses from the first.
     pub spare_nodes: usize,
+    /// Zero for the scenarios that test what only a cluster without witnesses does.
+    pub witnesses: usize,
     pub adjust: fn(&mut Spec),
     pub seconds: u64,
     /// The default of `--expire-after`.
@@ -105,7 +115,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// On six nodes in three zones.
+    /// On six nodes and three witnesses in three zones.
     const fn new(name: &'static str, about: &'static str, play: Play) -> Self {
         Self {
             name,
@@ -113,6 +123,7 @@ impl Scenario {
             play,
             nodes: 6,
             spare_nodes: 0,
+            witnesses: 3,
             adjust: |_| {},
             seconds: USUAL_SECONDS,
             expire_after: None,

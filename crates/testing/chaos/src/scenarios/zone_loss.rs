@@ -9,10 +9,12 @@ use crate::operator::ranges_on;
 use crate::record::RecordedReply;
 use crate::recording_client::{at_once, submit};
 
-pub const SCENARIO: Scenario =
-    Scenario::new("zone-loss", "Kill a zone, then restart a node and vouch for it", |harness| {
+pub const SCENARIO: Scenario = Scenario {
+    witnesses: 0,
+    ..Scenario::new("zone-loss", "Kill a zone, then restart a node and vouch for it", |harness| {
         Box::pin(play(harness))
-    });
+    })
+};
 
 /// Longer than a claim may last.
 const WATCH_S: f64 = 12.0;
@@ -36,7 +38,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
 }
 
 /// Returns when, in the next [`WATCH_S`], the load's backlog first fell below a tenth of a second's payments.
-async fn watch_backlog(harness: &mut Harness) -> f64 {
+pub(super) async fn watch_backlog(harness: &mut Harness) -> f64 {
     let (lost, mut caught_up) = (harness.now(), WATCH_S);
     // The load reports each second as it ends, so the first reports are from before the fault.
     harness.wait(1.2).await;
@@ -50,11 +52,11 @@ async fn watch_backlog(harness: &mut Harness) -> f64 {
 }
 
 /// With this many mints every shard gets some, and spending them in pairs needs claims between shards.
-async fn demand_service(Harness { recording_client, .. }: &Harness) -> Result<()> {
-    let coins = recording_client.mint(1000, 1).await.context("a shard does not serve without the zone")?;
+pub(super) async fn demand_service(Harness { recording_client, .. }: &Harness) -> Result<()> {
+    let coins = recording_client.mint(1000, 1).await.context("a shard does not serve through the fault")?;
     let spend = |pair: &[_]| recording_client.ask_until_final(submit(&recording_client.take(pair.to_vec())));
     for reply in at_once(coins.chunks(2), spend).await {
-        ensure!(reply == RecordedReply::Accepted, "without the zone, a payment was answered {reply:?}");
+        ensure!(reply == RecordedReply::Accepted, "during the fault, a payment was answered {reply:?}");
     }
     Ok(())
 }
