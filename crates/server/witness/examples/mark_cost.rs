@@ -78,7 +78,7 @@ async fn witness(folder: &Path, nodes: u32) -> Result<()> {
         lanes.push(tokio::task::spawn_blocking(move || {
             time_trips(|count| {
                 client.send(ID, request(node, count));
-                Ok(replies.recv().map(drop)?)
+                Ok(replies.recv_timeout(Duration::from_secs(10)).map(drop)?)
             })
         }));
     }
