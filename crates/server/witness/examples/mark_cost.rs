@@ -67,12 +67,21 @@ async fn witness(folder: &Path, nodes: u32) -> Result<()> {
     let (authority, expires) = (Authority::generate()?, SystemTime::now() + Duration::from_secs(3600));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let address = WitnessAddress { id: ID, name: "w".into(), address: listener.local_addr()?.to_string() };
-    let config = WitnessConfig { cluster: CLUSTER, data_dir: folder.into(), founding_data: folder.into(), stores: Vec::new() };
-    let _server = WitnessServer::start(config, Identity::new(&authority.issue_witness("w", &[], expires)?)?, listener)?;
+    let config = WitnessConfig {
+        cluster: CLUSTER,
+        data_dir: folder.into(),
+        founding_data: folder.into(),
+        stores: Vec::new(),
+    };
+    let _server =
+        WitnessServer::start(config, Identity::new(&authority.issue_witness("w", &[], expires)?)?, listener)?;
     let mut lanes = Vec::new();
     for node in 0..nodes {
-        let (identity, (sender, replies)) = (Identity::new(&authority.issue("n", &[], expires)?)?, std::sync::mpsc::channel());
-        let client = WitnessClient::new(identity, Ipv4Addr::UNSPECIFIED.into(), CLUSTER, move |it| _ = sender.send(it));
+        let (identity, (sender, replies)) =
+            (Identity::new(&authority.issue("n", &[], expires)?)?, std::sync::mpsc::channel());
+        let client = WitnessClient::new(identity, Ipv4Addr::UNSPECIFIED.into(), CLUSTER, move |it| {
+            _ = sender.send(it)
+        });
         client.set_addresses([address.clone()]);
         client.status(ID).await?;
         lanes.push(tokio::task::spawn_blocking(move || {
@@ -94,8 +103,13 @@ async fn witness(folder: &Path, nodes: u32) -> Result<()> {
 fn request(node: u32, count: u64) -> MarkRequest {
     let (leader, position, hash, successor, bounds) = Default::default();
     let roster = Roster::founding((1..=3).map(|id| (WitnessId(id), DiskId(1))));
-    let mark = Some(Mark { roster, count, rank: 1, leader, position, hash, successor, range: IdRange::ALL, bounds });
-    let slot = |group| Slot { group: GroupId::shard(node * GROUPS_PER_NODE + group, 0), token: count, mark: mark.clone() };
+    let mark =
+        Some(Mark { roster, count, rank: 1, leader, position, hash, successor, range: IdRange::ALL, bounds });
+    let slot = |group| Slot {
+        group: GroupId::shard(node * GROUPS_PER_NODE + group, 0),
+        token: count,
+        mark: mark.clone(),
+    };
     let asker = Asker { node: NodeId(node), lane: 0, incarnation: Incarnation(1) };
     MarkRequest { asker, slots: (0..GROUPS_PER_NODE).map(slot).collect() }
 }

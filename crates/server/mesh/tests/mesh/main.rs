@@ -1,5 +1,6 @@
 //! Real meshes on loopback sockets.
 
+mod channels;
 mod cluster;
 mod flood;
 mod links;
