@@ -67,7 +67,7 @@ impl Lanes {
     }
 
     pub fn post_mark_reply(&self, reply: MarkReply) {
-        self.0[self.index_of(reply.asker.lane)].post([LaneInput::MarkReply(reply)]);
+        self.0[self.index_of(reply.asker.lane)].post_mark_reply(reply);
     }
 
     pub fn set_view_version(&self, version: u64) {

@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tollgate_admission::CheckedBatch;
+use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
 
 use super::input::LaneInput;
+use super::mark_replies::AwaitedReplies;
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
@@ -25,6 +27,7 @@ pub struct Mailbox {
     has_mail: Condvar,
     has_room: Condvar,
     is_wanted: Condvar,
+    awaited: Mutex<AwaitedReplies>,
 }
 
 #[derive(Default)]
@@ -33,6 +36,8 @@ struct Mail {
     /// For how long the input has been [seen waiting](Mailbox::age).
     waited: Duration,
     inputs: Vec<LaneInput>,
+    /// Input that causes no turn, and goes with the next one.
+    unhurried: Vec<LaneInput>,
     has_replication: bool,
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
@@ -69,6 +74,18 @@ impl Mailbox {
         self.has_mail.notify_one();
         if has_replication {
             self.is_wanted.notify_one();
+        }
+    }
+
+    pub fn expect_mark_replies(&self, requests: &[(WitnessId, MarkRequest)]) {
+        self.awaited.lock().expect(requests);
+    }
+
+    pub fn post_mark_reply(&self, reply: MarkReply) {
+        if self.awaited.lock().count(&reply) {
+            self.post([LaneInput::MarkReply(reply)]);
+        } else {
+            self.mail.lock().unhurried.push(LaneInput::MarkReply(reply));
         }
     }
 
@@ -113,6 +130,7 @@ impl Mailbox {
     pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
+        empty.append(&mut mail.unhurried);
         mail.requests = 0;
         mail.waited = Duration::ZERO;
         mail.has_replication = false;
