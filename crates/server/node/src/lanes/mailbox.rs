@@ -27,7 +27,6 @@ pub struct Mailbox {
     has_mail: Condvar,
     has_room: Condvar,
     is_wanted: Condvar,
-    trace: Mutex<Trace>,
     awaited: Mutex<AwaitedReplies>,
 }
 
@@ -45,20 +44,6 @@ struct Mail {
     overloaded_after: Option<Instant>,
 }
 
-static MODE: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("MARK_MODE").unwrap_or_default());
-#[derive(Default)]
-struct Trace {
-    sent: std::collections::BTreeMap<u64, Instant>,
-    trip: Vec<Duration>,
-    arrived: Vec<Instant>,
-    wait: Vec<Duration>,
-    before: Vec<Duration>,
-    turns: u64,
-    held: u64,
-    since: Option<Instant>,
-    turn_began: Option<Instant>,
-}
 impl Mailbox {
     /// The lane has loaded its replicas, and takes its input from now on.
     pub fn open(&self) {
@@ -94,24 +79,10 @@ impl Mailbox {
 
     pub fn expect_mark_replies(&self, requests: &[(WitnessId, MarkRequest)]) {
         self.awaited.lock().expect(requests);
-        if let Some(r) = requests.iter().find(|it| !it.1.slots.is_empty()) {
-            let mut t = self.trace.lock();
-            t.sent.insert(r.1.slots[0].token, Instant::now());
-            let b = t.turn_began.unwrap().elapsed();
-            t.before.push(b);
-        }
     }
 
     pub fn post_mark_reply(&self, reply: MarkReply) {
-        let wakes = self.awaited.lock().count(&reply);
-        if wakes {
-            let mut t = self.trace.lock();
-            if let Some(sent) = reply.slots.first().and_then(|it| t.sent.remove(&it.token)) {
-                t.trip.push(sent.elapsed());
-                t.arrived.push(Instant::now());
-            }
-        }
-        if wakes || MODE.contains('a') {
+        if self.awaited.lock().count(&reply) {
             self.post([LaneInput::MarkReply(reply)]);
         } else {
             self.mail.lock().unhurried.push(LaneInput::MarkReply(reply));
@@ -146,52 +117,17 @@ impl Mailbox {
     /// Lets input gather until `round`, or until a signature thread is blocked, since the lane then has no time to spare.
     /// Returns true, early, if replication needs a turn before the round.
     pub fn gather(&self, round: Instant) -> bool {
-        let needs_turn = |mail: &Mail| {
-            mail.has_replication
-                && Instant::now() + (if MODE.contains('n') { Duration::ZERO } else { ROUND_IS_NEAR }) < round
-        };
+        let needs_turn = |mail: &Mail| mail.has_replication && Instant::now() + ROUND_IS_NEAR < round;
         let mut mail = self.mail.lock();
         if Instant::now() < round {
             let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && !needs_turn(mail);
             self.is_wanted.wait_while_until(&mut mail, may_wait, round);
-        }
-        {
-            let mut t = self.trace.lock();
-            if !MODE.contains('n') {
-                t.held +=
-                    t.arrived.iter().filter(|&&a| a < round && a + ROUND_IS_NEAR >= round).count() as u64;
-            }
         }
         needs_turn(&mail)
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
     pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
-        {
-            let t = &mut *self.trace.lock();
-            t.turns += 1;
-            t.turn_began = Some(Instant::now());
-            t.wait.extend(t.arrived.drain(..).map(|it| it.elapsed()));
-            if t.since.get_or_insert(Instant::now()).elapsed().as_secs() >= 4 {
-                let n = t.trip.len();
-                let q = |v: &mut Vec<Duration>| {
-                    v.sort();
-                    let r = [10, 50, 90, 99].map(|p| v.get(v.len() * p / 100).map_or(0, |it| it.as_micros()));
-                    v.clear();
-                    r
-                };
-                tracing::info!(
-                    "MARKTRACE turns/s {} batches/s {} held/s {} turn-to-send {:?} trip {:?} wait {:?}",
-                    t.turns / 4,
-                    n / 4,
-                    t.held / 4,
-                    q(&mut t.before),
-                    q(&mut t.trip),
-                    q(&mut t.wait)
-                );
-                (t.turns, t.held, t.since) = (0, 0, None);
-            }
-        }
         let mut mail = self.mail.lock();
         std::mem::swap(&mut mail.inputs, empty);
         empty.append(&mut mail.unhurried);
