@@ -1,4 +1,4 @@
-//! A node's peer port: the links and calls of those who have passed its [gate](crate::gate).
+//! A node's peer port: the links and calls of those who have passed its [gate].
 
 use std::{io, sync::Arc};
 
