@@ -20,6 +20,12 @@ pub enum Party {
     Witness(usize),
 }
 
+impl From<IpAddr> for Party {
+    fn from(host: IpAddr) -> Self {
+        Self::Node(host)
+    }
+}
+
 /// One direction of traffic: the sender and the receiver.
 type Direction = (Party, Party);
 type Cuts = watch::Receiver<BTreeSet<Direction>>;
@@ -32,8 +38,18 @@ pub struct Network {
 }
 
 impl Network {
+    /// Passes what reaches `front` on to `node`, whose IP address names it in cuts.
+    pub async fn proxy(&mut self, front: SocketAddr, node: SocketAddr) -> std::io::Result<()> {
+        self.proxy_for(node.ip().into(), front, node).await
+    }
+
     /// Passes what reaches `front` on to `party`, which listens at `back`.
-    pub async fn proxy(&mut self, front: SocketAddr, back: SocketAddr, party: Party) -> std::io::Result<()> {
+    pub async fn proxy_for(
+        &mut self,
+        party: Party,
+        front: SocketAddr,
+        back: SocketAddr,
+    ) -> std::io::Result<()> {
         let listener = TcpListener::bind(front).await?;
         let cuts = self.cuts.subscribe();
         self.proxies.spawn(async move {
@@ -46,12 +62,13 @@ impl Network {
         Ok(())
     }
 
-    pub fn cut(&self, from: Party, to: Party) {
-        self.cuts.send_modify(|cuts| _ = cuts.insert((from, to)));
+    pub fn cut(&self, from: impl Into<Party>, to: impl Into<Party>) {
+        self.cuts.send_modify(|cuts| _ = cuts.insert((from.into(), to.into())));
     }
 
     /// Ends the cuts that have both ends among `hosts`.
-    pub fn heal(&self, hosts: &[Party]) {
+    pub fn heal(&self, hosts: &[IpAddr]) {
+        let hosts = Vec::from_iter(hosts.iter().copied().map(Party::Node));
         self.cuts.send_modify(|cuts| cuts.retain(|(from, to)| !(hosts.contains(from) && hosts.contains(to))));
     }
 
@@ -99,19 +116,19 @@ mod tests {
         let node = TcpListener::bind((b, 0)).await.unwrap();
         let front = TcpListener::bind((b, 0)).await.unwrap().local_addr().unwrap();
         let mut network = Network::default();
-        network.proxy(front, node.local_addr().unwrap(), Party::Node(b)).await.unwrap();
+        network.proxy(front, node.local_addr().unwrap()).await.unwrap();
 
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((a, 0).into()).unwrap();
         let mut caller = socket.connect(front).await.unwrap();
         let (mut callee, _) = node.accept().await.unwrap();
 
-        network.cut(Party::Node(a), Party::Node(b));
+        network.cut(a, b);
         caller.write_u8(1).await.unwrap();
         callee.write_u8(2).await.unwrap();
         assert_eq!(caller.read_u8().await.unwrap(), 2);
         assert!(timeout(Duration::from_millis(100), callee.read_u8()).await.is_err());
-        network.heal(&[a, b].map(Party::Node));
+        network.heal(&[a, b]);
         assert_eq!(callee.read_u8().await.unwrap(), 1);
     }
 }

@@ -4,7 +4,6 @@ use anyhow::Result;
 use rand::RngExt;
 
 use super::Harness;
-use crate::faults::network::Party;
 
 impl Harness {
     /// The nodes that have a process.
@@ -88,7 +87,7 @@ impl Harness {
 
     /// Ends the cuts between these nodes.
     pub fn reconnect(&mut self, nodes: &[usize]) {
-        let hosts: Vec<_> = nodes.iter().map(|&node| self.party_of(node)).collect();
+        let hosts: Vec<_> = nodes.iter().map(|&node| self.cluster.node(node).peer_listen.ip()).collect();
         self.network.heal(&hosts);
         self.note(format_args!("reconnect {}", self.names(nodes)));
     }
@@ -107,12 +106,8 @@ impl Harness {
         nodes.iter().map(|&node| self.cluster.node(node).name.as_str()).collect::<Vec<_>>().join(", ")
     }
 
-    pub(super) fn party_of(&self, node: usize) -> Party {
-        Party::Node(self.cluster.node(node).peer_listen.ip())
-    }
-
     fn hold_back(&self, from: &[usize], to: &[usize]) {
-        let host = |node: &usize| self.party_of(*node);
+        let host = |node: &usize| self.cluster.node(*node).peer_listen.ip();
         for from in from.iter().map(host) {
             to.iter().for_each(|to| self.network.cut(from, host(to)));
         }

@@ -93,10 +93,10 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     }
     let mut network = Network::default();
     for node in cluster.nodes().iter().filter(|_| cluster.spec().proxied) {
-        network.proxy(node.peer_address, node.peer_listen, Party::Node(node.peer_listen.ip())).await?;
+        network.proxy(node.peer_address, node.peer_listen).await?;
     }
     for (number, witness) in cluster.witnesses().iter().enumerate().filter(|_| cluster.spec().proxied) {
-        network.proxy(witness.peer_address, witness.peer_listen, Party::Witness(number)).await?;
+        network.proxy_for(Party::Witness(number), witness.peer_address, witness.peer_listen).await?;
     }
     let started = Instant::now();
     (0..scenario.witnesses).try_for_each(|number| cluster.witness_mut(number).start())?;

@@ -24,7 +24,7 @@ impl Harness {
     }
 
     pub fn cut_witness(&mut self, witness: usize, nodes: &[usize]) {
-        for node in nodes.iter().map(|&node| self.party_of(node)) {
+        for node in nodes.iter().map(|&node| self.cluster.node(node).peer_listen.ip()) {
             self.network.cut(node, Party::Witness(witness));
             self.network.cut(Party::Witness(witness), node);
         }
