@@ -76,7 +76,7 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
         None => {
             let addresses = Addresses::OwnPorts { first: args.port.unwrap_or(DEFAULT_PORT) };
             let spec = Spec::new(args.nodes.map_or(DEFAULT_NODES, usize::from));
-            LocalCluster::create(&args.dir, Spec { addresses, witnesses: 3, secure: args.secure, ..spec })?
+            LocalCluster::create(&args.dir, Spec { addresses, secure: args.secure, ..spec })?
         }
     };
     let (dir, nodes, port) = (args.dir.display(), cluster.nodes().len(), cluster.node(0).api_address.port());

@@ -105,7 +105,7 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
 
 #[tokio::test]
 async fn a_vouch_for_one_shard_lets_only_that_one_rejoin() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let shard = cluster.shards().await.remove(0);
     cluster.local.node_mut(2).kill();
     let earlier = fs::read_to_string(cluster.local.node(0).log_path()).unwrap().len();

@@ -148,7 +148,7 @@ async fn expect_refusals_until_caught_up(mut cluster: TestCluster, coins: &[Inpu
 
 /// Restores a copy from before a start that the lagging node knows of. All nodes but the absent one then start again.
 async fn spend_and_roll_back() -> (TestCluster, Vec<Input>) {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let (data, backups) =
         (cluster.local.node(HARMED).data_dir(), tempfile::tempdir_in(cluster.local.dir()).unwrap());
     cluster.local.node_mut(HARMED).kill();

@@ -92,7 +92,7 @@ async fn every_node_may_lose_its_small_files_at_once_and_then_their_spares() {
 
 #[tokio::test]
 async fn a_dropped_replica_takes_no_vouch_until_it_has_caught_up() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let (coins, files) = (coins(&cluster).await, checkpoints(&cluster, 1).await);
     cluster.local.node_mut(2).kill();
     for coin in &coins {
@@ -134,7 +134,7 @@ async fn the_only_replica_of_a_shard_does_not_come_back_empty() {
 
 #[tokio::test]
 async fn a_vouch_that_fails_says_what_it_has_vouched_for() {
-    let mut cluster = TestCluster::start_as(Spec::new(1)).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec::new(1)).await;
     let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
     let shards = cluster.shards().await;
     let (damaged, sound) = (shards[0].group, shards[1].group);
@@ -160,7 +160,7 @@ async fn a_vouch_that_fails_says_what_it_has_vouched_for() {
 
 #[tokio::test]
 async fn a_vouch_for_all_says_that_a_node_which_it_leaves_out_may_have_taken_it() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
     cluster.local.kill_all();
     flip(&files[0]);

@@ -66,7 +66,7 @@ async fn a_peer_that_objects_for_a_moment_and_falls_silent_does_not_put_the_arch
 /// A machine that is reverted with its memory finds its probes changed like this.
 #[tokio::test]
 async fn a_node_that_must_confirm_its_stores_again_does_not_take_the_archive_to_be_out() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::unwitnessed().await;
     let began = Instant::now();
     while began.elapsed() < Duration::from_secs(4) {
         for store in cluster.local.archive_dirs() {
@@ -92,7 +92,7 @@ fn mount(store: &Path, mount_point: &Path) {
 /// No node can confirm its stores, and every voter is up. Claims last as long as the wait for a confirmation does.
 #[tokio::test]
 async fn payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     // A leader that is new in an outage may wait for its end.
     let mut settings = eventually("a status", async || cluster.admin(0).status().await.ok()).await.settings;
     settings.balancing = false;

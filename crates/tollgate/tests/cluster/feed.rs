@@ -208,7 +208,7 @@ async fn a_token_sees_only_its_own_owners_and_only_until_it_is_revoked() {
 #[tokio::test]
 async fn a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond_it() {
     let settings = vec![("archive_interval_s".into(), "1".into())];
-    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { settings, ..Spec::new(3) }).await;
     let endpoints = cluster.endpoints.clone();
     let reader = |cursor| FeedReader::new(endpoints.clone(), cursor, OwnerFilter::default()).unwrap();
     let mut old_reader = reader(FeedCursor::default());

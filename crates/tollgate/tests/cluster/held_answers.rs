@@ -12,7 +12,7 @@ const A_WHILE: Duration = Duration::from_secs(4);
 
 #[tokio::test]
 async fn a_shard_that_lacks_a_voter_in_an_outage_refuses_until_the_archive_is_back() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let coins = cluster.coins(2).await;
     let [earlier, later] = [0, 1].map(|coin| cluster.spend(&coins[coin..=coin]));
     cluster.via(0).submit(&earlier).await.unwrap();
@@ -39,7 +39,7 @@ async fn a_shard_that_lacks_a_voter_in_an_outage_refuses_until_the_archive_is_ba
 
 #[tokio::test]
 async fn no_restart_is_allowed_while_the_archive_is_down() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::unwitnessed().await;
     let admin = cluster.admin(0);
     eventually("leave to restart", async || admin.check_restartable().await.ok()).await;
     cluster.swap_stores_with_empty_ones();

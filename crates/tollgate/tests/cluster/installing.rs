@@ -42,8 +42,7 @@ async fn a_founder_does_not_run_while_an_empty_disk_could_get_its_identity_again
     }
 
     fs::set_permissions(&founding, Permissions::from_mode(0o700)).unwrap();
-    node.start().unwrap();
-    node.wait_until_ready().await.unwrap();
+    cluster.start().await.unwrap();
     assert!(!founding.join("identity").exists());
 }
 

@@ -82,7 +82,7 @@ impl TestCluster {
 /// One payment was archived, and the only trace of the other was in the marks. The coins' shard is home to neither.
 #[tokio::test]
 async fn a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_archive() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shards = cluster.shards().await;
     let archived = cluster.coin_on(&shards[0], &cluster.alice).await;
     let unarchived = cluster.coin_on(&shards[0], &cluster.alice).await;
@@ -117,7 +117,7 @@ async fn a_restore_without_the_marks_waits_for_an_operator_and_then_replays_the_
 
 #[tokio::test]
 async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_node_that_is_down() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let coins = cluster.coins(24).await;
     cluster.wait_for_marks_of(NodeId(3)).await;
     cluster.local.node_mut(2).kill();
@@ -149,7 +149,7 @@ async fn a_running_cluster_writes_its_lost_marks_again_and_waits_for_those_of_a_
 /// No node can vet the new store while one of the panel is down. It is a copy, so its marks may be old.
 #[tokio::test]
 async fn a_new_node_does_not_believe_a_replaced_store_before_the_others_do() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     cluster.wait_until_stores_are_known().await;
     cluster.local.node_mut(2).kill();
     let [_, replaced] = cluster.local.archive_dirs();
@@ -171,7 +171,7 @@ async fn a_new_node_does_not_believe_a_replaced_store_before_the_others_do() {
 
 #[tokio::test]
 async fn a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shards = cluster.shards().await;
     let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
     cluster.wait_until_archived().await;
@@ -197,7 +197,7 @@ async fn a_restore_beside_an_earlier_copy_of_the_marks_waits_for_an_operator_too
 /// numbers those files by itself, and the one that stayed has got further.
 #[tokio::test]
 async fn no_node_exits_when_a_lost_store_is_replaced_by_a_copy_of_the_other() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     cluster.wait_until_stores_are_known().await;
     let shards = cluster.shards().await;
     let pay_on_every_shard = async || {

@@ -51,7 +51,7 @@ async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
 
 #[tokio::test]
 async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
     let is_explained = async || {

@@ -20,7 +20,7 @@ const A_WHILE: Duration = Duration::from_secs(4);
 /// and archived, without the `absent` nodes. All nodes are stopped.
 async fn spend_after_a_backup(absent: &[usize]) -> (TestCluster, Input, [SignedPayment; 2]) {
     let settings = vec![("archive_interval_s".into(), "0.2".into())];
-    let mut cluster = TestCluster::start_as(Spec { settings, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { settings, ..Spec::new(3) }).await;
     let shards = cluster.shards().await;
     let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
     cluster.wait_until_archived().await;
@@ -105,7 +105,7 @@ async fn a_cluster_that_is_restored_from_a_backup_refuses_and_fails_its_audit() 
 /// The second store gets no mark after the backup, and the first is unmounted when the disks go back.
 #[tokio::test]
 async fn a_restore_is_noticed_although_the_only_store_with_the_mark_is_down() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let shards = cluster.shards().await;
     let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
     cluster.wait_until_stores_are_known().await;
@@ -143,7 +143,7 @@ fn cut_power(cluster: &mut TestCluster) {
 
 #[tokio::test]
 async fn a_cluster_that_has_rebooted_goes_on_once_a_lost_store_is_replaced() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let coins = cluster.coins(12).await;
     cluster.wait_until_stores_are_known().await;
     cut_power(&mut cluster);
@@ -227,7 +227,7 @@ async fn a_node_is_not_removed_on_the_word_of_partners_that_contradict_the_archi
 
 #[tokio::test]
 async fn a_cluster_that_restarts_without_a_reboot_does_not_wait_for_its_archive_to_rejoin() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let coins = cluster.coins(12).await;
     let has_confirmed_all = |log: String| log.matches("this replica is current").count() >= 7;
     let is_current =

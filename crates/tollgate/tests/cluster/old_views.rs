@@ -69,7 +69,7 @@ async fn archived_revocations(cluster: &TestCluster) -> [PathBuf; 2] {
 /// The third node misses a revocation, which the archive then loses. The second is then lost, so that the directory cannot start without a vouch.
 #[tokio::test]
 async fn a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, ..Spec::new(3) }).await;
     let coins = cluster.coins(6).await;
     let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
     cluster.local.node_mut(2).kill();
@@ -169,7 +169,7 @@ async fn nodes_that_all_missed_a_revocation_take_no_payment_with_that_token() {
 /// The second node saves a revocation, and then comes back on an earlier copy of its disk. The third has missed it.
 #[tokio::test]
 async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, ..Spec::new(3) }).await;
     let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
     let (disk, backup) = (cluster.local.node(1).data_dir(), cluster.local.node(1).dir().join("backup"));
     cluster.local.stop().await;
@@ -191,7 +191,7 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
 /// Every disk goes back to before a revocation, and no store answers. To the nodes, this is no different from a restart during
 /// an outage of the archive, before which nothing was revoked. Returns the revoked admin's token.
 async fn restore_without_the_archive(nodes: usize) -> (TestCluster, String) {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(nodes) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, ..Spec::new(nodes) }).await;
     let leaked = issue_admin(&cluster, "leaked", Some(nodes - 1)).await;
     let disks = Vec::from_iter((0..nodes).map(|node| cluster.local.node(node).data_dir()));
     cluster.local.stop().await;
@@ -580,7 +580,7 @@ async fn a_token_that_was_lost_with_a_move_of_the_directory_is_void_or_can_be_re
 
 #[tokio::test]
 async fn a_node_that_knows_of_a_lost_move_follows_the_directory_once_the_loss_is_accepted() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
     issue_admin(&cluster, "kept", Some(1)).await;
     let data = cluster.local.node(0).data_dir();
     let backup = data.with_extension("backup");
@@ -608,7 +608,7 @@ async fn a_node_that_knows_of_a_lost_move_follows_the_directory_once_the_loss_is
 /// A loss is accepted, and a token is issued. Then the directory and the archive go back to before both, and the validator does not.
 #[tokio::test]
 async fn a_token_that_was_lost_with_an_era_of_the_directory_is_refused() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, validators: 1, ..Spec::new(1) }).await;
     let kept = issue_admin(&cluster, "kept", Some(1)).await;
     let dirs = [vec![cluster.local.node(0).data_dir()], cluster.local.archive_dirs().to_vec()].concat();
     let put_back = |dir: &PathBuf| {
@@ -642,7 +642,7 @@ async fn a_token_that_was_lost_with_an_era_of_the_directory_is_refused() {
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
 #[tokio::test]
 async fn a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, ..Spec::new(6) }).await;
     let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
     let status = eventually("the cluster to settle", is_settled).await;
     let dead = &status.directory.voters[..2];
@@ -707,7 +707,7 @@ async fn a_node_with_a_view_of_another_history_finds_a_directory_whose_members_i
 /// directory's members are retired nodes, so their addresses alone do not help it.
 #[tokio::test]
 async fn a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired() {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(3) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, validators: 1, ..Spec::new(3) }).await;
     let disks = [0, 1, 2, 3].map(|node| cluster.local.node(node).data_dir());
     let saved_view = |node: usize| tollgate_node::DataDir(disks[node].clone()).load().unwrap().unwrap().view;
     issue_admin(&cluster, "kept", Some(3)).await;

@@ -9,7 +9,7 @@ use tollgate_local::Spec;
 use crate::support::{TestCluster, eventually};
 
 async fn start() -> TestCluster {
-    let cluster = TestCluster::start_as(Spec { secure: true, witnesses: 3, ..Spec::new(3) }).await;
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
     restartable(&cluster).await;
     cluster
 }

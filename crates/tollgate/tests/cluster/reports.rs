@@ -11,7 +11,7 @@ use crate::support::{TestCluster, eventually};
 
 #[tokio::test]
 async fn an_audit_fails_while_shards_are_stalled() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     // Coins that no claim has touched, so that the books of any state balance.
     cluster.coins(12).await;
     cluster.audit().await;

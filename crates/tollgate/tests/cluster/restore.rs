@@ -86,7 +86,7 @@ impl TestCluster {
 
 #[tokio::test]
 async fn a_restored_cluster_replays_payments_and_splits_through_crashes_and_archives_on() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let coins = cluster.coins(120).await;
     // A shard's first seal writes many files, which the restored shards would otherwise all write again.
     cluster.move_horizons_past(Expiry::ZERO).await;
@@ -151,7 +151,7 @@ async fn a_restored_cluster_replays_payments_and_splits_through_crashes_and_arch
 
 /// Returns the restored cluster, a parent that is lost, its child that is not, and a reader that was given both.
 async fn restore_without_a_parent() -> (TestCluster, [SignedPayment; 2], FeedReader) {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shards = cluster.shards().await;
     cluster.back_up().await;
     let parent = cluster.sign(&with_home(&shards[0], Draft::mint(0, vec![to(&cluster.alice, 10); 2])));
@@ -216,7 +216,8 @@ async fn a_restore_creates_no_money() {
 
 #[tokio::test]
 async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_yet_to_archive() {
-    let mut cluster = TestCluster::start_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
+    let mut cluster =
+        TestCluster::unwitnessed_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
     let kept = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
     let restored = 1 - kept;
@@ -255,7 +256,7 @@ async fn a_shard_that_goes_back_alone_waits_for_payments_that_other_shards_have_
 /// Returns the coins, the shard that has moved, the numbers of the other founder and of that node, and the backup's status.
 async fn move_a_new_shard_away() -> (TestCluster, Vec<Input>, ShardStatus, [usize; 2], ClusterStatus) {
     let spec = Spec { settings: spec(&[]).settings, validators: 1, proxied: true, ..Spec::new(2) };
-    let mut cluster = TestCluster::start_as(spec).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
     let kept = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
     let (restored, mut coins) = (1 - kept, Vec::new());
@@ -432,7 +433,7 @@ async fn after_a_whole_restore_a_new_shard_that_had_moved_away_waits_for_a_vouch
 
 #[tokio::test]
 async fn a_restored_shard_refuses_a_spent_coin_although_the_marks_are_lost_too() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shards = cluster.shards().await;
     let coin = cluster.coin_on(&shards[0], &cluster.alice).await;
     cluster.wait_until_archived().await;

@@ -18,7 +18,7 @@ type Host = (usize, ShardStatus);
 
 /// Two nodes with one replica of each shard. The first that is returned has the directory.
 pub async fn two_hosts() -> (TestCluster, [Host; 2]) {
-    let cluster = TestCluster::start_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
+    let cluster = TestCluster::unwitnessed_as(Spec { settings: spec(&[]).settings, ..Spec::new(2) }).await;
     let status = eventually("a status", async || cluster.admin(0).status().await.ok()).await;
     let first = status.nodes.iter().position(|it| status.directory.voters == [it.id]).unwrap();
     let shard_on = |node: usize| status.shards.iter().find(|it| it.voters == [status.nodes[node].id]);
@@ -99,7 +99,7 @@ async fn claims_that_are_open_in_a_backup_end_as_they_had_ended_since() {
 
 #[tokio::test]
 async fn a_backup_from_before_every_shard_moved_to_new_nodes_is_restored_and_they_join_again() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let coins = cluster.coins(60).await;
     cluster.back_up().await;
     let spend_all =

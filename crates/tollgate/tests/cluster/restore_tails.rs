@@ -14,7 +14,7 @@ use crate::support::*;
 
 #[tokio::test]
 async fn payments_that_a_deposed_leader_never_committed_do_not_outlive_their_archived_rivals() {
-    let mut cluster = TestCluster::start_as(Spec { proxied: true, ..spec(&[]) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { proxied: true, ..spec(&[]) }).await;
     cluster.back_up().await;
     let leader_of_two = async || {
         let mut status = cluster.admin(0).status().await.ok()?;
@@ -79,7 +79,7 @@ async fn payments_that_a_deposed_leader_never_committed_do_not_outlive_their_arc
 
 #[tokio::test]
 async fn a_replica_that_has_stopped_for_a_fork_gives_the_feed_none_of_its_payments() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let shard = cluster.shards().await.remove(0);
     let links = cluster.block_empty_stream(&shard).await;
     // After a restart the third node would know of later starts than the backups do, and could supersede the restored nodes.

@@ -35,9 +35,18 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Three nodes and six shards.
+    /// Three nodes, three witnesses and six shards.
     pub async fn start() -> Self {
         Self::start_as(Spec::new(3)).await
+    }
+
+    /// For tests of what guards a cluster that has no witnesses: marks in the archive, rejoining, vouches and accepted losses.
+    pub async fn unwitnessed() -> Self {
+        Self::unwitnessed_as(Spec::new(3)).await
+    }
+
+    pub async fn unwitnessed_as(spec: Spec) -> Self {
+        Self::start_as(Spec { witnesses: 0, ..spec }).await
     }
 
     pub async fn start_as(spec: Spec) -> Self {
@@ -46,7 +55,7 @@ impl TestCluster {
             LocalCluster::temporary(Spec { binary, shards: Some(6), cores_per_node: Some(2), ..spec })
                 .unwrap();
         let mut network = Network::default();
-        for node in local.nodes().iter().filter(|_| local.spec().proxied) {
+        for node in local.nodes().iter().chain(local.witnesses()).filter(|_| local.spec().proxied) {
             network.proxy(node.peer_address, node.peer_listen).await.unwrap();
         }
         local.start().await.unwrap();
@@ -177,7 +186,7 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.local.nodes().iter().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
+            self.local.processes().for_each(|node| eprintln!("--- {}\n{}", node.name, node.log_tail(15)));
         }
     }
 }

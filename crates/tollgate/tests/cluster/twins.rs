@@ -193,7 +193,7 @@ async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_beco
 
 #[tokio::test]
 async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     let coins = cluster.coins(12).await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
@@ -226,7 +226,7 @@ async fn a_vouch_here_takes_no_nodes_from_the_environment() {
 
 #[tokio::test]
 async fn status_says_what_each_node_waits_for_while_the_directory_is_stalled() {
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::unwitnessed().await;
     cluster.local.node_mut(2).kill();
     cluster.local.node_mut(0).restart().unwrap();
     let status = |args: &[&str]| {

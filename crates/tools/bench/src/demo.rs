@@ -59,7 +59,7 @@ impl Demo {
     async fn start() -> Result<Self> {
         println!("1. A cluster");
         let started = Instant::now();
-        let mut cluster = LocalCluster::temporary(Spec { witnesses: 3, ..Spec::new(NODES) })?;
+        let mut cluster = LocalCluster::temporary(Spec::new(NODES))?;
         cluster.start().await?;
         let seconds = started.elapsed().as_secs_f64();
         println!(

@@ -40,12 +40,13 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// A cluster with three replicas in three zones, if there are enough nodes. Its nodes run the current executable.
+    /// A cluster with three witnesses, and three replicas in three zones if there are enough nodes. It runs
+    /// the current executable.
     pub fn new(nodes: usize) -> Self {
         Self {
             nodes,
             validators: 0,
-            witnesses: 0,
+            witnesses: 3,
             zones: nodes.min(3),
             replicas: if nodes < 3 { 1 } else { 3 },
             shards: None,
