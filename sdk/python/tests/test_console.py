@@ -121,7 +121,7 @@ def test_witnesses_show_until_too_few_are_left(page: Page) -> None:
 
         os.kill(cluster.witness_pids[2], signal.SIGKILL)
         expect(page.locator("#witnesses .cell.down")).to_contain_text("witness-3")
-        expect(page.locator("#alarms")).to_contain_text("witness-3 in zone zone-3 is down")
+        expect(page.locator("#alarms")).to_contain_text("witness-3, a witness in zone zone-3, is down")
         os.kill(cluster.witness_pids[0], signal.SIGKILL)
         expect(page.locator("#alarms .grave").first).to_contain_text("trio 1 has no quorum")
 

@@ -107,7 +107,7 @@ function shardCell(shard, heat, move, nodeName, witnessName) {
     lines: [hasLeader ? `load ${short(shard.load)}/s` : "no leader", `${short(shard.coins)} coins`],
     heat,
     mark: !hasLeader ? "down" : move ? "moving" : "",
-    isRelated: (other) => shard.voters.includes(other.id),
+    isRelated: (other) => shard.voters.includes(other.id) || shard.witnesses.includes(other.witness),
     details: () => ({
       leader: hasLeader ? nodeName(shard.leader) : "none",
       replicas: shard.voters.map(nodeName).join(", "),

@@ -94,7 +94,7 @@ pub fn alarms(witnesses: &[WitnessStatus]) -> Vec<Alarm> {
     let down = |WitnessStatus { profile, trouble, .. }: &WitnessStatus| {
         let (name, zone, trouble) = (&profile.name, &profile.zone, trouble.as_ref()?);
         let message = format!(
-            "witness {name} in zone {zone} is down: {trouble}. Start it or replace it, and restart no other witness \
+            "{name}, a witness in zone {zone}, is down: {trouble}. Start it or replace it, and restart no other witness \
              meanwhile"
         );
         Some((AlarmKind::WitnessDown, message))
