@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_local::{Addresses, LocalCluster, Spec};
+use tollgate_node::ArchiveLocation;
 
 const DEFAULT_NODES: usize = 3;
 const DEFAULT_PORT: u16 = 7400;
@@ -106,6 +107,10 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
 /// Returns only if the cluster cannot start, or once every node has gone.
 async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     println!("Starting {} nodes in {} ...", cluster.nodes().len(), args.dir.display());
+    // The folder may have been moved, with its archive. The nodes report any store that is unusable.
+    for store in cluster.archive_dirs() {
+        let _ = ArchiveLocation::directory(store).declare_original().await;
+    }
     cluster.start().await?;
     let _exporter = crate::export::start_beside(cluster)?;
     join_info(cluster, args);
