@@ -76,7 +76,7 @@ pub struct Args {
     /// [default: `archive-mirror` in --out, if the archive is there too]
     #[arg(long, value_name = "URL|DIR")]
     archive_mirror: Vec<String>,
-    /// State that the archive's store keeps several copies by itself, as a versioned S3 bucket does, and needs no mirror
+    /// State that the archive's store keeps several copies by itself, and needs no mirror
     #[arg(long)]
     archive_is_replicated: bool,
     /// For measurements only: encode every payment for the archive and then throw it away, for the ledger's whole life

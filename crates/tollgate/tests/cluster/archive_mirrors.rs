@@ -173,7 +173,7 @@ async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {
 
 #[tokio::test]
 async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
     let shard = cluster.shards().await.remove(0);
     cluster.coin_on(&shard, &new_key()).await;
@@ -406,7 +406,7 @@ async fn a_node_that_restarts_while_most_of_the_panel_is_dead_uses_the_archive()
 /// Some file systems number their files anew at each mount.
 #[tokio::test]
 async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shard = cluster.shards().await.remove(0);
     cluster.wait_until_stores_are_known().await;
     cluster.local.node_mut(2).kill();
@@ -439,7 +439,7 @@ async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
 /// The nodes see just what they would if an operator had moved the archive.
 #[tokio::test]
 async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let shard = cluster.shards().await.remove(0);
     cluster.local.stop().await;
     let copies = cluster.copy_stores();

@@ -44,10 +44,7 @@ async fn one_witness_down_raises_an_alarm_and_two_stop_payments_until_they_are_b
     assert_eq!(status.alarms[0].kind, AlarmKind::WitnessDown);
     assert_eq!(Vec::from_iter(status.witnesses.iter().map(|it| it.up)), [true, true, false]);
     let text = command(&cluster, "status").await.unwrap();
-    assert!(
-        text.contains("trio 1, DOWN") && text.contains("ALARM witness_down: witness-3"),
-        "{text}"
-    );
+    assert!(text.contains("trio 1, DOWN") && text.contains("ALARM witness_down: witness-3"), "{text}");
     let refusal = async || command(&cluster, "status --restartable").await.unwrap_err();
     eventually("the reason", async || refusal().await.contains("witness-3, which is down").then_some(()))
         .await;
