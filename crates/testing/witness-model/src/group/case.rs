@@ -46,6 +46,10 @@ pub enum Rule {
     FencedPartnersTellFence,
     /// An answer binds only while that partner goes on giving it.
     AnswersLapse,
+    /// With one witness left, a leader seals only once every voter has shown it a log that it contains.
+    MusterAfterAbandon,
+    /// A leader that had sealed before then stands again.
+    AbandonDeposes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -65,6 +69,10 @@ pub enum Fault {
     WitnessRevert,
     /// Every witness and every replica restarts.
     PowerCut,
+    /// One witness stops for good, and an operator says so.
+    AbandonOne,
+    /// The same for all but one.
+    AbandonTwo,
 }
 
 /// From every state, with no more faults, the group must commit a new entry without these.
@@ -130,6 +138,10 @@ pub enum Step {
         to: usize,
     },
     TellsCommit {
+        from: usize,
+        to: usize,
+    },
+    Musters {
         from: usize,
         to: usize,
     },

@@ -1,7 +1,7 @@
 //! Fences and votes.
 
-use super::state::{COUNTS, IS_NAMED, Leader, Mark, Position, State, is_quorum};
-use super::{Case, Rule, Step};
+use super::state::{COUNTS, IS_NAMED, Leader, Mark, Position, State};
+use super::{Case, Fault, Rule, Step};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reading {
@@ -20,7 +20,7 @@ impl Case {
         let replica = &state.replicas[at];
         let roster = replica.committed().roster();
         let asked = self.asked(replica.log, roster);
-        let witnesses = state.witnesses.iter().enumerate();
+        let witnesses = state.witnesses.iter().enumerate().filter(|(_, it)| !it.is_abandoned);
         let heard = witnesses.filter(|(index, it)| reached >> index & 1 != 0 && it.member_of & asked != 0);
         let marks = || heard.clone().map(|it| it.1.mark);
         let top = marks().filter(|&it| replica.contains(it)).map(|it| it.number).fold((roster, 1), Ord::max);
@@ -39,7 +39,7 @@ impl Case {
             for (index, it) in heard.clone().filter(|it| it.1.member_of & name != 0 && counts(it.1.mark)) {
                 replies[index] = COUNTS | if it.named_by & name != 0 { IS_NAMED } else { 0 };
             }
-            is_quorum(replies, COUNTS)
+            state.is_quorum(replies, COUNTS)
         };
         if suffices(None) {
             return Reading::Clear;
@@ -91,11 +91,15 @@ impl Case {
             state.depose(it);
             (state.replicas[it].term, state.replicas[it].has_voted) = (term, true);
         }
+        let must_muster = state.abandoned() == 2 && self.has(Rule::MusterAfterAbandon);
         let it = &mut state.replicas[at];
+        let unmustered = if must_muster { 0b111 ^ 1 << it.node } else { 0 };
+        it.unsent += u8::from(self.faults.contains(&Fault::AbandonTwo));
         (it.log, it.told) = (it.log.with(term, it.incarnation), None);
         let mark = Mark { number: (it.committed().roster(), 0), ..Mark::default() };
         let (seals_left, rank) = (self.seals(), self.rank_of(mark));
-        it.leader = Some(Leader { seals_left, rank, floor: it.commit, mark, ..Leader::default() });
+        it.leader =
+            Some(Leader { seals_left, unmustered, rank, floor: it.commit, mark, ..Leader::default() });
         if seals_left > 0 {
             self.send(state, at, (mark.number.0, 1));
         }

@@ -49,6 +49,16 @@ impl Case {
             Fault::WitnessRestart => witness.named_by = 0,
             Fault::WitnessOldDisk => (witness.named_by, witness.mark) = (0, Mark::default()),
             Fault::WitnessRevert => witness.mark = Mark::default(),
+            Fault::AbandonOne => (witness.is_abandoned, witness.replies) = (true, [0; 5]),
+            Fault::AbandonTwo => {
+                for other in 0..3 {
+                    state.witnesses[other].is_abandoned = other != at;
+                }
+                for replica in 0..=IMAGE {
+                    state.forget_replies(replica);
+                    state.replicas[replica].leader.take_if(|_| self.has(Rule::AbandonDeposes));
+                }
+            }
             Fault::Restart => {
                 state.replicas[at].commit = 1;
                 self.start(state, at);

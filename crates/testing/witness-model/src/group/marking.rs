@@ -1,6 +1,6 @@
 //! A leader and its witnesses.
 
-use super::state::{COUNTS, IS_NAMED, IS_OWN, Leader, Mark, Replica, State, is_quorum};
+use super::state::{COUNTS, IS_NAMED, IS_OWN, Leader, Mark, Replica, State};
 use super::{Case, Rule, Step};
 use crate::Harm;
 use crate::log::{ENTER_JOINT, LEAVE_JOINT, Log};
@@ -41,6 +41,9 @@ impl Case {
 
     /// The leader's request comes to a witness. One of a later roster is only read.
     pub(super) fn reach(&self, state: &mut State, at: usize, witness: usize, replied: bool) {
+        if state.witnesses[witness].is_abandoned || state.leader(at).unmustered != 0 {
+            return;
+        }
         let (replica, sent) = (state.replicas[at], state.leader(at).mark);
         let (roster, count) = sent.number;
         let (name, it) = (replica.log.name_of(roster), &mut state.witnesses[witness]);
@@ -75,9 +78,9 @@ impl Case {
                 COUNTS | if reply == sent { IS_OWN } else { 0 } | if is_named { IS_NAMED } else { 0 };
         }
         let replies = state.witnesses.each_ref().map(|it| it.replies[at]);
-        if is_quorum(replies, IS_OWN) {
+        if state.is_quorum(replies, IS_OWN) {
             self.choose(state, at);
-        } else if is_quorum(replies, COUNTS) {
+        } else if state.is_quorum(replies, COUNTS) {
             self.send(state, at, (roster, count + 1));
         }
     }
@@ -99,6 +102,9 @@ impl Case {
         let ends_roster = log.end_of(roster) == Some(marked);
         if is_stale && !ends_roster {
             state.harm = Some(Harm::StaleRead);
+        }
+        if seals_left == 1 {
+            state.replicas[at].unsent = 0;
         }
         state.has_left_first_trio |= roster > 0 && self.replaced_witnesses > 0;
         let leader = state.leader(at);

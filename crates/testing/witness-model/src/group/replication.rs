@@ -33,7 +33,7 @@ impl Case {
             // Its commit index protects nothing, since a crash may have lost that.
             (it.commit, it.log) = (it.commit.min(shared), own.spliced(shared, log));
         }
-        it.told = None;
+        (it.told, it.unsent) = (None, 0);
         let (node, leader) = (it.node, state.leader(from));
         let mut matched = leader.matched;
         (matched[usize::from(node)], matched[usize::from(sender.node)]) = (log.len(), log.len());
@@ -45,6 +45,16 @@ impl Case {
         }
         if self.followers_commit || self.moved.is_some() {
             state.commit(to, sender.commit);
+        }
+    }
+
+    /// A heartbeat, whose reply shows where the voter's log ends.
+    fn muster(state: &mut State, from: usize, to: usize) {
+        let (leader, voter) = (state.replicas[from], state.replicas[to]);
+        let shown = voter.log.prefix(voter.log.len() - voter.unsent);
+        let is_settled = shown.len() <= leader.commit || shown.position() <= leader.committed().position();
+        if Self::follow(state, to, leader.term) && (is_settled || leader.log.extends(shown)) {
+            state.leader(from).unmustered &= !(1 << voter.node);
         }
     }
 
@@ -84,6 +94,9 @@ impl Case {
                 Step::SendsSnapshot { from: at, to },
                 state.after(|it| self.send_snapshot(it, at, to)),
             ));
+        }
+        for to in self.partners(state, at).filter(|_| leader.unmustered != 0) {
+            out.push((Step::Musters { from: at, to }, state.after(|it| Self::muster(it, at, to))));
         }
         if leader.seals_left > 0 {
             return;

@@ -30,6 +30,8 @@ pub struct Mark {
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
 pub struct Leader {
     pub seals_left: u8,
+    /// The nodes whose logs it must see before it may ask the witnesses.
+    pub unmustered: u8,
     /// A roster, and the rank within it.
     pub rank: (u8, u8),
     /// The highest index that it has seen marked with that rank, and the highest that a majority has stored.
@@ -56,6 +58,8 @@ pub struct Replica {
     pub log: Log,
     /// The highest answer of its partners at its start. The first append ends it.
     pub told: Option<Position>,
+    /// How many first entries of unsealed terms end its log. Only a muster needs this.
+    pub unsent: u8,
     pub leader: Option<Leader>,
 }
 
@@ -75,6 +79,7 @@ pub struct Witness {
     /// The rosters that have its address, and those that name its incarnation, as in [`Log::name_of`].
     pub member_of: u8,
     pub named_by: u8,
+    pub is_abandoned: bool,
     pub mark: Mark,
     pub replies: [u8; 5],
 }
@@ -131,10 +136,16 @@ impl State {
     }
 }
 
-/// Two named incarnations, or all three witnesses, have replies of this kind.
-pub fn is_quorum(replies: [u8; 6], kind: u8) -> bool {
-    let count = |bits: u8| replies.iter().filter(|&&it| it & bits == bits).count();
-    count(kind | IS_NAMED) >= 2 || count(kind) == 3
+impl State {
+    pub fn abandoned(&self) -> usize {
+        self.witnesses.iter().filter(|it| it.is_abandoned).count()
+    }
+
+    /// Two named incarnations, or all the witnesses that are not abandoned, have replies of this kind.
+    pub fn is_quorum(&self, replies: [u8; 6], kind: u8) -> bool {
+        let count = |bits: u8| replies.iter().filter(|&&it| it & bits == bits).count();
+        count(kind | IS_NAMED) >= 2 || count(kind) == 3 - self.abandoned()
+    }
 }
 
 impl Case {

@@ -228,3 +228,25 @@ fn trios_moves_and_snapshots_survive_an_old_disk() {
         assert_holds(Case { faults: &[OldestDisk], progress: Some(Down::Nobody), ..case }, &[]);
     }
 }
+
+#[test]
+fn two_sound_witnesses_make_up_for_an_abandoned_one() {
+    assert_holds(Case { faults: &[WitnessRestart, AbandonOne], ..REPLICA_DOWN }, &[Suffers(AbandonOne, 0)]);
+}
+
+#[test]
+fn a_sole_witness_needs_every_voter() {
+    let case = Case { faults: &[OldestDisk, AbandonTwo], ..SAFETY };
+    let acked = [left_on_one_witness(), reaches(0, &[1])].concat();
+    needs(MusterAfterAbandon, case, &acked, AckedEntryLost);
+    needs(AbandonDeposes, case, &[elected(1, 2, 2)], AckedEntryLost);
+    assert_holds(case, &[]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn abandoning_survives_a_replica_that_forgets_in_any_way() {
+    assert_holds(Case { faults: &[OldestDisk, WitnessRestart, AbandonOne], ..SAFETY }, &[]);
+    assert_holds(Case { faults: &[Revert, AbandonTwo], ..SAFETY }, &[]);
+    assert_holds(Case { faults: &[Twin, AbandonTwo], ..SAFETY }, &[]);
+}
