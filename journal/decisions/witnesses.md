@@ -58,6 +58,23 @@ stalled 1 of 20 seeds of `unclosed-split`, in which that node heard nothing at a
 
 A mark need not stop at a change of members, as the model shows. It does so anyway, since one rule for every entry about the group is simpler.
 
+## Spares
+
+The design named a spare in each `Witnesses` entry. Every node already saves the list of witnesses with its view, so leaders take spares from there, and the entry stays as it was. A swap is an ordinary change of one witness, which the model covers.
+The directory knows nothing of it, and goes on ordering the usual trio, which takes effect once the silent witness answers.
+
+That showed a stall. A leader kept one order at a time, and an order that waited for a dead witness kept it from finishing a move. Orders for witnesses now have a place of their own.
+
+## Abandoning witnesses
+
+Two witnesses choose x and are lost. A replica forgets x, and seals at the third, which had missed it. The model loses x in 12 steps. So with a sole witness, a leader musters every voter.
+
+We also tried leaving a leader in office if it had been elected before the statement. The model loses an ack there too, so the statement deposes it.
+With both rules and two terms, the model finds nothing beside an old disk (373,964 states), a revert (1,311,936) or a twin (1,681,047). A search with three terms had not ended after four minutes on a busy machine.
+
+The muster can refuse for good. The search abandoned all but one witness in 982 hostile runs, and went on cutting links meanwhile. None gave a wrong answer, and 170 never committed again. In some of those no witness of the roster was left.
+Others had two logs of which neither contains the other. Leaving out empty entries that no voter has committed might save some of those, and has not been modelled.
+
 ## How it was checked
 
 `crates/testing/sim/tests/witnessed` drives bare `MultiRaft`s. Its search strikes just after a vote, an append or a mark, with old disks, twins, reverts and late messages. 15,000 seeds found nothing.

@@ -1,9 +1,9 @@
-//! `tollgate witness`: adds, replaces and removes the witnesses of a running cluster.
+//! `tollgate witness`: adds, replaces, removes and abandons the witnesses of a running cluster.
 
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use tollgate_admin::{AddWitness, ClusterStatus, WitnessLifecycle};
+use tollgate_admin::{AbandonWitnesses, AddWitness, ClusterStatus, WitnessLifecycle};
 use tollgate_client::ConnectArgs;
 use tollgate_node::check_name;
 use tollgate_node::config::NodeConfig;
@@ -49,6 +49,20 @@ pub enum WitnessCommand {
         #[command(flatten)]
         connect: ConnectArgs,
     },
+    /// The last resort: go on without witnesses that are lost, when the rest of their trio is no quorum
+    ///
+    /// You state that they have stopped for good, and that no other witness's disk was ever restored or copied. If that is
+    /// false and a node's disk has gone back in time too, a coin can be spent twice. Without --yes it only shows the witnesses.
+    Abandon {
+        /// Every lost witness, as in `tollgate status`
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// Make that statement
+        #[arg(long)]
+        yes: bool,
+        #[command(flatten)]
+        connect: ConnectArgs,
+    },
 }
 
 #[derive(clap::Args)]
@@ -75,6 +89,7 @@ pub async fn run(command: WitnessCommand) -> Result<()> {
             println!("{old} leaves once that runs. To wait for it: tollgate witness remove {old}");
             Ok(())
         }
+        WitnessCommand::Abandon { names, yes, connect } => abandon(names, yes, &connect).await,
         WitnessCommand::Remove { name, no_wait, connect: to } => {
             check_name(&name)?;
             connect(&to).await?.remove_witness(&name).await?;
@@ -106,6 +121,27 @@ async fn add(new: NewWitness, replaces: Option<String>) -> Result<()> {
     admin.add_witness(&AddWitness { witness: witness_profile(&new.name, &config), replaces }).await?;
     write_node(&folder, &settings, &credentials)?;
     println!("Wrote {}. On its machine, run: tollgate node --config node.toml", folder.display());
+    Ok(())
+}
+
+async fn abandon(witnesses: Vec<String>, is_confirmed: bool, to: &ConnectArgs) -> Result<()> {
+    let (admin, names) = (connect(to).await?, witnesses.join(", "));
+    for witness in admin.witnesses().await?.witnesses {
+        match witness.process {
+            Some(process) => println!("{} has been running for {} s", witness.profile.name, process.uptime_s),
+            None => println!("{} is down: {}", witness.profile.name, witness.trouble.unwrap_or_default()),
+        }
+    }
+    ensure!(
+        is_confirmed,
+        "nothing was done. Add --yes only if {names} will never run again, and no other witness's disk was ever restored \
+         or copied"
+    );
+    let silent = admin.abandon_witnesses(&AbandonWitnesses { witnesses }).await?.silent_nodes;
+    println!("Abandoned {names}. Now give each a successor: tollgate witness replace OLD NEW --host HOST");
+    if !silent.is_empty() {
+        println!("No answer came from {}. Repeat this command when that changes.", silent.join(", "));
+    }
     Ok(())
 }
 

@@ -125,6 +125,16 @@ impl Witnesses {
         trios
     }
 
+    /// For each witness, the spares that a leader may take while it is silent. Those of its own zone come first.
+    pub fn stand_ins(&self) -> BTreeMap<WitnessId, Vec<WitnessId>> {
+        let spares_for = |silent: &WitnessRecord| {
+            let mut spares = Vec::from_iter(self.all.iter().filter(|it| it.lifecycle == Spare));
+            spares.sort_by_key(|spare| spare.profile.zone != silent.profile.zone);
+            (silent.id, spares.iter().map(|spare| spare.id).collect())
+        };
+        self.present().map(spares_for).collect()
+    }
+
     pub(crate) fn trio_ids(&self) -> Vec<WitnessSet> {
         self.trios().into_values().map(|trio| trio.iter().map(|it| it.id).collect()).collect()
     }

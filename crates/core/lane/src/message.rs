@@ -8,6 +8,7 @@ use tollgate_flow::LinkTraffic;
 use tollgate_ledger::{Divergence, Op, Requester, ShardAudit, ShardReply, ShardRequest, Write};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
+use tollgate_witness_rules::Abandonment;
 
 use crate::{LocateCaller, RecordPlace};
 
@@ -83,6 +84,17 @@ pub enum LaneMessage {
         asker: Requester,
         replies: Vec<(u64, ShardReply)>,
     },
+    /// It passes through every lane of the node in turn, and the last one answers.
+    Abandon {
+        lane: u8,
+        asker: Requester,
+        tag: u64,
+        abandonment: Box<Abandonment>,
+    },
+    Abandoned {
+        asker: Requester,
+        tag: u64,
+    },
 }
 
 // Each message is moved several times, and most are requests and replies. So the large and rarer kinds are boxed.
@@ -119,6 +131,8 @@ impl LaneMessage {
             Self::Replies { to: Requester { lane, .. }, .. }
             | Self::Recalled { asker: Requester { lane, .. }, .. }
             | Self::Route { lane, .. }
+            | Self::Abandon { lane, .. }
+            | Self::Abandoned { asker: Requester { lane, .. }, .. }
             | Self::Directory { lane_key: lane, .. } => *lane,
             Self::Replica(message, _) => message.group().lane_key(),
             Self::Inspected { asker, .. } | Self::Located(LocateCaller { asker, .. }, _) => asker.lane,

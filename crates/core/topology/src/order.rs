@@ -29,8 +29,8 @@ pub enum ChangeKind {
     Lead(NodeId),
     /// Gives the IDs from this prefix on to a new shard with the same members.
     Split(u32),
-    /// Gives the group these witnesses, once each new one has answered. It is ignored unless the group's roster still has the
-    /// number `from`.
+    /// Gives the group these witnesses, once each new one has answered. It holds whatever the range and the members are,
+    /// but only while the group's roster has the number `from`.
     Witnesses { from: u64, to: WitnessSet },
 }
 

@@ -7,11 +7,13 @@
 //!
 //! The rules for leaders and for starting replicas are in `tollgate-multiraft`.
 
+mod abandonment;
 mod mark;
 mod message;
 mod roster;
 mod witness;
 
+pub use abandonment::Abandonment;
 pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
 pub use roster::{DiskId, FoundingRosters, Roster, Seat, WitnessStart};

@@ -159,6 +159,20 @@ pub struct AddWitness {
     pub replaces: Option<String>,
 }
 
+/// States that these witnesses have stopped for good, and that the others' disks have never gone back in time. It replaces any earlier
+/// statement.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AbandonWitnesses {
+    pub witnesses: Vec<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// The nodes that have not acknowledged the statement.
+    pub silent_nodes: Vec<String>,
+}
+
 /// Writes sums as strings in JSON, so that JavaScript cannot round them.
 mod as_text {
     use serde::{Deserialize, Deserializer, Serializer, de::Error};

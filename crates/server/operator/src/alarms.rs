@@ -90,6 +90,10 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
             entry.term,
             describe(&[first])
         ),
+        WitnessWait::Voters(nodes) => format!(
+            "most are abandoned, so it needs every voter. Start {}, and abandon them again",
+            names(view, nodes.iter().copied())
+        ),
         WitnessWait::Retired => "a restore has retired them, so this cluster will never commit again".into(),
     };
     Some((

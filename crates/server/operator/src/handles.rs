@@ -7,6 +7,7 @@ use tollgate_api::{Caller, Denied};
 use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
 use tollgate_lane::{Inspection, LaneStats, Vouch};
 use tollgate_topology::{GroupId, NodeId};
+use tollgate_witness_rules::Abandonment;
 
 pub trait AdminLanes: Send + Sync {
     /// Empty while the lanes are loading, since they could not respond.
@@ -19,6 +20,9 @@ pub trait AdminLanes: Send + Sync {
     /// Fetches the totals of a replica on any node. The request or its response may be lost, so the caller
     /// needs a timeout.
     fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>>;
+
+    /// Returns true once every lane of that node has the statement. It may be lost, so the caller needs a timeout.
+    fn abandon(&self, node: NodeId, abandonment: Abandonment) -> BoxFuture<'_, bool>;
 
     fn vouch(&self, vouch: Vouch);
 }

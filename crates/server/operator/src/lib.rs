@@ -2,6 +2,7 @@
 //!
 //! It reads the figures of the node's other parts, and acts only through [`AdminLanes`] and [`Tokens`].
 
+mod abandon;
 mod alarms;
 mod audit;
 mod chart;

@@ -11,7 +11,8 @@ use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::Deserialize;
 use tollgate_admin_api::{
-    AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Vouch, VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed,
+    Vouch, VouchHere, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -52,6 +53,7 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
+        .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh.clone()))
         .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/v1/admin/starts", get(all_starts))
@@ -227,6 +229,10 @@ async fn remove_witness(node: ThisNode, headers: HeaderMap, name: Param<String>)
     let done = order(&node, &headers, DirectoryCommand::RemoveWitness(name.clone())).await?;
     await_view(&node, &name, |it| matches!(it, WitnessLifecycle::Leaving | WitnessLifecycle::Removed)).await;
     Ok(done)
+}
+
+async fn abandon(node: ThisNode, request: JsonParam<AbandonWitnesses>) -> Result<Json<Abandoned>> {
+    crate::abandon::abandon(&node, &read(request)?.witnesses).await.map(Json)
 }
 
 /// Lets this node's view catch up with a change to a witness, so that the next status shows it.

@@ -83,13 +83,16 @@ pub fn alarms(witnesses: &[WitnessStatus]) -> Vec<Alarm> {
             trios.entry(trio).or_default().push(witness);
         }
     }
+    let spares = witnesses.iter().filter(|it| it.up && it.lifecycle == WitnessLifecycle::Spare).count();
     let no_quorum = |(trio, members): (u32, Vec<&WitnessStatus>)| {
         let down = Vec::from_iter(members.iter().filter(|it| !it.up).map(|it| &*it.profile.name));
         let message = format!(
             "trio {trio} has no quorum, so its groups commit nothing. Start {} with the disks that they had",
             down.join(", ")
         );
-        (2 * down.len() > members.len()).then_some((AlarmKind::NoWitnessQuorum, message))
+        // Spares may have taken their seats. If not, the groups themselves say that they wait.
+        (2 * down.len().saturating_sub(spares) > members.len())
+            .then_some((AlarmKind::NoWitnessQuorum, message))
     };
     let down = |WitnessStatus { profile, trouble, .. }: &WitnessStatus| {
         let (name, zone, trouble) = (&profile.name, &profile.zone, trouble.as_ref()?);

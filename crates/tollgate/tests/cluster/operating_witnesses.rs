@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::process::Output;
 
-use tollgate_admin::{AlarmKind, ClusterStatus};
+use tollgate_admin::{AlarmKind, ClusterStatus, WitnessLifecycle};
 use tollgate_local::Spec;
 
 use crate::support::{TestCluster, eventually};
@@ -107,6 +107,59 @@ async fn a_dead_witness_is_replaced_and_then_a_second_may_die() {
     cluster.local.witness_mut(1).kill();
     cluster.assert_spent(&coins[..12]).await;
     cluster.assert_spendable(&coins[12..]).await;
+}
+
+#[tokio::test]
+async fn a_spare_takes_a_dead_witness_s_place_and_then_a_second_may_die() {
+    let mut cluster = TestCluster::start_as(Spec { witnesses: 4, ..Spec::new(3) }).await;
+    restartable(&cluster).await;
+    let coins = cluster.coins(12).await;
+    let witnesses = cluster.admin(0).witnesses().await.unwrap().witnesses;
+    let [first, second] = [0, 1]
+        .map(|nth| (0..4).filter(|&it| witnesses[it].lifecycle != WitnessLifecycle::Spare).nth(nth).unwrap());
+    let uses_first = |status: &ClusterStatus| status.groups_of(witnesses[first].id);
+
+    cluster.local.witness_mut(first).kill();
+    let has_changed =
+        |it: &ClusterStatus| uses_first(it) == 0 && it.groups_of(witnesses[second].id) > it.shards.len();
+    status_where(&cluster, "the spare to be in", has_changed).await;
+    cluster.local.witness_mut(second).kill();
+    cluster.assert_spendable(&coins).await;
+
+    cluster.local.start().await.unwrap();
+    status_where(&cluster, "the first witness to be back", |it| uses_first(it) > it.shards.len()).await;
+}
+
+#[tokio::test]
+async fn two_lost_witnesses_are_abandoned_and_replaced() {
+    let mut cluster = start().await;
+    let coins = cluster.coins(24).await;
+    cluster.assert_spendable(&coins[..12]).await;
+    let abandon = "witness abandon witness-1 witness-2";
+    let confirmed = format!("{abandon} --yes");
+    cluster.local.witness_mut(0).kill();
+    assert!(command(&cluster, &confirmed).await.unwrap_err().contains("witness-2 is running"));
+
+    cluster.local.cut_power();
+    (0..3).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    cluster.local.witness_mut(2).start().unwrap();
+    let shows =
+        async || command(&cluster, abandon).await.unwrap_err().contains("nothing was done").then_some(());
+    eventually("the evidence", shows).await;
+    let reaches_all =
+        async || command(&cluster, &confirmed).await.ok().filter(|it| !it.contains("No answer"));
+    eventually("every node to take the statement", reaches_all).await;
+    cluster.local.wait_until_ready().await.unwrap();
+    cluster.assert_spent(&coins[..12]).await;
+
+    for lost in [0, 1] {
+        cluster.local.add_witness(Some(lost)).unwrap();
+        cluster.local.witness_mut(3 + lost).start().unwrap();
+    }
+    assert!(command(&cluster, "witness remove witness-2").await.unwrap().contains("is removed"));
+    cluster.local.witness_mut(2).kill();
+    cluster.assert_spendable(&coins[12..]).await;
+    cluster.audit().await;
 }
 
 #[tokio::test]

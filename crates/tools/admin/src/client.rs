@@ -10,8 +10,8 @@ use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
 use crate::{
-    AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart, NodeStats, Removed, Settings,
-    Vouch, VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart,
+    NodeStats, Removed, Settings, Vouch, VouchHere, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -148,6 +148,11 @@ impl Admin {
 
     pub async fn add_witness(&self, request: &AddWitness) -> Result<(), Error> {
         act(self.request(Method::POST, "/v1/admin/witnesses").json(request)).await
+    }
+
+    /// It needs no directory.
+    pub async fn abandon_witnesses(&self, request: &AbandonWitnesses) -> Result<Abandoned, Error> {
+        fetch(self.request(Method::POST, "/v1/admin/abandon").json(request)).await
     }
 
     /// Makes a witness leave. It is removed once the status no longer lists it.

@@ -7,8 +7,8 @@ mod client;
 
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
-    AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, OldClaimReport, Removed, Vouch,
-    VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats,
+    OldClaimReport, Removed, Vouch, VouchHere, WitnessList,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,

@@ -1,7 +1,9 @@
 //! The host's doors to the witnesses.
 
+use std::collections::BTreeMap;
+
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Asker, MarkReply, MarkRequest, Slot, WitnessId};
+use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, WitnessId};
 
 use super::MultiRaft;
 use crate::disk::Disk;
@@ -28,6 +30,21 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
                     Answer { from: reply.from, standing: reply.standing, token, mark },
                 );
             }
+        }
+    }
+
+    /// Names the spares that may stand in for each witness, the best first.
+    pub fn set_spare_witnesses(&mut self, spares: BTreeMap<WitnessId, Vec<WitnessId>>) {
+        if let Some(contacts) = &mut self.io.witnesses {
+            contacts.set_spares(spares);
+        }
+    }
+
+    /// It lasts until the next one, until this process ends, or until an abandoned witness answers.
+    pub fn abandon_witnesses(&mut self, now: Now, abandonment: Abandonment) {
+        self.io.now = now;
+        if self.io.witnesses.as_mut().is_some_and(|contacts| contacts.abandon(abandonment)) {
+            self.replicas.values_mut().for_each(|replica| replica.stand_again_if_witnesses_are_few(&self.io));
         }
     }
 

@@ -112,7 +112,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgAppend if message.entries.is_empty() => message.index,
             MessageType::MsgAppendResponse if !message.reject => message.index,
             MessageType::MsgHeartbeat if self.witnessing.is_some() => message.commit,
-            MessageType::MsgHeartbeatResponse => self.raft.last_index(),
+            MessageType::MsgHeartbeatResponse => {
+                let last = self.raft.last_position();
+                self.witnessing.as_ref().map_or(last, |it| it.without_unsent(last)).index
+            }
             _ if is_vote(message) => self.raft.last_index(),
             _ => return None,
         };

@@ -22,6 +22,10 @@ pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
+        // It may wait long for a witness, and must not hold up a move meanwhile.
+        if let (ChangeKind::Witnesses { from, to }, Some(witnessing)) = (order.step, &mut self.witnessing) {
+            return witnessing.take_order(io.now, from, to);
+        }
         self.stop_serving_if_deposed(io);
         self.keep_order(order, io.now);
         self.tick_moves(io);
@@ -90,7 +94,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
-        let roster = self.state().and_then(|state| Some(state.roster.as_ref()?.number));
         let silent_voter_on =
             |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
         match step {
@@ -128,9 +131,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     reached("move: a voter dropped");
                     self.propose_change(GroupEntry::Remove(dead));
                 }
-            }
-            ChangeKind::Witnesses { from, to } if roster == Some(from) => {
-                return self.propose_roster(io, Some(to));
             }
             ChangeKind::Lead(_) if self.stays_for_old_tail(io) => {}
             ChangeKind::Lead(node) => {

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use raft::StateRole;
-use tollgate_probe::reached;
-use tollgate_topology::{Membership, ReplicaId, WitnessSet};
+use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::{Membership, ReplicaId};
 
 use super::{GroupEntry, Replica};
 use crate::archive_contact::ArchiveReach;
@@ -51,26 +51,39 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.step_down(self.raft.term());
         }
         self.stop_serving_if_deposed(io);
-        self.propose_roster(io, None);
+        self.propose_roster(io);
         self.ask_partners(io, has_leader);
         self.try_join(io);
     }
 
     pub(super) fn witnessing_status(&self, io: &HostContext<D>) -> Option<WitnessingStatus> {
-        let (contacts, roster) = (io.witnesses.as_ref()?, self.state()?.roster.as_ref()?);
-        Some(self.witnessing.as_ref()?.status((contacts, io.now), &self.raft, roster))
+        self.witnessing.as_ref()?.status((io.witnesses.as_ref()?, io.now), &self.raft, self.state()?)
     }
 
-    /// Returns whether it has proposed one.
-    pub(super) fn propose_roster(&mut self, io: &mut HostContext<D>, ordered: Option<WitnessSet>) -> bool {
+    /// Called when the host takes a new abandonment. The witnesses that are left may never have seen this leader's seals.
+    pub fn stand_again_if_witnesses_are_few(&mut self, io: &HostContext<D>) {
+        let log = LogView::of(&self.raft, self.lifecycle.state());
+        if let (Some(witnessing), Some(contacts), Some(log)) = (&mut self.witnessing, &io.witnesses, log)
+            && witnessing.note_abandonment(contacts, &log)
+            && self.raft.role() == StateRole::Leader
+            && !planted(Bug::LeadThroughAbandon)
+        {
+            self.raft.step_down(self.raft.term());
+            self.stop_serving(io);
+        }
+    }
+
+    fn propose_roster(&mut self, io: &mut HostContext<D>) {
         let may_propose = self.is_serving() && !self.raft.is_changing();
         let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
-        let (Some(witnessing), Some(contacts), Some(log)) = (&self.witnessing, &mut io.witnesses, log) else {
-            return false;
-        };
-        let Some(seats) = witnessing.next_seats((contacts, io.now), &log, ordered) else { return false };
-        tracing::info!(group = %self.group, ?seats, "proposing a roster");
-        self.raft.propose_context(encode(&GroupEntry::Witnesses(seats))).is_ok()
+        if let (Some(witnessing), Some(contacts), Some(log)) = (&self.witnessing, &mut io.witnesses, log)
+            && let Some(seats) = witnessing.next_seats((contacts, io.now), &log)
+        {
+            tracing::info!(group = %self.group, ?seats, "proposing a roster");
+            self.raft
+                .propose_context(encode(&GroupEntry::Witnesses(seats)))
+                .expect("a serving leader may propose");
+        }
     }
 
     /// The voters that have yet to answer this start.

@@ -103,9 +103,17 @@ impl Canvass {
         self.answers.iter().filter_map(|answer| answer.mark.as_ref())
     }
 
-    pub fn has_quorum(&self, roster: &Roster, counts: impl Fn(Option<&Mark>) -> bool) -> bool {
+    pub fn has_quorum(
+        &self,
+        contacts: &Contacts,
+        roster: &Roster,
+        counts: impl Fn(Option<&Mark>) -> bool,
+    ) -> bool {
         let eligible =
             self.answers.iter().filter(|it| roster.names(it.from) || self.known.contains(&it.from));
-        roster.is_quorum(eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing)))
+        contacts.is_quorum(
+            roster,
+            eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing)),
+        )
     }
 }

@@ -1,17 +1,21 @@
-//! What the replicas of one host share of the witnesses: the next batch for each, and who last answered.
+//! What the replicas of one host share of the witnesses: the next batch for each, who last answered, and who may stand in.
 
 use std::collections::BTreeMap;
 
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Roster, Seat, Slot, Standing, WitnessId, WitnessStart};
+use tollgate_witness_rules::{Abandonment, Roster, Slot, Standing, WitnessId, WitnessStart};
 
 use super::{WitnessContact, WitnessWait};
-use crate::timeouts::{FORGET_WITNESS_AFTER, PROBE_WITNESS_EVERY, WITNESS_SILENT_AFTER};
+use crate::timeouts::{FORGET_WITNESS_AFTER, PROBE_WITNESS_EVERY, TAKE_SPARE_AFTER, WITNESS_SILENT_AFTER};
 
 #[derive(Default)]
 pub(crate) struct Contacts {
     by_id: BTreeMap<WitnessId, Contact>,
     last_token: u64,
+    /// The spares that may stand in for each witness, the best first.
+    spares: BTreeMap<WitnessId, Vec<WitnessId>>,
+    abandonment: Abandonment,
 }
 
 #[derive(Default)]
@@ -56,6 +60,10 @@ impl Contacts {
     }
 
     pub fn hear(&mut self, from: WitnessStart, standing: Standing) {
+        if self.abandonment.gone.contains(&from.id) {
+            tracing::warn!(witness = %from.id, "an abandoned witness has answered, so the abandonment is void");
+            self.abandonment = Abandonment::default();
+        }
         if let Some(contact) = self.by_id.get_mut(&from.id) {
             (contact.last, contact.unanswered_since) = (Some((from, standing)), None);
         }
@@ -76,24 +84,45 @@ impl Contacts {
             .filter(|_| contact.unanswered_since.is_none_or(|since| now < since + WITNESS_SILENT_AFTER))
     }
 
-    /// Whether those that answer are a quorum.
-    pub fn reach(&self, now: Now, roster: &Roster) -> bool {
-        roster.is_quorum(roster.seats.iter().filter_map(|seat| self.answering(now, seat.id)))
+    /// The start that answers, unless it is retired.
+    pub fn serving(&self, now: Now, witness: WitnessId) -> Option<WitnessStart> {
+        Some(self.answering(now, witness).filter(|it| it.1 != Standing::Retired)?.0)
     }
 
-    /// Seats for these witnesses, which name the starts that answer. One that is silent keeps the seat that it has in `roster`.
-    /// `None` if it has none.
-    pub fn seats(
+    pub fn is_quorum(
         &self,
-        now: Now,
         roster: &Roster,
-        witnesses: impl Iterator<Item = WitnessId>,
-    ) -> Option<Vec<Seat>> {
-        let seat = |id| match self.answering(now, id) {
-            Some((start, standing)) if standing != Standing::Retired => Some(start.into()),
-            _ => roster.seats.iter().find(|seat| seat.id == id).copied(),
-        };
-        witnesses.map(seat).collect()
+        starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone,
+    ) -> bool {
+        roster.is_quorum(starts.clone()) || self.abandonment.is_quorum(roster, starts)
+    }
+
+    /// Whether those that answer are a quorum.
+    pub fn reach(&self, now: Now, roster: &Roster) -> bool {
+        self.is_quorum(roster, roster.seats.iter().filter_map(|seat| self.answering(now, seat.id)))
+    }
+
+    /// Returns whether it is news.
+    pub fn abandon(&mut self, abandonment: Abandonment) -> bool {
+        std::mem::replace(&mut self.abandonment, abandonment) != self.abandonment
+    }
+
+    /// Whether a quorum of one of these rosters may have missed a chosen mark.
+    pub fn may_miss_marks<I: Iterator<Item = Roster>>(&self, rosters: impl FnOnce() -> I) -> bool {
+        !self.abandonment.gone.is_empty() && rosters().any(|roster| self.abandonment.may_miss_marks(&roster))
+    }
+
+    pub fn set_spares(&mut self, spares: BTreeMap<WitnessId, Vec<WitnessId>>) {
+        self.spares = spares;
+    }
+
+    /// A spare that answers and is not yet `seated`, if the witness has long been silent. Spares are probed only while one is silent.
+    pub fn spare_for(&mut self, now: Now, witness: WitnessId, seated: &[WitnessId]) -> Option<WitnessId> {
+        let silent_for = now.saturating_sub(self.by_id.get(&witness)?.unanswered_since?);
+        let spares = self.spares.get(&witness).filter(|_| silent_for >= WITNESS_SILENT_AFTER)?.clone();
+        self.watch(now, spares.iter().copied());
+        let spare = spares.into_iter().find(|&id| !seated.contains(&id) && self.serving(now, id).is_some());
+        spare.filter(|_| silent_for >= TAKE_SPARE_AFTER && !planted(Bug::NoSpares))
     }
 
     pub fn why_no_quorum(&self, now: Now, roster: &Roster) -> WitnessWait {

@@ -22,6 +22,8 @@ use crate::timeouts::{LONGEST_READING, PAUSE_BETWEEN_READINGS};
 #[derive(Default)]
 pub(crate) struct Fence {
     lacked: Option<HashedPosition>,
+    /// An entry that a voter has shown in a [muster](super::muster). No reading can lift this fence.
+    mustered: Option<HashedPosition>,
     /// The highest position of this log at which some entry is said to be committed.
     hearsay: Position,
     reading: Option<Reading>,
@@ -37,7 +39,15 @@ struct Reading {
 
 impl Fence {
     pub fn position(&self) -> Option<Position> {
-        self.lacked.map(|(position, _)| position).filter(|_| !planted(Bug::NoFence))
+        self.lacked.max(self.mustered).map(|(position, _)| position).filter(|_| !planted(Bug::NoFence))
+    }
+
+    pub fn fail_muster(&mut self, lacked: HashedPosition) {
+        self.mustered = Some(lacked);
+    }
+
+    pub fn forget_muster(&mut self) {
+        self.mustered = None;
     }
 
     pub fn hear_of_commit(&mut self, position: Position) {
@@ -70,13 +80,15 @@ impl Fence {
     pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
         self.reading = None;
         let has_committed = log.seems_to_have(Position { term, index: log.commit_index() });
-        self.lacked.take_if(|&mut lacked| has_committed || log.contains(lacked));
+        for fence in [&mut self.lacked, &mut self.mustered] {
+            fence.take_if(|&mut lacked| has_committed || log.contains(lacked));
+        }
     }
 
     /// Returns a position that is now known to be committed in this very log, and a term no lower than the one that committed it.
     pub fn take<M: StateMachine, D: Disk>(
         &mut self,
-        now: Now,
+        (contacts, now): (&Contacts, Now),
         log: &LogView<M, D>,
         answer: Answer,
     ) -> Option<(Position, u64)> {
@@ -88,13 +100,15 @@ impl Fence {
         if canvass.is_complete() {
             reading.ends = reading.ends.min(now + PAUSE_BETWEEN_READINGS);
         }
-        if let Some(marked) = clear_up_to(canvass, log, |mark| log.covers(mark)) {
+        if let Some(marked) = clear_up_to(contacts, canvass, log, |mark| log.covers(mark)) {
             (reading.has_quorum, self.lacked) = (true, None);
             let term = canvass.marks().map(|mark| mark.leader.term).max()?;
-            return (reading.hearsay.index <= marked).then_some((reading.hearsay, term));
+            let is_confirmed = reading.hearsay.index <= marked && !contacts.may_miss_marks(|| log.rosters());
+            return is_confirmed.then_some((reading.hearsay, term));
         }
         let would_do = |fence: &&Mark| {
-            clear_up_to(canvass, log, |mark| mark.position <= fence.position || log.covers(mark)).is_some()
+            clear_up_to(contacts, canvass, log, |mark| mark.position <= fence.position || log.covers(mark))
+                .is_some()
         };
         let fence =
             canvass.marks().filter(|it| !log.covers(it)).filter(would_do).min_by_key(|it| it.position)?;
@@ -106,6 +120,7 @@ impl Fence {
 
 /// If a log that `covers` these marks is clear, the highest index of it that the newest roster has marked.
 fn clear_up_to<M: StateMachine, D: Disk>(
+    contacts: &Contacts,
     canvass: &Canvass,
     log: &LogView<M, D>,
     covers: impl Fn(&Mark) -> bool,
@@ -121,6 +136,7 @@ fn clear_up_to<M: StateMachine, D: Disk>(
             || Some(mark.precedence()) < precedence
     };
     let has_roster = marked.is_some() || log.rosters().any(|it| it == *roster);
-    (has_roster && canvass.has_quorum(roster, |mark| mark.is_none_or(|it| is_outdone(it) || covers(it))))
-        .then(|| marked.unwrap_or(0))
+    (has_roster
+        && canvass.has_quorum(contacts, roster, |mark| mark.is_none_or(|it| is_outdone(it) || covers(it))))
+    .then(|| marked.unwrap_or(0))
 }

@@ -190,9 +190,11 @@ impl Marker {
         let highest = marks.filter(|mark| known.counts(log, mark)).map(Mark::number).max();
         if let Some(number) = highest.filter(|&number| number > sent.number()) {
             self.send(link, log, number.count, 0);
-        } else if canvass.has_quorum(&sent.roster, |mark| mark == Some(sent)) {
+        } else if canvass.has_quorum(link.0, &sent.roster, |mark| mark == Some(sent)) {
             return self.choose(link, log);
-        } else if canvass.has_quorum(&sent.roster, |mark| mark.is_some_and(|it| known.counts(log, it))) {
+        } else if canvass
+            .has_quorum(link.0, &sent.roster, |mark| mark.is_some_and(|it| known.counts(log, it)))
+        {
             self.send(link, log, self.mark.count + 1, 0);
         } else if canvass.is_complete() {
             return self.refusal(log);

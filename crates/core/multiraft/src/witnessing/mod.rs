@@ -6,6 +6,7 @@
 //! - [`marker`] is the leader's part, on which that rests.
 //! - [`mod@screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
 //! - [`fence`] and [`startup`] keep a replica that lacks a committed entry from getting in the way of one that has it.
+//! - [`seating`] chooses the next roster, and [`muster`] makes up for abandoned witnesses.
 //!
 //! Each part owns its state, and sees the log only through a [`LogView`]. [`Witnessing`] carries out their decisions in Raft.
 
@@ -15,14 +16,16 @@ mod earlier_starts;
 mod fence;
 mod log_view;
 mod marker;
+mod muster;
 mod screen;
+mod seating;
 mod startup;
 mod status;
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, Now, Position};
+use tollgate_topology::{GroupId, NodeId, Now, Position, ReplicaId};
 use tollgate_witness_rules::{Roster, Seat, WitnessSet};
 
 pub(crate) use self::canvass::Answer;
@@ -31,7 +34,9 @@ pub(crate) use self::earlier_starts::EarlierStarts;
 use self::fence::Fence;
 pub(crate) use self::log_view::LogView;
 use self::marker::{Marker, Progress};
+use self::muster::Muster;
 use self::screen::{Verdict, screen};
+use self::seating::Seating;
 pub(crate) use self::startup::Startup;
 pub use self::status::{WitnessContact, WitnessWait, WitnessingStatus};
 use crate::StateMachine;
@@ -47,6 +52,9 @@ pub(crate) struct Witnessing {
     group: GroupId,
     startup: Startup,
     fence: Fence,
+    seating: Seating,
+    /// Set while so many of its witnesses are abandoned that the others may have missed a mark.
+    muster: Option<Muster>,
     /// It may outlast its term until the next call that is given Raft.
     marker: Option<Marker>,
     /// Whether a quorum was answering at the last tick.
@@ -63,6 +71,8 @@ impl Witnessing {
             group,
             startup,
             fence: Fence::default(),
+            seating: Seating::default(),
+            muster: None,
             marker: None,
             reaches_quorum: false,
             unfit_since: None,
@@ -96,11 +106,61 @@ impl Witnessing {
         if let Some(marker) = self.marker(raft) {
             marker.poll(link, &log);
         } else if raft.role() == StateRole::Leader {
-            let index = raft.last_index() - 1;
-            let before = Position { term: raft.term_at(index).expect("a log has a base"), index };
-            self.startup.hear_leader(log.last());
-            self.unsent = Some((log.last(), self.without_unsent(before)));
-            self.marker = Some(Marker::begin(link, self.group, &log));
+            if self.unsent.is_none_or(|(unsent, _)| unsent != log.last()) {
+                let index = raft.last_index() - 1;
+                let before = Position { term: raft.term_at(index).expect("a log has a base"), index };
+                self.unsent = Some((log.last(), self.without_unsent(before)));
+                self.startup.hear_leader(log.last());
+            }
+            self.note_abandonment(link.0, &log);
+            if self.unmustered(raft, state).is_empty() || planted(Bug::SealUnmustered) {
+                self.marker = Some(Marker::begin(link, self.group, &log));
+            }
+        }
+    }
+
+    /// Returns whether a leader must now muster its voters.
+    pub fn note_abandonment<M: StateMachine, D: Disk>(
+        &mut self,
+        contacts: &Contacts,
+        log: &LogView<M, D>,
+    ) -> bool {
+        self.muster =
+            contacts.may_miss_marks(|| log.rosters()).then(|| self.muster.take().unwrap_or_default());
+        if self.muster.is_none() {
+            self.fence.forget_muster();
+        }
+        self.muster.is_some()
+    }
+
+    /// The nodes of the voters for which this leader waits before it seals.
+    fn unmustered<M, D: Disk>(&self, raft: &RaftNode<D>, state: Option<&AppliedState<M>>) -> Vec<NodeId> {
+        let muster =
+            self.muster.as_ref().filter(|_| raft.role() == StateRole::Leader && self.marker.is_none());
+        let voters =
+            state.into_iter().flat_map(|it| it.membership.voters()).filter(|&id| Some(id) != raft.leader());
+        voters.filter(|&id| muster.is_some_and(|it| it.awaits(raft.term(), id))).map(|id| id.node).collect()
+    }
+
+    /// Takes a heartbeat's reply, which shows the `last` entry that its sender may have helped to commit.
+    fn muster_voter<M: StateMachine, D: Disk>(
+        &mut self,
+        (raft, state): Member<M, D>,
+        voter: ReplicaId,
+        last: Option<HashedPosition>,
+    ) {
+        if !self.unmustered(raft, state).contains(&voter.node) {
+            return;
+        }
+        // A log that ends before this one's committed entry has nothing committed that this one lacks.
+        let open = last.filter(|&(position, _)| position > raft.commit_position());
+        if let Some(lacked) = open.filter(|&it| LogView::of(raft, state).is_some_and(|log| !log.contains(it)))
+        {
+            reached("witnesses: a leader failed its muster");
+            self.fence.fail_muster(lacked);
+            raft.step_down(raft.term());
+        } else if let Some(muster) = &mut self.muster {
+            muster.pass(raft.term(), voter);
         }
     }
 
@@ -111,6 +171,7 @@ impl Witnessing {
         has_leader: bool,
     ) {
         let Some(log) = LogView::of(raft, state) else { return };
+        self.note_abandonment(contacts, &log);
         self.reaches_quorum = false;
         for roster in log.rosters() {
             contacts.watch(now, roster.ids());
@@ -138,7 +199,7 @@ impl Witnessing {
             if let Some(progress) = marker.take(link, &log, answer) {
                 self.carry_out(raft, progress);
             }
-        } else if let Some((committed, term)) = self.fence.take(link.1, &log, answer)
+        } else if let Some((committed, term)) = self.fence.take((link.0, link.1), &log, answer)
             && raft.role() != StateRole::Leader
             && raft.commit_to(committed)
         {
@@ -173,13 +234,20 @@ impl Witnessing {
 
     /// Returns whether to give Raft the message, which may have been altered.
     pub fn admit<M: StateMachine, D: Disk>(
-        &self,
+        &mut self,
         (raft, state): Member<M, D>,
         message: &mut Message,
         compared: Option<HashedPosition>,
     ) -> Result<bool, Forked> {
         if message.term < raft.term() {
             return Ok(true);
+        }
+        if message.msg_type == MessageType::MsgHeartbeatResponse && message.term == raft.term() {
+            self.muster_voter((raft, state), ReplicaId::from_raft(message.from), compared);
+        }
+        if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot) {
+            // Another entry may come to have that position.
+            self.unsent = None;
         }
         match screen(LogView::of(raft, state).as_ref(), message, compared) {
             Verdict::Take => Ok(self.may_lead(raft) || self.admit_while_unfit(raft, message)),
@@ -214,7 +282,7 @@ impl Witnessing {
         true
     }
 
-    fn without_unsent(&self, last: Position) -> Position {
+    pub fn without_unsent(&self, last: Position) -> Position {
         self.unsent.filter(|&(unsent, _)| unsent == last).map_or(last, |(_, before)| before)
     }
 
@@ -254,45 +322,41 @@ impl Witnessing {
         (now >= marker.waits_since()? + STALLED_AFTER).then(|| marker.roster())
     }
 
-    /// The seats that a leader should log, if it is `ordered` to take other witnesses or one of its own has restarted.
+    /// The order is void unless the roster has the number `from`.
+    pub fn take_order(&mut self, now: Now, from: u64, to: WitnessSet) {
+        self.seating.take_order(now, from, to);
+    }
+
+    /// The seats of the roster that this leader should now propose.
     pub fn next_seats<M: StateMachine, D: Disk>(
         &self,
-        (contacts, now): (&mut Contacts, Now),
+        link: (&mut Contacts, Now),
         log: &LogView<M, D>,
-        ordered: Option<WitnessSet>,
     ) -> Option<Vec<Seat>> {
-        let roster = log.applied_roster();
-        let seats = match ordered {
-            Some(witnesses) => {
-                contacts.watch(now, witnesses.iter());
-                contacts.seats(now, roster, witnesses.iter())?
-            }
-            None => contacts.seats(now, roster, roster.ids()).filter(|_| !planted(Bug::NoRenewal))?,
-        };
-        let next = Roster { seats, ..*roster };
-        let is_due = next != *roster && next.seats.len() == roster.seats.len() && contacts.reach(now, &next);
-        (is_due && self.is_sealed_in(roster) && log.unapplied_rosters().next().is_none())
-            .then_some(next.seats)
+        let seats = self.seating.next_seats(link, log.applied_roster());
+        seats.filter(|_| self.is_sealed_in(log.applied_roster()) && log.unapplied_rosters().next().is_none())
     }
 
     fn is_sealed_in(&self, roster: &Roster) -> bool {
         self.marker.as_ref().is_some_and(|marker| marker.is_sealed() && marker.roster() == roster)
     }
 
-    pub fn status<D: Disk>(
+    pub fn status<M, D: Disk>(
         &self,
         (contacts, now): (&Contacts, Now),
         raft: &RaftNode<D>,
-        roster: &Roster,
-    ) -> WitnessingStatus {
+        state: &AppliedState<M>,
+    ) -> Option<WitnessingStatus> {
+        let (roster, unmustered) = (state.roster.as_ref()?, self.unmustered(raft, Some(state)));
         let is_unfit = self.unfit_since.is_some_and(|since| now >= since + REPORT_REFUSAL_AFTER);
-        let lacked = self.fence(raft).filter(|_| is_unfit && self.reaches_quorum).map(WitnessWait::Lacks);
-        let silent = self.stalled_by(now).or(is_unfit.then_some(roster));
-        WitnessingStatus {
-            roster: roster.clone(),
-            is_roster_marked: self.is_sealed_in(roster),
-            wait: lacked.or_else(|| silent.map(|roster| contacts.why_no_quorum(now, roster))),
-        }
+        let wait = match self.fence(raft).filter(|_| is_unfit && self.reaches_quorum) {
+            Some(lacked) => Some(WitnessWait::Lacks(lacked)),
+            None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
+            None => {
+                self.stalled_by(now).or(is_unfit.then_some(roster)).map(|it| contacts.why_no_quorum(now, it))
+            }
+        };
+        Some(WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_topology::Position;
+use tollgate_topology::{NodeId, Position};
 use tollgate_witness_rules::{Roster, Standing, WitnessId, WitnessStart};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -21,6 +21,8 @@ pub enum WitnessWait {
     NoQuorum { silent: Vec<WitnessId> },
     /// They have marked this entry, and this log lacks it. The group needs a replica that has it, or a restore.
     Lacks(Position),
+    /// Most of them are abandoned, so the leader must see the log of every voter. It has yet to hear from these.
+    Voters(Vec<NodeId>),
     /// A restore has ended this cluster.
     Retired,
 }

@@ -16,7 +16,7 @@ use tollgate_lane::{
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Marks, NodeId, Now, Route, Slowness};
-use tollgate_witness_rules::MarkReply;
+use tollgate_witness_rules::{Abandonment, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
 
@@ -166,6 +166,12 @@ impl AdminLanes for Lanes {
     fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>> {
         Box::pin(
             async move { self.call(0, |reply| LaneInput::Inspect(node, group, reply)).await.ok().flatten() },
+        )
+    }
+
+    fn abandon(&self, node: NodeId, abandonment: Abandonment) -> BoxFuture<'_, bool> {
+        Box::pin(
+            async move { self.call(0, |reply| LaneInput::Abandon(node, abandonment, reply)).await.is_ok() },
         )
     }
 

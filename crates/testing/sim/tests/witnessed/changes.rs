@@ -83,3 +83,29 @@ fn a_commit_that_is_learned_without_a_leader_brings_its_term() {
     cluster.until(|cluster| cluster.status('c', SHARD).unwrap().applied == membership.made_by.index);
     assert_eq!(cluster.term('c'), cluster.term('a'));
 }
+
+#[test]
+fn a_spare_stands_in_for_a_silent_witness_until_it_is_ordered_back() {
+    let mut cluster = Cluster::form();
+    cluster.offer_spares("45");
+    cluster.kill("14");
+    cluster.run(3.5);
+    cluster.kill("2");
+    assert!(cluster.commits_within(0.2, SHARD, "x"));
+    cluster.start_witness('1', Vec::new());
+    cluster.order_witnesses('a', SHARD, "123");
+    cluster.run(0.5);
+    cluster.kill("5");
+    assert!(cluster.commits_within(0.2, SHARD, "y"));
+}
+
+#[test]
+fn orders_that_wait_for_a_witness_do_not_hold_up_a_move() {
+    let mut cluster = Cluster::form();
+    cluster.kill("4");
+    cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('b')), to: node('d') });
+    cluster.until(|cluster| {
+        cluster.order_witnesses('a', SHARD, "124");
+        cluster.status('b', SHARD).is_none()
+    });
+}

@@ -1,5 +1,6 @@
 //! Bare `MultiRaft`s with witnesses, whose links are opened and cut one hop at a time.
 
+mod abandoning;
 mod changes;
 mod cluster;
 mod hashes;

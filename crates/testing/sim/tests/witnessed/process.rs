@@ -5,7 +5,7 @@ use std::{iter, time::Duration};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning, Vouch};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route};
-use tollgate_witness_rules::{DiskId, MarkReply, MarkRequest, Roster, WitnessId};
+use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, WitnessId};
 
 use crate::tape::Tape;
 
@@ -29,6 +29,8 @@ pub enum Input {
     Read(GroupId, usize),
     Order(GroupChange),
     Hearsay(Membership),
+    Abandon(Abandonment),
+    Spares(Vec<WitnessId>),
     AcceptLoss,
 }
 
@@ -92,6 +94,10 @@ impl Process {
             Input::Read(group, least) => self.host.machine_mut(group).unwrap().open_read = Some(least),
             Input::Order(order) => self.host.order(self.now, order),
             Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
+            Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),
+            Input::Spares(spares) => {
+                self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
+            }
             Input::AcceptLoss => {
                 let duration = Duration::from_secs(300);
                 self.host.vouch(self.now, Vouch { group: Some(SHARD), duration, accepts_loss: true })

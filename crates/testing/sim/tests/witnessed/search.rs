@@ -11,7 +11,7 @@ use tollgate_topology::{ChangeKind, GroupId};
 use tollgate_witness_rules::{Mark, Roster, Witness};
 
 use crate::cluster::{Cluster, Name, node, short_logs};
-use crate::process::Memory;
+use crate::process::{Memory, SHARD};
 
 /// Who may forget. In every case anybody may also crash, pause or be cut off.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -198,6 +198,18 @@ impl Search {
         }
     }
 
+    /// The group may then wait for good, since two voters may each hold entries that the other lacks.
+    fn abandon_all_but_one(&mut self) {
+        self.cluster.kill("13456");
+        self.cluster.run(0.05);
+        self.cluster.abandon();
+        for word in ["p", "q", "r"] {
+            self.relink();
+            self.cluster.commits_within(2.0, SHARD, word);
+        }
+        self.cluster.heal();
+    }
+
     fn recover(mut self) {
         self.cluster.heal();
         // Nothing tells a twin with the same memory from its original, so an operator ends it.
@@ -209,6 +221,10 @@ impl Search {
         if self.forgetful == Forgetful::Nobody {
             self.cluster.processes.remove(&self.weak_node);
         }
+        let abandons = self.forgetful == Forgetful::OneNode && self.random.random_ratio(1, 4);
+        if abandons {
+            self.abandon_all_but_one();
+        }
         self.cluster.run(3.0);
         self.restart_the_exited();
         for group in Vec::from_iter(self.cluster.history.keys().copied()) {
@@ -216,7 +232,7 @@ impl Search {
             let has_recovered = self.cluster.commits_within(patience, group, "last");
             let may_wait = match self.forgetful {
                 Forgetful::AllNodes => true,
-                Forgetful::OneNode => has_tie(&self.cluster, group),
+                Forgetful::OneNode => abandons || has_tie(&self.cluster, group),
                 Forgetful::Nobody | Forgetful::AllWitnesses => false,
             };
             assert!(

@@ -1,7 +1,9 @@
 //! The moves from which the scripts are made.
 
-use crate::cluster::{Cluster, Name, node};
-use crate::process::SHARD;
+use tollgate_witness_rules::Abandonment;
+
+use crate::cluster::{Cluster, Name, node, witness};
+use crate::process::{Input, SHARD};
 
 impl Cluster {
     /// Links these sides and pauses every process that is on none. Marks reach only the witnesses in `markable`.
@@ -19,6 +21,21 @@ impl Cluster {
     pub fn kill(&mut self, names: &str) {
         self.processes.retain(|&name, _| !names.contains(name));
         self.witnesses.retain(|&name, _| !names.contains(name));
+    }
+
+    /// Tells every process that the witnesses which do not run are gone for good.
+    pub fn abandon(&mut self) {
+        let gone = ('1'..='6').filter(|name| !self.witnesses.contains_key(name)).map(witness).collect();
+        let survivors = self.witnesses.values().map(|it| it.identity()).collect();
+        self.tell_all(Input::Abandon(Abandonment { gone, survivors }));
+    }
+
+    pub fn offer_spares(&mut self, names: &str) {
+        self.tell_all(Input::Spares(names.chars().map(witness).collect()));
+    }
+
+    fn tell_all(&mut self, input: Input) {
+        self.processes.values_mut().for_each(|process| _ = process.take(input.clone()));
     }
 
     #[track_caller]

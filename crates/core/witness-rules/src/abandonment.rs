@@ -1,0 +1,44 @@
+//! An operator's last resort when a roster can never have a quorum again.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Roster, Seat, Standing, WitnessId, WitnessStart};
+
+/// States that some witnesses have stopped for good, and that the others' disks have never gone back in time. All of a roster's
+/// other witnesses are then one more quorum of it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Abandonment {
+    pub gone: Vec<WitnessId>,
+    /// The statement does not cover later starts, whose disks the operator has not seen.
+    pub survivors: Vec<WitnessStart>,
+}
+
+impl Abandonment {
+    fn remaining<'a>(&self, roster: &'a Roster) -> impl Iterator<Item = &'a Seat> {
+        roster.seats.iter().filter(|seat| !self.gone.contains(&seat.id))
+    }
+
+    fn applies_to(&self, roster: &Roster) -> bool {
+        (1..roster.seats.len()).contains(&self.remaining(roster).count())
+            && self.remaining(roster).all(|seat| self.survivors.iter().any(|it| it.id == seat.id))
+    }
+
+    pub fn is_quorum(
+        &self,
+        roster: &Roster,
+        starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone,
+    ) -> bool {
+        let counted = starts
+            .filter(|(start, standing)| *standing != Standing::Retired && self.survivors.contains(start));
+        self.applies_to(roster)
+            && self.remaining(roster).all(|seat| counted.clone().any(|it| it.0.id == seat.id))
+    }
+
+    /// Whether that quorum may have missed a chosen mark, since it has no majority of the roster's disks.
+    pub fn may_miss_marks(&self, roster: &Roster) -> bool {
+        let has_its_disk =
+            |seat: &&Seat| self.survivors.iter().any(|it| (it.id, it.disk) == (seat.id, seat.disk));
+        self.applies_to(roster)
+            && self.remaining(roster).filter(has_its_disk).count() <= roster.seats.len() / 2
+    }
+}

@@ -1,0 +1,66 @@
+//! Abandoning witnesses. The statement goes straight to every node, since the directory may be waiting for it too.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use futures::future::join_all;
+use tokio::time::timeout;
+use tollgate_admin_api::Abandoned;
+use tollgate_api::ApiError;
+use tollgate_directory::{NodeLifecycle, NodeRecord, Witnesses};
+use tollgate_witness_rules::{Abandonment, Standing, WitnessStart};
+
+use crate::operator::Operator;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
+const ATTEMPTS: usize = 3;
+
+pub async fn abandon(node: &Operator, names: &[String]) -> Result<Abandoned, ApiError> {
+    let view = node.view.borrow().clone();
+    let abandonment = draw_up(node, &view.witnesses, names).await?;
+    tracing::warn!(?names, "an admin abandons witnesses");
+    let tell = async |to: &NodeRecord| {
+        for _ in 0..ATTEMPTS {
+            if timeout(ASK_AGAIN_AFTER, node.lanes.abandon(to.id, abandonment.clone())).await == Ok(true) {
+                return None;
+            }
+        }
+        Some(to.profile.name.clone())
+    };
+    let hosts = view
+        .nodes
+        .iter()
+        .filter(|it| it.profile.role.hosts_shards() && it.lifecycle != NodeLifecycle::Removed);
+    Ok(Abandoned { silent_nodes: join_all(hosts.map(tell)).await.into_iter().flatten().collect() })
+}
+
+/// Names the starts of the other witnesses that run now.
+async fn draw_up(node: &Operator, witnesses: &Witnesses, names: &[String]) -> Result<Abandonment, ApiError> {
+    let find = |name: &String| {
+        let unknown =
+            || ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("there is no witness {name}"));
+        witnesses.all.iter().find(|it| it.profile.name == *name).map(|it| it.id).ok_or_else(unknown)
+    };
+    let (gone, mut survivors) = (names.iter().map(find).collect::<Result<Vec<_>, _>>()?, Vec::new());
+    let refused = |why: String| Err(ApiError::new(StatusCode::CONFLICT, "refused", why));
+    let asking =
+        witnesses.present().map(async |it| Some((it, node.witnesses.client.status(it.id).await.ok()?)));
+    for (witness, status) in join_all(asking).await.into_iter().flatten() {
+        let (id, name) = (witness.id, &witness.profile.name);
+        match status.standing {
+            Standing::Retired => {
+                return refused(format!("a restore has retired {name}, and replaced this cluster"));
+            }
+            _ if gone.contains(&id) => return refused(format!("{name} is running; stop it for good first")),
+            // Only the archive can tell it of a restore that has retired the others.
+            Standing::Unchecked => return refused(format!("{name} has yet to read the archive")),
+            Standing::Checked => {
+                survivors.push(WitnessStart { id, disk: status.disk, incarnation: status.incarnation })
+            }
+        }
+    }
+    if survivors.is_empty() {
+        return refused("no witness answers; start one, on an empty disk if need be".into());
+    }
+    Ok(Abandonment { gone, survivors })
+}

@@ -1,0 +1,68 @@
+//! Witnesses that an operator declares gone for good.
+
+use tollgate_multiraft::WitnessWait;
+
+use crate::cluster::{Cluster, node};
+use crate::process::SHARD;
+
+#[test]
+fn two_witnesses_with_their_disks_need_only_a_majority_of_the_voters() {
+    let mut cluster = Cluster::form();
+    cluster.kill("c3");
+    for word in ["x", "y"] {
+        cluster.restart_witness('2');
+        assert!(!cluster.commits_within(3.0, SHARD, word), "no statement covers this start");
+        cluster.abandon();
+        cluster.commit(word);
+    }
+}
+
+#[test]
+fn a_sole_witness_that_missed_a_mark_waits_for_every_voter() {
+    let mut cluster = Cluster::form();
+    let old = cluster.image('b');
+    cluster.store("x", ['a', 'b'], "12");
+    cluster.start('b', old);
+    cluster.kill("12");
+    cluster.only("bc3", "3");
+    cluster.abandon();
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    let waits = ['b', 'c'].map(|name| cluster.status(name, SHARD)?.witnessing?.wait);
+    assert!(waits.contains(&Some(WitnessWait::Voters(vec![node('a')]))));
+    cluster.heal();
+    cluster.commit("y");
+
+    cluster.offer_spares("45");
+    cluster.run(3.5);
+    cluster.kill("a3");
+    cluster.commit("z");
+}
+
+#[test]
+fn a_deposed_leader_does_not_go_on_at_a_sole_witness() {
+    let mut cluster = Cluster::form();
+    let old = cluster.memory('b');
+    cluster.only("bc12", "12");
+    cluster.commit("x");
+    cluster.kill("12");
+    cluster.revert('b', old);
+    cluster.in_flight.clear();
+    cluster.only("ab3", "3");
+    cluster.abandon();
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    cluster.heal();
+    cluster.commit("y");
+}
+
+#[test]
+fn the_statement_ends_when_an_abandoned_witness_answers() {
+    let mut cluster = Cluster::form();
+    cluster.kill("12");
+    cluster.run(0.1);
+    cluster.abandon();
+    cluster.commit("x");
+    cluster.start_witness('1', Vec::new());
+    cluster.run(1.0);
+    cluster.kill("1");
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+}
