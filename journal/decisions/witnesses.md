@@ -63,7 +63,10 @@ A mark need not stop at a change of members, as the model shows. It does so anyw
 The design named a spare in each `Witnesses` entry. Every node already saves the list of witnesses with its view, so leaders take spares from there, and the entry stays as it was. A swap is an ordinary change of one witness, which the model covers.
 The directory knows nothing of it, and goes on ordering the usual trio, which takes effect once the silent witness answers.
 
-That showed a stall. A leader kept one order at a time, and an order that waited for a dead witness kept it from finishing a move. Orders for witnesses now have a place of their own.
+A review found a price. A spare from another zone gives that zone two seats. If zone A is out for 4 s and zone B is then lost, the return of A used to be enough, and would now have needed a restore.
+So such a spare is taken only while every voter answers. The price remains where only the witness of A is down, and a spare in each zone avoids it.
+
+Spares also showed a stall. A leader kept one order at a time, and an order that waited for a dead witness kept it from finishing a move. Orders for witnesses now have a place of their own.
 
 ## Abandoning witnesses
 

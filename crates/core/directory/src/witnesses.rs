@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, IdRange, Route, WitnessId, WitnessSet};
-use tollgate_witness_rules::Roster;
+use tollgate_witness_rules::{Roster, StandIn, StandIns};
 
 use self::WitnessLifecycle::{Active, Leaving, Removed, Spare};
 use crate::{NodeLifecycle, NodeProfile, NodeRecord, monitor::width};
@@ -126,11 +126,15 @@ impl Witnesses {
     }
 
     /// For each witness, the spares that a leader may take while it is silent. Those of its own zone come first.
-    pub fn stand_ins(&self) -> BTreeMap<WitnessId, Vec<WitnessId>> {
+    pub fn stand_ins(&self) -> StandIns {
         let spares_for = |silent: &WitnessRecord| {
-            let mut spares = Vec::from_iter(self.all.iter().filter(|it| it.lifecycle == Spare));
-            spares.sort_by_key(|spare| spare.profile.zone != silent.profile.zone);
-            (silent.id, spares.iter().map(|spare| spare.id).collect())
+            let stand_in = |it: &WitnessRecord| StandIn {
+                id: it.id,
+                is_in_same_zone: it.profile.zone == silent.profile.zone,
+            };
+            let mut spares = Vec::from_iter(self.all.iter().filter(|it| it.lifecycle == Spare).map(stand_in));
+            spares.sort_by_key(|spare| !spare.is_in_same_zone);
+            (silent.id, spares)
         };
         self.present().map(spares_for).collect()
     }

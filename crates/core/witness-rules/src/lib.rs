@@ -16,6 +16,6 @@ mod witness;
 pub use abandonment::Abandonment;
 pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
-pub use roster::{DiskId, FoundingRosters, Roster, Seat, WitnessStart};
+pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIn, StandIns, WitnessStart};
 pub use tollgate_topology::{WitnessId, WitnessSet};
 pub use witness::{Record, Witness};

@@ -1,9 +1,7 @@
 //! The host's doors to the witnesses.
 
-use std::collections::BTreeMap;
-
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, WitnessId};
+use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, StandIns, WitnessId};
 
 use super::MultiRaft;
 use crate::disk::Disk;
@@ -34,7 +32,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     }
 
     /// Names the spares that may stand in for each witness, the best first.
-    pub fn set_spare_witnesses(&mut self, spares: BTreeMap<WitnessId, Vec<WitnessId>>) {
+    pub fn set_spare_witnesses(&mut self, spares: StandIns) {
         if let Some(contacts) = &mut self.io.witnesses {
             contacts.set_spares(spares);
         }

@@ -212,7 +212,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
+    pub(super) fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
         self.lifecycle.serving().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
     }
 

@@ -74,10 +74,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     fn propose_roster(&mut self, io: &mut HostContext<D>) {
+        let hears_every_voter = self.other_voters().all(|voter| self.is_alive(io, voter));
         let may_propose = self.is_serving() && !self.raft.is_changing();
         let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
         if let (Some(witnessing), Some(contacts), Some(log)) = (&self.witnessing, &mut io.witnesses, log)
-            && let Some(seats) = witnessing.next_seats((contacts, io.now), &log)
+            && let Some(seats) = witnessing.next_seats((contacts, io.now), &log, hears_every_voter)
         {
             tracing::info!(group = %self.group, ?seats, "proposing a roster");
             self.raft

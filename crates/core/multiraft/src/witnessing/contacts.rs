@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Abandonment, Roster, Slot, Standing, WitnessId, WitnessStart};
+use tollgate_witness_rules::{
+    Abandonment, Roster, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
+};
 
 use super::{WitnessContact, WitnessWait};
 use crate::timeouts::{FORGET_WITNESS_AFTER, PROBE_WITNESS_EVERY, TAKE_SPARE_AFTER, WITNESS_SILENT_AFTER};
@@ -14,7 +16,7 @@ pub(crate) struct Contacts {
     by_id: BTreeMap<WitnessId, Contact>,
     last_token: u64,
     /// The spares that may stand in for each witness, the best first.
-    spares: BTreeMap<WitnessId, Vec<WitnessId>>,
+    spares: StandIns,
     abandonment: Abandonment,
 }
 
@@ -112,17 +114,17 @@ impl Contacts {
         !self.abandonment.gone.is_empty() && rosters().any(|roster| self.abandonment.may_miss_marks(&roster))
     }
 
-    pub fn set_spares(&mut self, spares: BTreeMap<WitnessId, Vec<WitnessId>>) {
+    pub fn set_spares(&mut self, spares: StandIns) {
         self.spares = spares;
     }
 
-    /// A spare that answers and is not yet `seated`, if the witness has long been silent. Spares are probed only while one is silent.
-    pub fn spare_for(&mut self, now: Now, witness: WitnessId, seated: &[WitnessId]) -> Option<WitnessId> {
+    /// The spares that answer, if the witness has long been silent. Spares are probed only while one is silent.
+    pub fn spares_for(&mut self, now: Now, witness: WitnessId) -> Option<Vec<StandIn>> {
         let silent_for = now.saturating_sub(self.by_id.get(&witness)?.unanswered_since?);
-        let spares = self.spares.get(&witness).filter(|_| silent_for >= WITNESS_SILENT_AFTER)?.clone();
-        self.watch(now, spares.iter().copied());
-        let spare = spares.into_iter().find(|&id| !seated.contains(&id) && self.serving(now, id).is_some());
-        spare.filter(|_| silent_for >= TAKE_SPARE_AFTER && !planted(Bug::NoSpares))
+        let mut spares = self.spares.get(&witness).filter(|_| silent_for >= WITNESS_SILENT_AFTER)?.clone();
+        self.watch(now, spares.iter().map(|spare| spare.id));
+        spares.retain(|spare| self.serving(now, spare.id).is_some());
+        (silent_for >= TAKE_SPARE_AFTER && !planted(Bug::NoSpares)).then_some(spares)
     }
 
     pub fn why_no_quorum(&self, now: Now, roster: &Roster) -> WitnessWait {

@@ -332,8 +332,9 @@ impl Witnessing {
         &self,
         link: (&mut Contacts, Now),
         log: &LogView<M, D>,
+        hears_every_voter: bool,
     ) -> Option<Vec<Seat>> {
-        let seats = self.seating.next_seats(link, log.applied_roster());
+        let seats = self.seating.next_seats(link, log.applied_roster(), hears_every_voter);
         seats.filter(|_| self.is_sealed_in(log.applied_roster()) && log.unapplied_rosters().next().is_none())
     }
 

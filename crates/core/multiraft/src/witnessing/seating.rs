@@ -2,7 +2,7 @@
 
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
-use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet};
+use tollgate_witness_rules::{Roster, Seat, StandIn, WitnessId, WitnessSet};
 
 use super::Contacts;
 use crate::timeouts::ALIVE_FOR;
@@ -20,12 +20,21 @@ impl Seating {
 
     /// The seats to log, if they should change. They are the ordered ones once each newcomer answers. Until then they are the present
     /// ones, with the starts that now answer, and with a spare in place of any witness that has long been silent.
-    pub fn next_seats(&self, (contacts, now): (&mut Contacts, Now), roster: &Roster) -> Option<Vec<Seat>> {
+    pub fn next_seats(
+        &self,
+        (contacts, now): (&mut Contacts, Now),
+        roster: &Roster,
+        hears_every_voter: bool,
+    ) -> Option<Vec<Seat>> {
         let order = self.order.filter(|&(from, _, since)| from == roster.number && now <= since + ALIVE_FOR);
         order.and_then(|(_, to, _)| seats_for((contacts, now), roster, to.iter().collect())).or_else(|| {
             let mut wanted = Vec::from_iter(roster.ids());
             for place in 0..wanted.len() {
-                wanted[place] = contacts.spare_for(now, wanted[place], &wanted).unwrap_or(wanted[place]);
+                // While a whole zone is out, the group must stay able to go on with that zone if it then loses another.
+                let is_fit =
+                    |it: &StandIn| !wanted.contains(&it.id) && (it.is_in_same_zone || hears_every_voter);
+                let spare = contacts.spares_for(now, wanted[place]).into_iter().flatten().find(is_fit);
+                wanted[place] = spare.map_or(wanted[place], |spare| spare.id);
             }
             seats_for((contacts, now), roster, wanted).filter(|_| !planted(Bug::NoRenewal))
         })

@@ -109,3 +109,12 @@ fn orders_that_wait_for_a_witness_do_not_hold_up_a_move() {
         cluster.status('b', SHARD).is_none()
     });
 }
+
+#[test]
+fn no_spare_of_another_zone_stands_in_while_a_zone_is_out() {
+    let mut cluster = Cluster::form();
+    cluster.offer_spares("46");
+    cluster.kill("c3");
+    cluster.run(4.0);
+    assert_eq!(['4', '6'].map(|name| cluster.mark(name, SHARD).is_some()), [false, true]);
+}

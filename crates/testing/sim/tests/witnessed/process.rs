@@ -5,7 +5,7 @@ use std::{iter, time::Duration};
 use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning, Vouch};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route};
-use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, WitnessId};
+use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIn, WitnessId};
 
 use crate::tape::Tape;
 
@@ -30,7 +30,7 @@ pub enum Input {
     Order(GroupChange),
     Hearsay(Membership),
     Abandon(Abandonment),
-    Spares(Vec<WitnessId>),
+    Spares(Vec<StandIn>),
     AcceptLoss,
 }
 

@@ -1,6 +1,6 @@
 //! The moves from which the scripts are made.
 
-use tollgate_witness_rules::Abandonment;
+use tollgate_witness_rules::{Abandonment, StandIn};
 
 use crate::cluster::{Cluster, Name, node, witness};
 use crate::process::{Input, SHARD};
@@ -30,8 +30,11 @@ impl Cluster {
         self.tell_all(Input::Abandon(Abandonment { gone, survivors }));
     }
 
+    /// Only 6 shares a zone with the others.
     pub fn offer_spares(&mut self, names: &str) {
-        self.tell_all(Input::Spares(names.chars().map(witness).collect()));
+        self.tell_all(Input::Spares(
+            names.chars().map(|name| StandIn { id: witness(name), is_in_same_zone: name == '6' }).collect(),
+        ));
     }
 
     fn tell_all(&mut self, input: Input) {
