@@ -364,7 +364,7 @@ async fn a_complete_copy_answers_for_old_payments_if_the_other_store_is_lost_bef
 
 #[tokio::test]
 async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
-    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
     cluster.wait_until_stores_are_known().await;
     // A new leader with no confirmed store may answer nothing, so the payment is made first, and kept in the spool.
