@@ -40,21 +40,32 @@ impl Harness {
         Ok(())
     }
 
-    /// A witness that has restarted is of no use against the next fault until every group's roster names its new start.
     pub(super) async fn check_rosters(&self) -> Result<()> {
+        self.check_rosters_of(&self.all_witnesses()).await
+    }
+
+    /// Checks that every seat of every group names the present start of one of these witnesses, and that this start has a mark of that
+    /// kind. Until then, the next fault of a witness may stop the group.
+    pub async fn check_rosters_of(&self, witnesses: &[usize]) -> Result<()> {
         let authority = Authority::load(&self.cluster.dir().join("admin"))?;
         let cluster = ClusterId { ledger: self.cluster.ledger()?.id, epoch: 0 };
-        let mut reports = Vec::new();
-        for witness in self.cluster.witnesses() {
-            reports.push(read_marks(&authority, cluster, &witness.peer_listen.to_string()).await?);
+        let (mut starts, mut held) = (Vec::new(), Vec::new());
+        for &witness in witnesses {
+            let address = self.cluster.witness(witness).peer_listen.to_string();
+            let (status, marks) = read_marks(&authority, cluster, &address).await?;
+            starts.push(Some(status.incarnation));
+            held.extend(marks.into_iter().map(|(group, mark)| (group, mark, Some(status.incarnation))));
         }
-        for (group, mark) in reports.iter().flat_map(|(_, marks)| marks) {
-            for (status, _) in &reports {
-                let is_named = mark.roster.seats.iter().any(|it| it.incarnation == Some(status.incarnation));
+        for (group, mark, holder) in &held {
+            let marks = held.iter().filter(|it| it.0 == *group).map(|it| &it.1);
+            let newest = marks.max_by_key(|it| it.number()).unwrap_or(mark);
+            // A witness that has left the roster keeps its last mark.
+            let matters = mark == newest || newest.roster.seats.iter().any(|it| it.incarnation == *holder);
+            for seat in mark.roster.seats.iter().filter(|_| matters) {
                 anyhow::ensure!(
-                    is_named,
-                    "the roster of {group} does not name this start of {}",
-                    status.name
+                    starts.contains(&seat.incarnation),
+                    "the roster of {group} names no running start of {}",
+                    seat.id
                 );
             }
         }

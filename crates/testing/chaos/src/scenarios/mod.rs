@@ -56,6 +56,7 @@ pub const ALL: &[Scenario] = &[
     lost_disk::EMPTY,
     last_second::SCENARIO,
     witnesses::FAULTS,
+    witnesses::LOSS,
     witnesses::OLD_DISK,
     corrupt_disk::SCENARIO,
     full_disk::SCENARIO,

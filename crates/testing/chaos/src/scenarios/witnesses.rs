@@ -1,8 +1,9 @@
 //! Faults of the witnesses themselves.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tollgate_admin::WitnessLifecycle;
 use tollgate_topology::IdRange;
 
 use super::bad_days::{demand_prompt_payments, without_stores};
@@ -28,8 +29,17 @@ pub const OLD_DISK: Scenario = Scenario {
     )
 };
 
+pub const LOSS: Scenario = Scenario {
+    nodes: 3,
+    witnesses: 4,
+    ..Scenario::new("witness-loss", "Kill one witness, and a second once the spare is in", |it| {
+        Box::pin(play_loss(it))
+    })
+};
+
 /// Longer than a node waits before it replaces a silent channel.
 const DOWN_S: f64 = 3.0;
+const SPARE_WITHIN: Duration = Duration::from_secs(60);
 const STOPS_WITHIN: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +69,25 @@ async fn play_faults(harness: &mut Harness) -> Result<()> {
             return Ok(());
         }
     }
+}
+
+async fn play_loss(harness: &mut Harness) -> Result<()> {
+    let listed = harness.operator.status().await?.witnesses;
+    let mut trio = harness.all_witnesses();
+    trio.retain(|&it| listed[it].lifecycle != WitnessLifecycle::Spare);
+    let began = Instant::now();
+    harness.kill_witness(trio[0]);
+    let others = Vec::from_iter(harness.all_witnesses().into_iter().filter(|&it| it != trio[0]));
+    while let Err(why) = harness.check_rosters_of(&others).await {
+        ensure!(began.elapsed() < SPARE_WITHIN, "the spare is not in: {why}");
+        harness.wait(0.2).await;
+    }
+    harness.report.worst("spare_s", began.elapsed().as_secs_f64());
+    harness.kill_witness(trio[1]);
+    harness.wait(DOWN_S).await;
+    demand_service(harness).await?;
+    harness.recover().await?;
+    demand_prompt_payments(harness).await
 }
 
 async fn strike(harness: &mut Harness, witness: usize, fault: Fault) -> Result<()> {
