@@ -14,6 +14,7 @@ use tollgate_topology::{ClientId, Marks, NodeId};
 
 use crate::health::ArchiveFigures;
 use crate::ration::{ReadRation, SharedReads};
+use crate::spacing::Spacing;
 use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
@@ -40,6 +41,7 @@ pub struct Archiver {
     /// For each store, what it has been given of this node's marks.
     pub(crate) marks: Vec<Mutex<OwnMarks>>,
     pub(crate) uploads: Semaphore,
+    pub(crate) large_uploads: Spacing,
     pub(crate) replay_reads: Semaphore,
     pub(crate) witnessing: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
@@ -77,6 +79,7 @@ impl Archiver {
             storage,
             marks: (0..count).map(|_| Mutex::default()).collect(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
+            large_uploads: Spacing::default(),
             replay_reads: Semaphore::new(REPLAY_READS_AT_ONCE),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),

@@ -29,6 +29,7 @@ mod scrub;
 mod seal;
 mod settings;
 mod sharing;
+mod spacing;
 mod upload;
 mod verify;
 

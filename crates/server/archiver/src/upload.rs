@@ -11,6 +11,9 @@ use tollgate_topology::GroupId;
 use crate::archiver::Archiver;
 use crate::health::Work;
 
+/// About a megabyte. A smaller upload delays nobody.
+const LARGE_UPLOAD_RECORDS: u64 = 2_000;
+
 /// Returns at once. The shard's lane is told the outcome, whatever it is.
 pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
     let (archive, archiver) = (&archiver.archive, archiver.clone());
@@ -31,6 +34,9 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
 }
 
 async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
+    if upload.slice.end.position >= upload.from.place().position + LARGE_UPLOAD_RECORDS {
+        archiver.large_uploads.wait_for_turn().await;
+    }
     let _permit = archiver.uploads.acquire().await.expect("it is never closed");
     let stores = &archiver.archive.stores;
     // In an outage this spares reading the same pages from disk at every attempt.
