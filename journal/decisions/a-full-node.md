@@ -61,6 +61,6 @@ allocator's. We have not traced what still grew. The archive's caches, which fil
 
 ## The run itself
 
-It had 99 machines and 12 load machines, at ba86528. [The performance page](../../docs/performance.md#4-billion-coins-on-99-small-machines) has the figures, and they were close to the rehearsal's: 198 s to load,
+It had 99 machines and 12 load machines, at ba86528. [The performance page](../retired/earlier-figures.md#4-billion-coins-on-99-small-machines) has the figures, and they were close to the rehearsal's: 198 s to load,
 35 bytes a coin, 46 s to restart and 137 s to repair. The restart spent 40 s of that in loading, against 15 s for the same node a few minutes earlier, when the cluster was idle. We did not find out how much of the difference is the longer log,
 and how much the machine's other work. The planner also split seven shards along the way, which must have been for their load, since none came near `split_coins`.

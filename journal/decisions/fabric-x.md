@@ -45,4 +45,4 @@ Coins need no total order. Two payments must be ordered only if they name the sa
 - The directory is not on a payment's path.
 
 We give up a single sequence of all payments, and tolerance of machines that lie. What is left to grow with the cluster is the
-number of pairs of nodes that talk. The measured results are in [docs/performance.md](../../docs/performance.md).
+number of pairs of nodes that talk. The measured results are in [docs/performance.md](../retired/earlier-figures.md).

@@ -89,7 +89,7 @@ of the team's shards, and its lane ran for 83 to 89% of the time. Other nodes fo
 accepted 85 to 90% of its load for three minutes, and almost nothing for ten seconds. It had nearly worked off its backlog when we stopped it after five. The slowest payments had waited four minutes. No answer was wrong.
 
 We believe that the lane starved the kernel's threads which are bound to its core, and which carry the machine's packets. We did not prove that. With ordinary priority the same machines ran
-[the ten minutes](../../docs/performance.md), but their hosts may have been quieter by then. Two other things made the collapse worse, and [both have been dealt with since](a-zone-at-full-load.md). A client's budget lets retries be a fifth of its traffic, which is four times what three shards
+[the ten minutes](../retired/earlier-figures.md), but their hosts may have been quieter by then. Two other things made the collapse worse, and [both have been dealt with since](a-zone-at-full-load.md). A client's budget lets retries be a fifth of its traffic, which is four times what three shards
 of 63 can take. And the planner began to split and move the team's shards in the middle of it. **Probes of 3 s could never have shown this,** since no lane was full in any of them.
 
 ## What the skeleton of the payment path said

@@ -145,7 +145,7 @@ Every promise that it can check there held, and no answer was wrong. Its slowest
 We do not know that any shard really lacked a majority for so long, so **this run does not show the 10 s limit to be kept in overload.** The archive discarded its records, so the archive and the feed were not checked.
 
 One probe of 15 machines reported 8,916 wrong answers, and the fault was ours. One of nine load machines had not imported its coins. The others asked about that machine's mints, as the workload tells them to, and were truly told `not_found`.
-The examples that we read all have the import's expiry, and their number fits a ninth of such queries. [The probe](../../docs/performance.md) had none when it was repeated with all nine.
+The examples that we read all have the import's expiry, and their number fits a ninth of such queries. [The probe](../retired/earlier-figures.md) had none when it was repeated with all nine.
 
 ## The check after the changes for overload, restarts and renewals
 

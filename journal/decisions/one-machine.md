@@ -112,4 +112,4 @@ checkpoints of shards that the import had split. We also deleted some gigabytes 
 
 - **CPU within the reference check,** for six nodes on 32 cores. Without IFMA it is about 1.5 times the check, and with it 1.0 to 1.2 times.
 - **500,000 a second.** The cores run out between 300,000 and 350,000 with IFMA, and below 275,000 without.
-- **The cost of `--secure` at capacity,** which is [less than the noise](../../docs/performance.md#one-machine).
+- **The cost of `--secure` at capacity,** which is [less than the noise](../retired/earlier-figures.md#one-machine).
