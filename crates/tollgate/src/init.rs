@@ -244,7 +244,7 @@ fn explain(out: &Path, genesis: &Genesis, stores: &[ArchiveLocation]) -> Result<
         stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
     };
     let (admin, first) = (out.join(ADMIN).display().to_string(), &genesis.nodes[0].profile);
-    let (out, admin, endpoint) = (out.display(), try_quote(&admin)?, try_quote(&first.api_address)?);
+    let (out, admin, endpoint) = (out.display(), try_quote(&admin)?, &first.api_address);
     println!(
         "Formed ledger {}: {} nodes, {} witnesses, {} shards, {} replicas of each.
 {archive}
