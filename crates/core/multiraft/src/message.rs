@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
 use tollgate_topology::{GroupId, Incarnation, LogHash, Membership, ReplicaId, Slowness};
+use tollgate_witness_rules::WitnessId;
 
 use crate::archive_contact::ArchiveReach;
 use crate::disk::{Cursor, Lineage, Piece, Position};
@@ -122,6 +123,8 @@ pub(crate) enum Payload {
         /// The recipient's start that the table showed before its present one.
         displaced: Option<Start>,
         recovery_state: RecoveryState,
+        /// Those that the sender's log names.
+        witnesses: Vec<WitnessId>,
     },
     /// The sender has voted for the recipient in this term, and waits for its disk.
     VoteFollows {

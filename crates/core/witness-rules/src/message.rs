@@ -28,6 +28,8 @@ pub struct Slot {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MarkRequest {
     pub asker: Asker,
+    /// It rises with each of the asker's requests, and a reply repeats it.
+    pub number: u64,
     pub slots: Vec<Slot>,
 }
 
@@ -44,6 +46,7 @@ pub enum Standing {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MarkReply {
     pub asker: Asker,
+    pub number: u64,
     pub from: WitnessStart,
     pub standing: Standing,
     pub slots: Vec<Slot>,

@@ -44,14 +44,14 @@ impl Witness {
         }
     }
 
-    pub fn answer(&mut self, MarkRequest { asker, mut slots }: MarkRequest) -> MarkReply {
+    pub fn answer(&mut self, MarkRequest { asker, number, mut slots }: MarkRequest) -> MarkReply {
         for slot in &mut slots {
             if let Some(mark) = slot.mark.take().filter(|_| self.standing != Standing::Retired) {
                 self.take(Record::Mark(slot.group, mark));
             }
             slot.mark = self.marks.get(&slot.group).cloned();
         }
-        MarkReply { asker, from: self.start, standing: self.standing, slots }
+        MarkReply { asker, number, from: self.start, standing: self.standing, slots }
     }
 
     /// Stops taking marks and confirming reads, for good.

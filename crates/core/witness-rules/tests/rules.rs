@@ -27,7 +27,7 @@ fn mark(number: u64, count: u64, hash: u64) -> Mark {
 
 fn ask(witness: &mut Witness, mark: Option<Mark>) -> Option<Mark> {
     let asker = Asker { node: NodeId(1), lane: 0, incarnation: Incarnation(0) };
-    let request = MarkRequest { asker, slots: vec![Slot { group: GROUP, token: 0, mark }] };
+    let request = MarkRequest { asker, number: 1, slots: vec![Slot { group: GROUP, token: 0, mark }] };
     witness.answer(request).slots.remove(0).mark
 }
 

@@ -111,5 +111,5 @@ fn request(node: u32, count: u64) -> MarkRequest {
         mark: mark.clone(),
     };
     let asker = Asker { node: NodeId(node), lane: 0, incarnation: Incarnation(1) };
-    MarkRequest { asker, slots: (0..GROUPS_PER_NODE).map(slot).collect() }
+    MarkRequest { asker, number: count, slots: (0..GROUPS_PER_NODE).map(slot).collect() }
 }

@@ -13,14 +13,14 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub fn take_mark_requests(&mut self, lane: u8) -> impl Iterator<Item = (WitnessId, MarkRequest)> {
         let asker = Asker { node: self.io.node, lane, incarnation: self.io.incarnation };
         let batches = self.io.witnesses.iter_mut().flat_map(Contacts::take_batches);
-        batches.map(move |(witness, slots)| (witness, MarkRequest { asker, slots }))
+        batches.map(move |(witness, number, slots)| (witness, MarkRequest { asker, number, slots }))
     }
 
     pub fn take_mark_reply(&mut self, now: Now, reply: MarkReply) {
         self.io.now = now;
         let is_ours = reply.asker.incarnation == self.io.incarnation;
         let Some(contacts) = self.io.witnesses.as_mut().filter(|_| is_ours) else { return };
-        contacts.hear(reply.from, reply.standing);
+        contacts.hear(reply.number, reply.from, reply.standing);
         for Slot { group, token, mark } in reply.slots {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Membership, ReplicaId};
+use tollgate_topology::{Membership, ReplicaId, WitnessId};
 
 use super::{GroupEntry, Replica};
 use crate::archive_contact::ArchiveReach;
@@ -23,6 +23,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         {
             witnessing.take_answer((contacts, io.now), (&mut self.raft, self.lifecycle.state()), answer);
             self.stop_serving_if_deposed(io);
+        }
+    }
+
+    pub fn witnesses(&self) -> Vec<WitnessId> {
+        LogView::of(&self.raft, self.state()).map_or_else(Vec::new, |log| log.witnesses())
+    }
+
+    pub fn hear_of_witnesses(&mut self, witnesses: Vec<WitnessId>) {
+        if let Some(witnessing) = &mut self.witnessing {
+            witnessing.hear_of_witnesses(witnesses);
         }
     }
 

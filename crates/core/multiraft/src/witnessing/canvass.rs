@@ -91,6 +91,10 @@ impl Canvass {
         is_ours
     }
 
+    pub fn asks(&self, witness: WitnessId) -> bool {
+        self.asked.contains(&witness)
+    }
+
     fn silent(&self) -> impl Iterator<Item = WitnessId> {
         self.asked.iter().copied().filter(|&id| self.answers.iter().all(|answer| answer.from.id != id))
     }

@@ -25,6 +25,8 @@ struct Contact {
     /// The next request, if one is due. An empty one is a probe.
     batch: Option<Vec<Slot>>,
     last: Option<(WitnessStart, Standing)>,
+    /// The number of the request that `last` answered.
+    answered: u64,
     next_probe: Now,
     unanswered_since: Option<Now>,
 }
@@ -61,18 +63,23 @@ impl Contacts {
         self.by_id.retain(|_, contact| now < contact.next_probe + FORGET_WITNESS_AFTER);
     }
 
-    pub fn hear(&mut self, from: WitnessStart, standing: Standing) {
+    /// Takes the reply to the request with this `number`. One that another has overtaken may be from a start that has ended.
+    pub fn hear(&mut self, number: u64, from: WitnessStart, standing: Standing) {
         if self.abandonment.gone.contains(&from.id) {
             tracing::warn!(witness = %from.id, "an abandoned witness has answered, so the abandonment is void");
             self.abandonment = Abandonment::default();
         }
-        if let Some(contact) = self.by_id.get_mut(&from.id) {
-            (contact.last, contact.unanswered_since) = (Some((from, standing)), None);
+        if let Some(contact) = self.by_id.get_mut(&from.id)
+            && (contact.answered + 1..=self.last_token).contains(&number)
+        {
+            (contact.last, contact.answered, contact.unanswered_since) =
+                (Some((from, standing)), number, None);
         }
     }
 
-    pub fn take_batches(&mut self) -> impl Iterator<Item = (WitnessId, Vec<Slot>)> {
-        self.by_id.iter_mut().filter_map(|(&id, contact)| Some((id, contact.batch.take()?)))
+    pub fn take_batches(&mut self) -> impl Iterator<Item = (WitnessId, u64, Vec<Slot>)> {
+        let number = self.token();
+        self.by_id.iter_mut().filter_map(move |(&id, contact)| Some((id, number, contact.batch.take()?)))
     }
 
     pub fn last_start(&self, witness: WitnessId) -> Option<WitnessStart> {

@@ -8,9 +8,11 @@
 //! commits by position alone, and a position may have been written twice. But a clear log contains all that was committed
 //! when its reading began.
 
+use std::collections::BTreeSet;
+
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now, Position};
-use tollgate_witness_rules::Mark;
+use tollgate_witness_rules::{Mark, WitnessId};
 
 use super::canvass::Canvass;
 use super::{Answer, Contacts, LogView};
@@ -26,6 +28,8 @@ pub(crate) struct Fence {
     mustered: Option<HashedPosition>,
     /// The highest position of this log at which some entry is said to be committed.
     hearsay: Position,
+    /// The partners' witnesses are read too. This log may be of a history that has lost, and name only witnesses that are gone.
+    others: BTreeSet<WitnessId>,
     reading: Option<Reading>,
 }
 
@@ -54,6 +58,11 @@ impl Fence {
         self.hearsay = self.hearsay.max(position);
     }
 
+    pub fn hear_of_witnesses(&mut self, witnesses: Vec<WitnessId>) {
+        self.reading.take_if(|it| !witnesses.iter().all(|&id| it.canvass.asks(id)));
+        self.others.extend(witnesses);
+    }
+
     /// Call it at each tick without a leader.
     pub fn read<M: StateMachine, D: Disk>(
         &mut self,
@@ -65,8 +74,9 @@ impl Fence {
         if ended.is_some_and(|it| now >= it.ends && !it.has_quorum) {
             self.lacked = None;
         }
+        let asked = || self.others.iter().copied().chain(log.witnesses()).collect();
         let reading = self.reading.get_or_insert_with(|| Reading {
-            canvass: Canvass::begin((contacts, now), group, log.witnesses(), None),
+            canvass: Canvass::begin((contacts, now), group, asked(), None),
             hearsay: self.hearsay,
             has_quorum: false,
             ends: now + LONGEST_READING,
@@ -79,6 +89,7 @@ impl Fence {
     /// Call it at each tick with a leader of `term`. The fence stays until that leader has got somewhere, since its seal may fail.
     pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
         self.reading = None;
+        self.others.clear();
         let has_committed = log.seems_to_have(Position { term, index: log.commit_index() });
         for fence in [&mut self.lacked, &mut self.mustered] {
             fence.take_if(|&mut lacked| has_committed || log.contains(lacked));

@@ -26,7 +26,7 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, NodeId, Now, Position, ReplicaId};
-use tollgate_witness_rules::{Roster, Seat, WitnessSet};
+use tollgate_witness_rules::{Roster, Seat, WitnessId, WitnessSet};
 
 pub(crate) use self::canvass::Answer;
 pub(crate) use self::contacts::Contacts;
@@ -230,6 +230,11 @@ impl Witnessing {
         if committed.index > raft.commit_index() && raft.has_entry(committed) {
             self.fence.hear_of_commit(committed);
         }
+    }
+
+    /// Takes note of the witnesses that a partner's log names.
+    pub fn hear_of_witnesses(&mut self, witnesses: Vec<WitnessId>) {
+        self.fence.hear_of_witnesses(witnesses);
     }
 
     /// Returns whether to give Raft the message, which may have been altered.

@@ -53,7 +53,9 @@ pub(crate) fn screen<M: StateMachine, D: Disk>(
             }
         }
         MessageType::MsgHeartbeat if planted(Bug::HeartbeatWithoutHash) => Verdict::Take,
-        MessageType::MsgHeartbeat if lacked.is_some() => Verdict::ForceElection,
+        MessageType::MsgHeartbeat if lacked.is_some() || has_other_term(log, message) => {
+            Verdict::ForceElection
+        }
         MessageType::MsgHeartbeat => {
             // The leader has no hash for a follower that lags. That one learns of commits from appends.
             message.commit = compared.map_or(0, |(position, _)| position.index);
@@ -71,6 +73,13 @@ pub(crate) fn screen<M: StateMachine, D: Disk>(
         }
         _ => Verdict::Take,
     }
+}
+
+/// Whether this log lacks an entry that it has acknowledged, and for which the leader no longer has a hash. The leader would take
+/// all its rejections for late ones.
+fn has_other_term<M: StateMachine, D: Disk>(log: &LogView<M, D>, heartbeat: &Message) -> bool {
+    let acknowledged = Position { term: heartbeat.log_term, index: heartbeat.commit };
+    acknowledged.term > 0 && acknowledged.index > log.commit_index() && !log.seems_to_have(acknowledged)
 }
 
 fn screen_append<M: StateMachine, D: Disk>(

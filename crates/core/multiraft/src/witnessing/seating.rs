@@ -26,6 +26,10 @@ impl Seating {
         roster: &Roster,
         hears_every_voter: bool,
     ) -> Option<Vec<Seat>> {
+        // The entry would wait for a quorum, and its witnesses may be dead or removed by then.
+        if !contacts.reach(now, roster) {
+            return None;
+        }
         let order = self.order.filter(|&(from, _, since)| from == roster.number && now <= since + ALIVE_FOR);
         order.and_then(|(_, to, _)| seats_for((contacts, now), roster, to.iter().collect())).or_else(|| {
             let mut wanted = Vec::from_iter(roster.ids());

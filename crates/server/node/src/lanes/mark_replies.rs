@@ -74,12 +74,18 @@ mod tests {
         let slots = || vec![Slot { group: GroupId::DIRECTORY, token: 7, mark: Some(mark.clone()) }];
         let mut awaited = AwaitedReplies::default();
         awaited.expect(&Vec::from_iter(
-            (0..asked).map(|id| (WitnessId(id), MarkRequest { asker, slots: slots() })),
+            (0..asked).map(|id| (WitnessId(id), MarkRequest { asker, number: 1, slots: slots() })),
         ));
         let senders = (0..asked).map(|id| start(id, (Some(id) == restarted).into()));
         senders
             .map(|from| {
-                awaited.count(&MarkReply { asker, from, standing: Standing::Checked, slots: slots() })
+                awaited.count(&MarkReply {
+                    asker,
+                    number: 1,
+                    from,
+                    standing: Standing::Checked,
+                    slots: slots(),
+                })
             })
             .collect()
     }

@@ -9,5 +9,6 @@ mod quorums;
 mod seals;
 mod search;
 mod staging;
+mod stalls;
 mod starts;
 mod tape;
