@@ -71,7 +71,12 @@ impl<D: Disk> RaftNode<D> {
     }
 
     pub fn step(&mut self, message: Message) {
-        if is_stale_rejection(&self.raw.raft, &message) {
+        let may_elect = match message.msg_type {
+            MessageType::MsgRequestVoteResponse => !message.reject,
+            MessageType::MsgTimeoutNow => self.is_sole_voter(),
+            _ => false,
+        };
+        if is_stale_rejection(&self.raw.raft, &message) || (may_elect && !self.may_win()) {
             return;
         }
         // The only errors are for messages that Raft has no use for, which is the same as losing them.
@@ -80,7 +85,9 @@ impl<D: Disk> RaftNode<D> {
 
     pub fn campaign(&mut self) {
         // A campaign that does not start is tried again at the next election timeout.
-        let _ = self.raw.campaign();
+        if self.may_stand() {
+            let _ = self.raw.campaign();
+        }
     }
 
     pub fn propose(&mut self, entry: Vec<u8>) -> raft::Result<()> {
@@ -175,6 +182,20 @@ impl<D: Disk> RaftNode<D> {
     /// Whether this replica is a voter in the membership that it has applied.
     pub fn is_voter(&self) -> bool {
         self.raw.raft.promotable()
+    }
+
+    fn is_sole_voter(&self) -> bool {
+        self.raw.raft.prs().is_singleton()
+    }
+
+    /// `raft` panics if a replica wins with an unsynced log. It counts on the requests for votes waiting for that sync. But a sole
+    /// voter sends none, and a candidate that is reverted with its memory gets the answers to requests that it has yet to send.
+    fn may_win(&self) -> bool {
+        self.persisted_index() == self.last_index()
+    }
+
+    fn may_stand(&self) -> bool {
+        self.may_win() || !self.is_sole_voter()
     }
 
     pub fn has_pending_conf(&self) -> bool {
@@ -328,7 +349,7 @@ impl<D: Disk> RaftNode<D> {
     /// Safe because Raft's safety does not depend on timing, and our reads use a quorum, not a lease.
     pub fn tick(&mut self, election_ticks: usize) -> bool {
         self.raw.raft.set_randomized_election_timeout(election_ticks);
-        self.raw.tick()
+        (self.role() == StateRole::Leader || self.may_stand()) && self.raw.tick()
     }
 
     /// Stamps the entries from [`Self::first_unstamped`] on, and their copies in messages. That includes the empty entry with

@@ -8,6 +8,7 @@ mod process;
 mod quorums;
 mod seals;
 mod search;
+mod slow_disks;
 mod staging;
 mod stalls;
 mod starts;

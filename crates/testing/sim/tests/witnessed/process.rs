@@ -25,6 +25,8 @@ pub enum Input {
     Message(NodeId, Box<ReplicaMessage>),
     Reply(MarkReply),
     Step,
+    /// Whether the log's queue and that of checkpoints hang.
+    Hang([bool; 2]),
     Write(GroupId, String),
     Read(GroupId, usize),
     Order(GroupChange),
@@ -56,6 +58,7 @@ pub struct Process {
     pub host: MultiRaft<Tape, SimDisk>,
     pub disk: SimDisk,
     pub is_paused: bool,
+    hangs: [bool; 2],
     now: Now,
 }
 
@@ -80,7 +83,7 @@ impl Process {
         .unwrap();
         host.set_non_members((1..=nodes).map(NodeId).filter(|&other| other != node).collect());
         let inputs = std::mem::take(&mut memory.inputs);
-        let mut process = Self { memory, host, disk, is_paused: false, now: Now::ZERO };
+        let mut process = Self { memory, host, disk, is_paused: false, hangs: [false; 2], now: Now::ZERO };
         inputs.into_iter().for_each(|input| drop(process.take(input)));
         process
     }
@@ -102,6 +105,7 @@ impl Process {
                 let duration = Duration::from_secs(300);
                 self.host.vouch(self.now, Vouch { group: Some(SHARD), duration, accepts_loss: true })
             }
+            Input::Hang(hangs) => self.hangs = hangs,
             Input::Step => return self.step(),
         }
         Vec::new()
@@ -110,7 +114,8 @@ impl Process {
     fn step(&mut self) -> Vec<Packet> {
         self.now += STEP;
         self.disk.drive.borrow_mut().observations.clear();
-        for queue in [DiskQueue::Log, DiskQueue::Bulk].into_iter().flat_map(|it| iter::repeat_n(it, 4)) {
+        let queues = [DiskQueue::Log, DiskQueue::Bulk].into_iter().zip(self.hangs);
+        for queue in queues.flat_map(|(it, hangs)| iter::repeat_n(it, if hangs { 0 } else { 4 })) {
             let done = self.disk.drive.borrow_mut().work(0, queue);
             done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
         }

@@ -11,7 +11,7 @@ use tollgate_topology::{ChangeKind, GroupId};
 use tollgate_witness_rules::{Mark, Roster, Witness};
 
 use crate::cluster::{Cluster, Name, node, short_logs};
-use crate::process::{Memory, SHARD};
+use crate::process::{Input, Memory, SHARD};
 
 /// Who may forget. In every case anybody may also crash, pause or be cut off.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -36,7 +36,7 @@ struct Search {
     pasts: Vec<(Name, Memory, DiskImage)>,
     witness_pasts: Vec<(Name, Witness)>,
     /// How likely each kind of action is in this run.
-    weights: [u32; 12],
+    weights: [u32; 16],
     words: u32,
 }
 
@@ -47,13 +47,13 @@ impl Search {
         let forgetful = *[Nobody, OneNode, OneNode, OneNode, AllNodes, AllNodes, AllWitnesses]
             .choose(&mut random)
             .unwrap();
-        let founders = if random.random_ratio(1, 10) { 5 } else { 3 };
+        let founders = *[1, 3, 3, 3, 3, 3, 3, 3, 3, 5].choose(&mut random).unwrap();
         let tuning = if random.random_ratio(1, 3) { short_logs() } else { Default::default() };
         let cluster = Cluster::form_with(founders, tuning);
         let nodes = Vec::from_iter(cluster.processes.keys().copied());
-        let mut weights = [0; 12].map(|_| *[0, 0, 1, 3].choose(&mut random).unwrap());
+        let mut weights = [0; 16].map(|_| *[0, 0, 1, 3].choose(&mut random).unwrap());
         weights[..2].fill(5);
-        let weak_node = nodes[random.random_range(0..3)];
+        let weak_node = nodes[random.random_range(0..founders.min(3)) as usize];
         Self {
             cluster,
             random,
@@ -131,8 +131,30 @@ impl Search {
                 self.cluster.order(leader?, group, step);
             }
             9 => self.take_a_witness_back()?,
-            _ => self.take_a_node_back(kind == 10)?,
+            10 | 11 => self.take_a_node_back(kind == 10)?,
+            12 => {
+                let hangs = [0; 2].map(|_| self.random.random_ratio(1, 4));
+                self.cluster.at(name).take(Input::Hang(hangs));
+            }
+            13 => {
+                let spares = self.some_of('1'..='6', 2);
+                self.cluster.offer_spares(&spares);
+            }
+            14 => self.damage(name, group)?,
+            _ => {
+                self.cluster.heal();
+                self.cluster.run(1.0);
+            }
         }
+        Some(())
+    }
+
+    fn damage(&mut self, name: Name, group: GroupId) -> Option<()> {
+        self.pasts.iter().find(|(forgetful, ..)| *forgetful == name)?;
+        let drive = &self.cluster.at(name).disk.drive;
+        (drive.borrow().durable_index(group) > 0).then_some(())?;
+        drive.borrow_mut().drop_replica(group, false);
+        self.cluster.restart(name);
         Some(())
     }
 
@@ -212,13 +234,14 @@ impl Search {
 
     fn recover(mut self) {
         self.cluster.heal();
+        self.cluster.processes.values_mut().for_each(|it| _ = it.take(Input::Hang([false; 2])));
         // Nothing tells a twin with the same memory from its original, so an operator ends it.
         for name in &self.nodes {
             if self.cluster.processes.contains_key(name) {
                 self.cluster.processes.remove(&name.to_ascii_uppercase());
             }
         }
-        if self.forgetful == Forgetful::Nobody {
+        if self.forgetful == Forgetful::Nobody && self.founders > 1 {
             self.cluster.processes.remove(&self.weak_node);
         }
         let abandons = self.forgetful == Forgetful::OneNode && self.random.random_ratio(1, 4);
@@ -232,12 +255,18 @@ impl Search {
             let has_recovered = self.cluster.commits_within(patience, group, "last");
             let may_wait = match self.forgetful {
                 Forgetful::AllNodes => true,
-                Forgetful::OneNode => abandons || has_tie(&self.cluster, group),
+                Forgetful::OneNode => abandons || self.founders == 1 || has_tie(&self.cluster, group),
                 Forgetful::Nobody | Forgetful::AllWitnesses => false,
             };
             assert!(
                 has_recovered || may_wait,
                 "{group} waits after {:?}\n{}",
+                self.forgetful,
+                self.cluster.describe()
+            );
+            assert!(
+                !has_recovered || self.cluster.reaches(15.0, |cluster| has_spread(cluster, group)),
+                "a replica of {group} stays behind after {:?}\n{}",
                 self.forgetful,
                 self.cluster.describe()
             );
@@ -261,6 +290,16 @@ fn progress(cluster: &Cluster) -> Vec<u64> {
         })
     });
     replicas.chain(cluster.witnesses.values().flat_map(|it| it.marks().map(|(_, mark)| mark.count))).collect()
+}
+
+/// Whether every member that runs has caught up, so that the group could lose any one of them.
+fn has_spread(cluster: &Cluster, group: GroupId) -> bool {
+    let Some(leader) = cluster.leaders(group).pop() else { return false };
+    let members = cluster.processes[&leader].host.membership(group);
+    cluster.processes.iter().filter(|(name, _)| members.on(node(**name)).is_some()).all(|(&name, process)| {
+        process.host.machine(group).is_some_and(|tape| tape.words == cluster.history[&group])
+            && cluster.status(name, group).is_some_and(|it| it.has_caught_up)
+    })
 }
 
 /// Whether two marks of one number and rank differ, and a witness that could have told which was chosen has restarted.

@@ -72,3 +72,15 @@ fn a_replica_whose_witnesses_are_gone_does_not_bind_its_restarted_partners() {
     "ab".chars().for_each(|name| cluster.restart(name));
     cluster.commit("y");
 }
+
+#[test]
+fn no_roster_waits_in_the_log_while_its_spares_die() {
+    let mut cluster = Cluster::form();
+    cluster.offer_spares("45");
+    cluster.link("abc345");
+    cluster.run(5.0);
+    cluster.kill("45");
+    cluster.run(1.0);
+    cluster.heal();
+    cluster.commit("x");
+}

@@ -1,0 +1,36 @@
+//! Candidates whose logs are not yet synced. `raft` panics if one of them wins.
+
+use crate::cluster::Cluster;
+use crate::process::{Input, SHARD};
+
+#[test]
+fn a_sole_voter_that_is_refused_stands_again_only_once_its_log_is_synced() {
+    let mut cluster = Cluster::form_with(1, Default::default());
+    // The first start seals a term that its disk never learns of, so the second is refused in that term.
+    for _ in 0..2 {
+        cluster.restart('a');
+        cluster.at('a').take(Input::Hang([true; 2]));
+        cluster.run(3.0);
+    }
+    cluster.at('a').take(Input::Hang([false; 2]));
+    cluster.commit("x");
+}
+
+#[test]
+fn a_candidate_that_is_reverted_to_before_its_sync_counts_no_vote() {
+    let mut cluster = Cluster::form();
+    cluster.only("ab123", "123");
+    cluster.at('b').take(Input::Hang([true; 2]));
+    cluster.write('a', SHARD, "x");
+    cluster.run(0.05);
+    let term = cluster.term('b');
+    cluster.only("bc123", "123");
+    cluster.until(|cluster| cluster.term('b') > term);
+    let candidate = cluster.memory('b');
+    cluster.at('b').take(Input::Hang([false; 2]));
+    cluster.until(|cluster| format!("{:?}", cluster.in_flight).contains("MsgRequestVoteResponse"));
+    cluster.revert('b', candidate);
+    cluster.step();
+    cluster.at('b').take(Input::Hang([false; 2]));
+    cluster.commit("y");
+}
