@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now, Position};
-use tollgate_witness_rules::{Mark, WitnessId};
+use tollgate_witness_rules::{Mark, Roster, WitnessId};
 
 use super::canvass::Canvass;
 use super::{Answer, Contacts, LogView};
@@ -28,7 +28,7 @@ pub(crate) struct Fence {
     mustered: Option<HashedPosition>,
     /// The highest position of this log at which some entry is said to be committed.
     hearsay: Position,
-    /// The partners' witnesses are read too. This log may be of a history that has lost, and name only witnesses that are gone.
+    /// The witnesses that partners or marks name are read too. This log may be of a history that has lost, and name only former ones.
     others: BTreeSet<WitnessId>,
     reading: Option<Reading>,
 }
@@ -90,9 +90,15 @@ impl Fence {
     pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
         self.reading = None;
         self.others.clear();
-        let has_committed = log.seems_to_have(Position { term, index: log.commit_index() });
+        if log.seems_to_have(Position { term, index: log.commit_index() }) {
+            (self.lacked, self.mustered) = (None, None);
+        }
+    }
+
+    /// Call it before any vote. A log that has grown past its fence may have acknowledged more than a candidate has.
+    pub fn lift_if_reached<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>) {
         for fence in [&mut self.lacked, &mut self.mustered] {
-            fence.take_if(|&mut lacked| has_committed || log.contains(lacked));
+            fence.take_if(|&mut lacked| log.contains(lacked));
         }
     }
 
@@ -103,6 +109,11 @@ impl Fence {
         log: &LogView<M, D>,
         answer: Answer,
     ) -> Option<(Position, u64)> {
+        if let Some(mark) = answer.mark.as_ref().filter(|_| self.reading.is_some()) {
+            self.hear_of_witnesses(
+                mark.successor.iter().chain([&mark.roster]).flat_map(Roster::ids).collect(),
+            );
+        }
         let reading = self.reading.as_mut()?;
         if !reading.canvass.take(answer) {
             return None;

@@ -100,6 +100,7 @@ impl Witnessing {
         (raft, state): Member<M, D>,
     ) {
         let Some(log) = LogView::of(raft, state) else { return };
+        self.fence.lift_if_reached(&log);
         if state.is_some_and(|state| self.startup.note_applied(state.applied)) {
             tracing::info!(group = %self.group, "this replica is current as of this process's start");
         }
@@ -254,7 +255,8 @@ impl Witnessing {
             // Another entry may come to have that position.
             self.unsent = None;
         }
-        match screen(LogView::of(raft, state).as_ref(), message, compared) {
+        let log = LogView::of(raft, state).inspect(|log| self.fence.lift_if_reached(log));
+        match screen(log.as_ref(), message, compared) {
             Verdict::Take => Ok(self.may_lead(raft) || self.admit_while_unfit(raft, message)),
             Verdict::Ignore => Ok(false),
             Verdict::DropFrom(index) => {

@@ -3,6 +3,7 @@
 mod abandoning;
 mod changes;
 mod cluster;
+mod fences;
 mod hashes;
 mod process;
 mod quorums;

@@ -244,7 +244,8 @@ impl Search {
         if self.forgetful == Forgetful::Nobody && self.founders > 1 {
             self.cluster.processes.remove(&self.weak_node);
         }
-        let abandons = self.forgetful == Forgetful::OneNode && self.random.random_ratio(1, 4);
+        let abandons =
+            self.forgetful == Forgetful::OneNode && self.founders > 1 && self.random.random_ratio(1, 4);
         if abandons {
             self.abandon_all_but_one();
         }

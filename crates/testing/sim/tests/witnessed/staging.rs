@@ -3,7 +3,7 @@
 use tollgate_witness_rules::{Abandonment, StandIn};
 
 use crate::cluster::{Cluster, Name, node, witness};
-use crate::process::{Input, SHARD};
+use crate::process::{Input, Packet, SHARD};
 
 impl Cluster {
     /// Links these sides and pauses every process that is on none. Marks reach only the witnesses in `markable`.
@@ -46,6 +46,15 @@ impl Cluster {
         assert!(self.reaches(10.0, is_done), "the script has gone astray\n{}", self.describe());
     }
 
+    /// Whether a packet whose description has this text is in flight.
+    pub fn carries(&self, text: &str) -> bool {
+        format!("{:?}", self.in_flight).contains(text)
+    }
+
+    pub fn hold_back(&mut self, text: &str) -> Vec<(Name, Name, Packet)> {
+        self.in_flight.extract_if(.., |it| format!("{it:?}").contains(text)).collect()
+    }
+
     pub fn has_won(&self, name: Name) -> bool {
         self.processes[&name].host.route(SHARD).unwrap().leader == Some(node(name))
     }
@@ -86,8 +95,6 @@ impl Cluster {
     #[track_caller]
     pub fn seal(&mut self, leader: Name, witnesses: &str) {
         self.only(&format!("{leader}{witnesses}"), witnesses);
-        self.until(|cluster| {
-            cluster.in_flight.iter().any(|(.., packet)| format!("{packet:?}").contains("entries {"))
-        });
+        self.until(|cluster| cluster.carries("entries {"));
     }
 }

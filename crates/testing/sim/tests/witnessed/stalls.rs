@@ -84,3 +84,15 @@ fn no_roster_waits_in_the_log_while_its_spares_die() {
     cluster.heal();
     cluster.commit("x");
 }
+
+#[test]
+fn a_follower_does_not_ignore_a_leader_whose_clock_has_gone_back() {
+    let mut cluster = Cluster::form();
+    let old = cluster.memory('a');
+    cluster.run(30.0);
+    cluster.restart('c');
+    cluster.revert('a', old);
+    cluster.run(3.0);
+    cluster.kill("c3");
+    cluster.commit("x");
+}
