@@ -7,7 +7,7 @@ use tollgate_witness_rules::Mark;
 
 use crate::world::World;
 
-pub const LOST_ENTRY: &str = "excused: every holder of a marked entry has forgotten it";
+pub const LOST_ENTRY: &str = "excused: no voter has a marked entry";
 pub const TIE: &str = "excused: rival marks tie, and a witness that could decide has restarted";
 
 impl World {
@@ -24,8 +24,8 @@ impl World {
             roster.is_quorum(counted.map(|(witness, _)| (witness.identity(), witness.standing())))
         };
 
-        // A member could seal if a quorum's marks are in its log, or are below one that is.
-        let members = self.raft_checker.groups[&group].membership.nodes();
+        // A voter could seal if a quorum's marks are in its log, or are below one that is.
+        let members = self.raft_checker.groups[&group].membership.voters().map(|it| it.node);
         let could_seal = members.filter_map(|node| self.server_of(node)).any(|server| {
             let contains =
                 |it: &Mark| self.servers[server].drive.borrow().holds(group, it.position.index, it.hash);

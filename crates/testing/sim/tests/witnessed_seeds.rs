@@ -4,7 +4,7 @@ use tollgate_sim::{Scenario, run_all};
 
 /// Passing says nothing about a fault that never struck, or a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
-    "excused: every holder of a marked entry has forgotten it",
+    "excused: no voter has a marked entry",
     "fault: a disk rolled back",
     "fault: a machine cloned with its memory",
     "fault: a machine reverted with its memory",

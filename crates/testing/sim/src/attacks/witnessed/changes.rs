@@ -100,6 +100,30 @@ pub fn gone_trio(script: &mut AttackScript) {
     shards.into_iter().for_each(|shard| _ = script.pay_on(shard, holder));
 }
 
+/// Each vain election gives a log a later term than the holder's. That must not keep the holder from being elected.
+pub fn half_known_trio(script: &mut AttackScript) {
+    let (nodes @ [leader, forgetful, laggard], rivals) = (script.members(), script.rivals());
+    let mut trio = other_trio(script);
+    trio[0] = trio_of(script, SHARD)[0];
+    trio.sort_unstable();
+    script.silence_directory();
+    script.link_only(&[(leader, forgetful)]);
+    let backup = script.back_up(forgetful);
+    change_trio(script, SHARD, &trio);
+    script.get_ack(leader, &rivals.first);
+
+    script.crash(leader);
+    (0..6).for_each(|witness| script.world.crash_witness_for(witness, Duration::ZERO));
+    script.link_only(&[(forgetful, laggard)]);
+    script.roll_back(forgetful, backup);
+    script.tempt(&[forgetful, laggard], &rivals);
+    let was_reported = script.world.is_loss_reported(SHARD);
+    script.world.cuts.retain(|cut| cut.only.is_some());
+    nodes.into_iter().for_each(|node| script.restart(node));
+    script.expect_service(leader);
+    assert!(was_reported, "no replica said what the shard was waiting for");
+}
+
 pub fn removed_alone(script: &mut AttackScript) {
     let ([leader, leaving, staying], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
     script.silence_directory();

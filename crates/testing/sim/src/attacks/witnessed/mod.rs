@@ -44,6 +44,8 @@ pub enum WitnessedAttack {
     SplitAndNewTrio,
     /// A follower misses a split and a change of witnesses, and then the old witnesses and the leader die
     GoneTrio,
+    /// Two replicas know only the old trio, which shares a witness with the new one, and elect each other in vain
+    HalfKnownTrio,
     /// A follower gets an old disk under a live leader, which dies when only the leaving replica knows that a move is over
     RemovedAlone,
     /// Each node reboots in turn while the archive is down
@@ -78,7 +80,11 @@ impl WitnessedAttack {
                 Self::RevertedValidator | Self::RevertedCommand => 6,
                 _ => 3,
             },
-            witnesses: if matches!(self, Self::SplitAndNewTrio | Self::GoneTrio) { 6 } else { 3 },
+            witnesses: if matches!(self, Self::SplitAndNewTrio | Self::GoneTrio | Self::HalfKnownTrio) {
+                6
+            } else {
+                3
+            },
             max_lanes: if matches!(self, Self::RevertedValidator) { 1 } else { mix.max_lanes },
             forgetful: Forgetful::AnyReplicas,
             lost_marks_share: 1.0,
@@ -99,6 +105,7 @@ impl WitnessedAttack {
             Self::RevivedMembers => changes::revived_members,
             Self::SplitAndNewTrio => changes::split_and_new_trio,
             Self::GoneTrio => changes::gone_trio,
+            Self::HalfKnownTrio => changes::half_known_trio,
             Self::RemovedAlone => changes::removed_alone,
             Self::TwinInNewShard => changes::twin_in_new_shard,
             Self::UnmarkedFork => rival_leaders::unmarked_fork,
