@@ -23,8 +23,8 @@ pub enum Rule {
     RankIsEarned,
     /// Until then it passes on the highest rank that it has read.
     RankIsPassedOn,
-    /// Whoever learns a commit index also takes its sender's term.
-    CommitComesWithTerm,
+    /// A leader seals each roster anew, and brings no rank from the one before.
+    RankEndsWithRoster,
     /// A first seal can still be outranked, so it does not end a roster.
     LeaveAfterBothSeals,
 }
@@ -53,8 +53,6 @@ pub struct Mark {
 #[derive(Clone, Default, PartialEq, Hash)]
 pub struct State {
     roster: u8,
-    /// The term that first committed the end of the first roster, or zero.
-    ended_in: u8,
     sendable: BTreeSet<Mark>,
     /// What could be sent under lower numbers.
     earlier: BTreeSet<Mark>,
@@ -99,26 +97,19 @@ impl Case {
         tags.filter(move |_| is_open).map(move |tag| Mark { log: mark.log.with(1, tag), ..mark })
     }
 
-    /// Leaders of any term may be elected with any commit index that an earlier term has reached.
-    fn elected(&self, committed: Log, ended_in: u8) -> impl Iterator<Item = Mark> {
+    /// Leaders of any term may be elected with any commit index.
+    fn elected(&self, committed: Log) -> impl Iterator<Item = Mark> {
         let leaders = (1..=self.terms).flat_map(|term| (0..self.leaders_per_term).map(move |it| (term, it)));
         leaders.flat_map(move |leader| {
             let logs = (0..=committed.len()).map(move |len| committed.prefix(len));
-            let may_know_end = leader.0 > ended_in || !self.has(Rule::CommitComesWithTerm);
-            logs.filter(move |it| it.roster() == 0 || may_know_end).map(move |log| Mark {
-                leader,
-                rank: (log.roster(), 0),
-                log,
-            })
+            logs.map(move |log| Mark { leader, rank: (log.roster(), 0), log })
         })
     }
 
     /// Begins a number with these marks, and adds all that leaders can make of them.
     fn begin_number(&self, mut state: State, mut found: Vec<Mark>) -> State {
         state.earlier.append(&mut state.sendable);
-        state
-            .earlier
-            .extend(self.elected(state.committed, state.ended_in).filter(|it| it.rank.0 <= state.roster));
+        state.earlier.extend(self.elected(state.committed).filter(|it| it.rank.0 <= state.roster));
         while let Some(mark) = found.pop() {
             if !state.sendable.insert(mark) {
                 continue;
@@ -146,12 +137,8 @@ impl Case {
             next.committed = state.committed.max(mark.log);
         }
         if is_final && ends_roster {
-            if next.ended_in == 0 {
-                next.ended_in = term;
-            }
-            // A later leader finds the end while it seals, and seals again.
-            let rank = (roster + 1, if next.ended_in == term { term } else { 0 });
-            next.leaving.extend(self.elected(next.committed, next.ended_in).filter(|it| it.rank.0 > roster));
+            let rank = (roster + 1, if self.has(Rule::RankEndsWithRoster) { 0 } else { term });
+            next.leaving.extend(self.elected(next.committed).filter(|it| it.rank.0 > roster));
             next.leaving.insert(Mark { rank, ..mark });
         }
         let passes_seal = term <= state.sealed.0 && mark.leader != state.sealed;
@@ -173,7 +160,7 @@ impl Model for Case {
 
     fn first(&self) -> State {
         let rank = |it: Mark| (0, if self.has(Rule::RankIsEarned) { 0 } else { it.leader.0 });
-        let marks = self.elected(Log::default(), 0).map(|it| Mark { rank: rank(it), ..it });
+        let marks = self.elected(Log::default()).map(|it| Mark { rank: rank(it), ..it });
         self.begin_number(State::default(), marks.collect())
     }
 

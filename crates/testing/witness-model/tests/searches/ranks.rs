@@ -24,7 +24,7 @@ fn each_rule_is_needed() {
         (LeaderHashInMark, TWINS, AckedEntryLost),
         (RankIsEarned, Case { entries: 1, ..BASE }, TwoHistories),
         (RankIsPassedOn, Case { entries: 1, ..BASE }, TwoHistories),
-        (CommitComesWithTerm, Case { terms: 2, ..BASE }, TwoHistories),
+        (RankEndsWithRoster, Case { terms: 2, ..BASE }, TwoHistories),
         (LeaveAfterBothSeals, Case { entries: 1, ..BASE }, TwoHistories),
     ] {
         assert_needed(case, Case { without: Some(rule), ..case }, &[], harm);
