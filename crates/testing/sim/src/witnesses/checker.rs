@@ -34,7 +34,9 @@ impl WitnessChecker {
                 raft.was_on_a_majority(*group, position),
                 "{position:?} of {group} was marked before a majority had synced it"
             );
-            if self.chosen.get(group).is_some_and(|it| it.number() >= mark.number()) {
+            // Witnesses that are reverted give out their counts again.
+            let reach = |it: &Mark| (it.position.index, it.roster.number);
+            if self.chosen.get(group).is_some_and(|it| reach(it) >= reach(mark)) {
                 continue;
             }
             let open = self.open.entry(*group).or_default();
@@ -42,7 +44,7 @@ impl WitnessChecker {
                 open.extract_if(.., |it| it.0 == *mark).next().map(|it| it.1).unwrap_or_default();
             holders.insert(witness);
             if holders.len() > mark.roster.seats.len() / 2 && mark.rank == mark.leader.term {
-                open.retain(|it| it.0.number() > mark.number());
+                open.retain(|it| reach(&it.0) > reach(mark));
                 self.chosen.insert(*group, mark.clone());
             } else {
                 open.push((mark.clone(), holders));
