@@ -259,7 +259,8 @@ impl Proposer {
             return;
         };
         let claim = heir.write.clone();
-        if self.refusal(state, &claim, false).is_none() {
+        // A copy of the holder would prolong its claim without a break.
+        if state.holder(&coin) != Some(senior.1) && self.refusal(state, &claim, false).is_none() {
             reached("proposer: a claim was queued behind a release");
             self.contests.mark(coin).heir = Some(senior);
             for Parked { pending, .. } in
