@@ -1,0 +1,114 @@
+# Checking witnesses: four models, and the simulator
+
+- **Decision:** Each question about witnesses has a small exhaustive model in `crates/testing/witness-model`. The simulator runs the real code with witnesses, and lets any number of replicas forget in any way.
+- **Status:** In use.
+- **Key figure:** The models corrected five rules before they were built. The simulator then found a double spend that the last release had too, and three stalls.
+- **What lost:** One model of everything. Three terms and one old disk already take 30 million states.
+
+## The problem
+
+The design came with a model of quorums and one of a shard. Ranks, splits, moves, snapshots, changes of trio, retirement and asking the partners at a start were only argued, or modelled one at a time.
+
+## The models
+
+| model | what is in it | widest search that passes |
+| --- | --- | --- |
+| `numbers` | Witnesses alone. Leaders hold any log, and use any reply however late. | A twin and a change of roster: 26 million states |
+| `ranks` | Terms and ranks, for any count of marks and leaders, given that quorums meet. | Four terms and two rosters: 137,000 |
+| `group` | Three replicas and a newcomer, with elections, fences, snapshots, a move and two trios. From every state the group must be able to commit again. | Three terms, with an old disk on a replica and on a witness: 27 million |
+| `family` | A split, two trios, a witness's twin or a loser's mark, and a restore that retires them. | Both shards change their rosters: 4.4 million |
+
+`cargo test --release -p tollgate-witness-model` takes about 40 s of CPU, and shows a counterexample for each rule that is left out. With `-- --ignored` it takes 20 minutes of CPU. Both were timed on a busy machine.
+Some counterexamples lie ten million states deep, so the quick tests begin those searches after a few given steps.
+
+Adding terms to `numbers` would have given each witness 18 marks for each number. But a mark depends only on lower numbers and its own. So `ranks` takes the numbers in order, keeps the set of marks that anybody could send, and forgets the number itself.
+
+## What the models found
+
+| the rule as designed | what goes wrong | the rule now |
+| --- | --- | --- |
+| A sealed leader takes its rank into the next roster. | A replica hears that the new roster is committed, wins a lower term with a forgetful voter, and acks there. The first leader outranks that ack, and a coin is spent twice. | Each roster is sealed anew, and a commit index brings its term. |
+| Votes carry no commit index. | A commits the start of a move. B is elected without knowing so, appends only to the newcomer and dies. A needs the newcomer, which takes itself for a learner. One crash stalls the shard. | Replicas without a leader tell each other of commits. |
+| Fences heed only the highest rank. | A replica lacks marks of ranks 2, 1 and 1. It ignores the last two, and so finds a quorum that is clear. | Only a mark that it contains, or takes as its fence, outranks others. |
+| Partners tell a starting replica their last committed entry. | A follower holds an acked entry without knowing so. One old disk and a reverted witness overwrite it. | They tell their last entry, or their fence. That binds only while they go on answering. |
+| A restore retires witnesses until the marks' ranges cover all IDs. | A new shard may have no mark, so that never ends. | Such a range is empty once every witness is retired. |
+
+Our first cure for the first row was only to reset the rank. The search then showed a late append that overwrites the ack, which the term prevents.
+We also expected two rules to be needed that are not. A mark need not stop at a change of members, since joint majorities suffice. And a restore may use any of a group's ranges, if it follows every group that has a mark.
+
+## What is still only argued
+
+- The product confirms a commit that it hears of by reading the witnesses. `group` compares hashes there instead.
+- `ranks` seals each roster anew, and `group` has the term that comes with a commit. No model has both, as the product does.
+- `ranks` and `numbers` are joined by argument. In `group`, three terms with a forgetful witness are searched in full only with no payment, and otherwise after five given steps.
+- Five witnesses, the copies in the archive, and the rule that only a minority may be on other disks. The simulator has all three.
+- A split has no elections in it, and `group` has one change of trio. An election is one step, and progress means that one fair schedule succeeds. That is how the models missed `half-known-trio`, below.
+
+## The simulator
+
+A simulated witness runs the real `Witness` behind a disk that syncs in groups. It crashes, pauses, is cut off, loses its disk, gets a twin or dies, and the operator adds, replaces and removes witnesses. Nobody vouches.
+
+| runs | who may forget | what is demanded |
+| --- | --- | --- |
+| four in seven | A minority of each group's replicas, and one witness, though not with its memory | Right answers, and full recovery |
+| two in seven | Any number of replicas, and that witness | The same, unless no voter's disk has a marked entry. Then a replica must report that. |
+| one in seven | No replica, but any number of witnesses, with their memory too | Right answers, and full recovery |
+
+A tie between rival marks also excuses a run, if the third witness cannot decide it. About one run in ten is excused from recovery. In every run, an entry must be on a majority before it is marked, and marked before it is applied.
+
+A lane cannot be copied, but it is deterministic. So to revert or clone a node with its memory, the simulator plays its recorded inputs again. Messages that were on a link at that moment are lost, as their connections would be.
+
+| found | cause | test |
+| --- | --- | --- |
+| A double spend, and wrong answers | [A reverted validator](../fixed-bugs/reverted-validator.md) | `reverted-validator`, `reverted-command` |
+| A shard waited for good, with its holder in reach | Two replicas knew one witness of the new trio, and so had no fence. Their vain elections then fenced the holder. A reading now also asks the witnesses that a mark names. | `half-known-trio` |
+| A split was never closed | The source's leader had learned of the new shard's commits only by rejoining. | `unclosed-split` |
+| Both twins exited | The design's one order of starts had not been built. | `twin-in-new-shard` |
+
+SEEDS
+
+## The faults that the review of the design found
+
+Each is an attack, which `tollgate-sim --attack NAME` runs. `tests/witnessed` has finer scripts on bare groups, and those catch every planted bug of the rules.
+
+| fault | attack | a planted bug that it catches |
+| --- | --- | --- |
+| A commit is believed by its position | `twice-elected` | `commit-on-hearsay`, but not `commit-by-vote`, since the fence stops the campaign |
+| A new shard has two trios | `split-and-new-trio` | None is known |
+| A seal ties with a lower term's mark | `tied-seal` | `no-ranks`, though another check fires before the tie |
+| A replica cannot read its witnesses | `gone-trio`, `half-known-trio` | None is known, but the second failed before its fix |
+| Only a removed replica knows of its removal | `removed-alone` | None is known |
+| A reverted witness and an old disk, with a holder in reach | `holder-in-reach` | `start-unasked` |
+
+## The 20 bugs that witnesses were to remove
+
+| bug | attack on a cluster with witnesses |
+| --- | --- |
+| outage-forgotten | `forgotten-in-outage` |
+| reverted-into-an-outage | `reverted-into-outage` |
+| restart-beside-a-reverted-machine | `restart-beside-reverted` |
+| current-with-a-stopped-clock | `stopped-clock`. The log still has the line, but no vouch rests on it. |
+| vouch-outlives-its-loss | `lost-twice` |
+| vouched-clone-forks-the-directory | `forked-directory` |
+| answers-wait-for-the-archive | `slow-leader`, `lost-offers`, `rings`, `rivals`, `rivals-amid-handovers`, `crowded-*` and `slow-log`, beside any archive |
+| applied-split-stops-the-replay | `forgotten-split` |
+| both-twins-exit-after-a-cut | `twin-in-new-shard` |
+| claims-on-a-slow-archive | `dead-validator`, and the test `with_witnesses_claims_end_when_a_node_dies_beside_a_very_slow_archive`. **Only partly removed:** see below. |
+| empty-disk-and-restart | `empty-disk-and-restart` |
+| objections-in-turn | `reboots-in-outage`. The simulator has no objections, so this shows only that a start needs no store. |
+| one-reboot-in-an-outage | `reboots-in-outage` |
+| overwritten-in-an-outage, overwritten-with-a-store-down | `overwritten-in-outage` |
+| reboot-with-a-store-down | `power-cut-without-store`. It assumes that one store is enough for a witness. |
+| restart-does-not-end-a-fork | `revived-members` |
+| restarts-together-in-an-outage | `restarts-in-outage` |
+| unreleased-fork-needs-an-operator | `unmarked-fork` |
+| voter-and-store-down | `zone-and-archive` |
+
+Three tests of claims-on-a-slow-archive have slow machines too, and witnesses do not cure those. They belong with [claims on slow machines](../open-bugs/claims-on-slow-machines.md). With witnesses, in 20 seeds each:
+
+| case | longest claim | runs over 10 s |
+| --- | --- | --- |
+| The archive takes seconds | 3.1 s | 0 |
+| One follower stands still for up to 1.5 s | 11.0 s | 1 |
+| Every node stands still for up to 0.8 s | 11.8 s | 2 |
+| Every sync takes 700 ms | 19.6 s | 3 |
