@@ -90,7 +90,7 @@ Each is an attack, which `tollgate-sim --attack NAME` runs. `tests/witnessed` ha
 | current-with-a-stopped-clock | `stopped-clock`. The log still has the line, but no vouch rests on it. |
 | vouch-outlives-its-loss | `lost-twice` |
 | vouched-clone-forks-the-directory | `forked-directory` |
-| answers-wait-for-the-archive | `slow-leader`, `lost-offers`, `rings`, `rivals`, `rivals-amid-handovers`, `crowded-*` and `slow-log`, beside any archive |
+| answers-wait-for-the-archive | `slow-leader`, `lost-offers`, `rings`, `rivals`, `crowded-*` and `slow-log`, beside any archive. **One attack [still misses its limit](../open-bugs/rivals-amid-handovers.md)** in a tenth of its seeds. |
 | applied-split-stops-the-replay | `forgotten-split` |
 | both-twins-exit-after-a-cut | `twin-in-new-shard` |
 | claims-on-a-slow-archive | `dead-validator`, and the test `with_witnesses_claims_end_when_a_node_dies_beside_a_very_slow_archive`. **Only partly removed:** see below. |

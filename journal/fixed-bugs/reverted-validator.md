@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** The attacks `reverted-validator` and `reverted-command`, and `a_validator_goes_back_with_its_memory` in the model of claims. The planted bugs `count-calls` and `trust-unsent` put the validator's two faults back.
-- **Cost:** An attempt that has met a rival logs an Abort before it releases a claim. Contests take as long as before on average, and a little longer at the 99th percentile. A payment with no rival pays nothing.
+- **Cost:** An attempt that has met a rival logs an Abort before it releases a claim. Contests take as long as before on average, and a little longer at worst. So do claims among starved nodes. A payment with no rival pays nothing.
 
 ## How it showed
 
@@ -42,4 +42,12 @@ Giving way now took three writes in turn: the Abort, the Release and the winner'
 | and the winner's Claim queued right behind the last Release | 4.70 | 6.15 | over 10 | 1 |
 | and an Abort sent at once for claims that are still in a log | 4.66 | 6.00 | 8.8 | 0 |
 
-Without witnesses, 100 seeds had 1, 13, 3 and 2 runs over the limit in those four rows, and 7 with the early Abort alone. Our first version of the queued Claim waited for a claim with a single ticket, and left 5: copies of a payment usually share a claim.
+The table is from before the two corrections below. Without witnesses, 100 seeds had 1, 13, 3 and 2 runs over the limit in those four rows, and 7 with the early Abort alone. Our first version of the queued Claim waited for a claim with a single ticket, and left 5: copies of a payment usually share a claim.
+
+The queued Claim had two faults of its own. The Release then chose a second winner, which the ledger's tests caught. And a copy of the holder could be that Claim, so that one payment held a coin with no break.
+`claims_end_among_starved_nodes_with_a_sound_archive` caught that: its longest claim rose from 7.5 s to 9.9 s on average. Some cost remains in that case, since a release now needs the home. These are 300 seeds of it.
+
+| | mean | p90 | longest | runs over 10 s |
+| --- | --- | --- | --- | --- |
+| the old rules | 7.6 | 8.7 | 13.8 | 4 |
+| now | 7.8 | 9.1 | 11.9 | 10 |
