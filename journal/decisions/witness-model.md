@@ -65,7 +65,15 @@ A lane cannot be copied, but it is deterministic. So to revert or clone a node w
 | A split was never closed | The source's leader had learned of the new shard's commits only by rejoining. | `unclosed-split` |
 | Both twins exited | The design's one order of starts had not been built. | `twin-in-new-shard` |
 
-SEEDS
+On 1978bec4, seeds 3000..4500 gave no wrong answer and no needless wait, in 35,000 faults and 362,000 payments. 163 runs had lost an entry or a majority, and were excused from recovery.
+
+Three of the new checks were themselves wrong at first.
+
+| seed | what the check demanded | now |
+| --- | --- | --- |
+| 1742 | Recovery when only a learner holds the marked entry | A voter must hold it. |
+| 2033 | That chosen marks have rising numbers, although two witnesses were reverted | Marks are followed by their entries. |
+| 4231 | A report of the lacked entry, when damage had taken the state of every replica | It is enough that all report no state. |
 
 ## The faults that the review of the design found
 

@@ -42,9 +42,11 @@ impl World {
         }
     }
 
-    /// Whether some replica tells the operator that the group has lost an entry.
+    /// Whether some replica tells the operator that the group has lost an entry. A replica with no state has no roster
+    /// to read, but if all say that they have none, the loss is as plain.
     pub fn is_loss_reported(&self, group: GroupId) -> bool {
-        let statuses = self.replicas().map(|(_, it)| it.status).filter(|it| it.group == group);
-        statuses.filter_map(|it| it.witnessing?.wait).any(|it| matches!(it, WitnessWait::Lacks(_)))
+        let statuses = || self.replicas().map(|(_, it)| it.status).filter(|it| it.group == group);
+        statuses().filter_map(|it| it.witnessing?.wait).any(|it| matches!(it, WitnessWait::Lacks(_)))
+            || statuses().map(|it| it.route.is_some()).max() == Some(false)
     }
 }
