@@ -1,13 +1,11 @@
-//! Epochs. No command begins a second one yet. A restore or a forced recovery would,
-//! so that a position in a stream is never reused for a
-//! different record.
+//! Epochs. Each restore begins one, so that a position in a stream is never reused for a different record.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_topology::IdRange;
 
-use crate::{BrokenRule, require};
+use crate::{BrokenRule, Opening, require};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
@@ -18,6 +16,9 @@ pub struct Epoch {
     /// The shards that the epoch starts with, in order. Every other stream begins with a split record in an earlier
     /// one.
     pub roots: Vec<Root>,
+    /// `None` for epoch 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opening: Option<Opening>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ impl Epoch {
     /// The epoch of a new ledger that starts with these shards.
     pub fn first(ranges: impl IntoIterator<Item = IdRange>) -> Self {
         let roots = ranges.into_iter().map(|range| Root { range, serial: 0 }).collect();
-        Self { number: 0, predecessor: None, roots }
+        Self { number: 0, predecessor: None, roots, opening: None }
     }
 
     pub fn check(&self, period_seconds: u32) -> Result<(), BrokenRule> {

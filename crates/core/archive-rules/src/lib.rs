@@ -7,10 +7,12 @@
 mod coverage;
 mod epoch;
 pub mod names;
+mod opening;
 mod stream;
 
 pub use coverage::{AcceptedId, Coverage, ExpirySpan, expiry};
 pub use epoch::{Epoch, EpochCut, Predecessor, Root};
+pub use opening::{Hole, Losses, Opening, OpeningShard};
 pub use stream::{
     Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Record, Segment, SegmentHeader, Split, StreamCursor,
 };

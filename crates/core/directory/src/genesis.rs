@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
+use tollgate_archive_rules::Losses;
 use tollgate_coins::TagKey;
-use tollgate_payment::Ledger;
+use tollgate_payment::{Ledger, LedgerId};
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId};
 use tollgate_witness_rules::{DiskId, FoundingRosters, Roster};
 
@@ -45,6 +46,16 @@ pub struct Genesis {
     pub witness_disks: Vec<DiskId>,
     /// They are stored, so that builds which spread groups differently still agree on them.
     pub founding_rosters: FoundingRosters,
+    /// Set if a restore has founded the cluster. Its founding shards then begin with what their nodes load from the archive.
+    pub restored: Option<Restored>,
+}
+
+/// What every node of a restored cluster must know, even while the archive is down.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Restored {
+    pub losses: Losses,
+    /// A drill's payments are signed for this ledger, so that none is valid in the real one.
+    pub drill: Option<LedgerId>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -107,6 +118,7 @@ impl Genesis {
             witnesses: Witnesses::default(),
             witness_disks: Vec::new(),
             founding_rosters: FoundingRosters::new(),
+ restored: None,
         })
     }
 
@@ -119,6 +131,23 @@ impl Genesis {
         let founding_rosters =
             trios.into_iter().map(|(group, trio)| (group, Roster::founding(trio.iter().map(seat)))).collect();
         Ok(Self { witnesses, witness_disks, founding_rosters, ..self })
+    }
+
+    /// Replaces the founding shards by at least as many others, which take the same nodes and witnesses in turn.
+    pub fn set_ranges(&mut self, ranges: &[IdRange]) {
+        assert!(ranges.len() >= self.shards.len(), "every node keeps a shard");
+        let (earlier, rosters) = (std::mem::take(&mut self.shards), self.rosters());
+        self.founding_rosters.retain(|group, _| *group == GroupId::DIRECTORY);
+        for (number, (&range, seats)) in ranges.iter().zip(earlier.iter().cycle()).enumerate() {
+            let group = GroupId::shard(range.first, (number % LANE_KEYS) as u8);
+            self.founding_rosters.extend(rosters.get(&seats.group).map(|roster| (group, roster.clone())));
+            self.shards.push(Route { group, range, ..seats.clone() });
+        }
+    }
+
+    /// The ledger for which clients sign.
+    pub fn signing_ledger(&self) -> Ledger {
+        Ledger { id: self.restored.as_ref().and_then(|it| it.drill).unwrap_or(self.ledger.id), ..self.ledger }
     }
 
     /// The first roster of every founding group.

@@ -6,6 +6,7 @@
 //!
 //! This crate has no networking, Raft or clock of its own, and it checks no signatures.
 
+mod bounds;
 mod entry;
 mod held;
 mod offers;
@@ -32,7 +33,7 @@ pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{ReplayStep, Resumption, ShardAudit, ShardState};
+pub use state::{OpeningState, OpeningTotals, ReplayStep, Resumption, ShardAudit, ShardState};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Release, StateMachine};
+use tollgate_multiraft::{Bounds, Release, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
 use crate::Divergence;
+use crate::bounds::Rise;
 use crate::held::{Held, Milestone};
 use crate::proposer::{Capacity, Ceiling, Proposer};
 use crate::replay::{ReplayOutcome, ReplayTask, Replayer};
@@ -73,7 +74,7 @@ impl<H: History> Shard<H> {
         Self::of(ShardState::new(range, tag_key, history), tuning)
     }
 
-    fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
+    pub(crate) fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
         state.spool.set_limits(tuning.spool);
         Self {
             state,
@@ -533,6 +534,17 @@ impl<H: History> StateMachine for Shard<H> {
         };
         let milestone = Milestone { spool_end, watermark, first_open_expiry: self.state.first_open_expiry() };
         self.held.advance(now, progress, milestone);
+    }
+
+    fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
+        let (serial, expiry) = (self.state.spool().end().serial, self.state.authors().latest_expiry());
+        let applied = Bounds { serial, time: self.state.watermark(), expiry };
+        let decode = |entry: &Bytes| entry::decode(entry).fold(Rise::default(), |rise, it| rise.with(&it));
+        match &self.proposer {
+            // A leader serves only once it has applied every entry but its own, so it decodes none.
+            Some(proposer) => proposer.rises(unapplied.len()).fold(applied, Rise::raise),
+            None => unapplied.iter().map(decode).fold(applied, Rise::raise),
+        }
     }
 
     fn has_proposal(&self) -> bool {

@@ -1,5 +1,7 @@
 //! Short examples of one shard's rules. The simulator tests long histories.
 
+#[path = "shard/bounds.rs"]
+mod bounds;
 #[path = "shard/contest.rs"]
 mod contest;
 #[path = "shard/copies.rs"]

@@ -55,6 +55,11 @@ impl Authors {
         self.0.push(Contribution { author, last_serial: record.serial, latest_expiry });
     }
 
+    /// No row of the state expires later than this, unless it is below the horizon.
+    pub fn latest_expiry(&self) -> Expiry {
+        self.0.iter().map(|it| it.latest_expiry).max().unwrap_or_default()
+    }
+
     /// Leaves out the authors whose rows all expire below `horizon`.
     pub fn forget_below(&mut self, horizon: Expiry) {
         self.0.retain(|it| it.latest_expiry >= horizon);

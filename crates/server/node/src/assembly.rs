@@ -263,7 +263,7 @@ impl<'a> Parts<'a> {
                 view: self.view.subscribe(),
                 lanes: Box::new(self.lanes.clone()),
             };
-            let (ledger, backend) = (self.genesis.ledger, config.backend());
+            let (ledger, backend) = (self.genesis.signing_ledger(), config.backend());
             process::spawn(format!("signatures-{index}"), move || {
                 checker.serve(Verifier::new(ledger, backend, rand::random()))
             });
@@ -329,7 +329,7 @@ impl<'a> Parts<'a> {
 
     fn server(&self) -> ApiServer {
         let service = PublicService {
-            ledger: self.genesis.ledger,
+            ledger: self.genesis.signing_ledger(),
             role: self.config.role,
             view: self.view.subscribe(),
             progress: self.progress.clone(),

@@ -8,8 +8,9 @@ use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
 use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
 use tollgate_payment::{Backend, Ledger, PaymentKind, SignedPayment, Verifier};
+use tollgate_topology::Timestamp;
 
-use crate::manifest::{Frontier, Manifest, Place, Run};
+use crate::manifest::{Frontier, Highest, Manifest, Place, Run};
 use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
 use crate::walk::Walk;
@@ -124,7 +125,7 @@ impl Sorter {
 fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinRow>, Totals), Violation> {
     let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
     let mut unverified = Vec::new();
-    for Accepted { id, signed, .. } in payments {
+    for Accepted { id, signed, timestamp, .. } in payments {
         let signed =
             SignedPayment::decode(signed).map_err(|why| Violation::Invalid { id, why: why.to_string() })?;
         let payment = signed.payment();
@@ -134,6 +135,7 @@ fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinR
         rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
         rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
         totals.payments += 1;
+        totals.longest_lifetime += Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
         totals.coins_spent += u64::from(payment.input_count());
         totals.coins_made += u64::from(payment.output_count());
         match payment.kind() {

@@ -28,7 +28,7 @@ use futures::{FutureExt, future::RemoteHandle};
 pub use audit::{audit_books, audit_history};
 pub use error::{Error, Result, Violation};
 pub use exporter::{Exporter, Worker};
-pub use manifest::{Books, Tally, Totals};
+pub use manifest::{Books, Highest, Tally, Totals};
 pub use source::Source;
 pub use unspent::{Coins, Unspent};
 

@@ -104,6 +104,18 @@ pub struct Totals {
     pub redeemed: u128,
     /// The coins that restores have made in place of lost ones.
     pub covered: u128,
+    /// The most seconds from a payment's timestamp to its expiry. A restore reads that far back for IDs.
+    pub longest_lifetime: Highest,
+}
+
+/// A number whose sum is the maximum.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Highest(pub u64);
+
+impl AddAssign for Highest {
+    fn add_assign(&mut self, other: Self) {
+        self.0 = self.0.max(other.0);
+    }
 }
 
 impl Totals {

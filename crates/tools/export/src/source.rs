@@ -157,6 +157,6 @@ impl Source {
     }
 }
 
-fn cover(_epoch: &Epoch) -> &[Input] {
-    &[]
+fn cover(epoch: &Epoch) -> &[Input] {
+    epoch.opening.as_ref().map_or(&[], |opening| &opening.cover)
 }

@@ -42,6 +42,7 @@ use self::spenders::Spenders;
 pub use self::timekeeper::VoterClocks;
 use self::timekeeper::{EntryTime, Timekeeper};
 use self::turn::ScreeningProgress;
+use crate::bounds::Rise;
 use crate::state::WriteTags;
 use crate::table::Table;
 use crate::{
@@ -132,8 +133,8 @@ pub(crate) struct Proposer {
     pub offer_stats: OfferStats,
     /// Writes in log order: those in entries, then those that wait for one.
     queue: VecDeque<PendingWrite>,
-    /// For each unapplied entry, the time that it begins with and how many queued writes it holds.
-    entries: VecDeque<(Option<EntryTime>, usize)>,
+    /// For each unapplied entry, the time that it begins with, how many queued writes it holds, and what it adds to a mark.
+    entries: VecDeque<(Option<EntryTime>, usize, Rise)>,
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
@@ -491,24 +492,30 @@ impl Proposer {
         let count = writes.len();
         self.proposed += count;
         let time = self.timekeeper.take_time(count > 0);
-        self.entries.push_back((time, count));
-        let first = time.map(EntryTime::writes).unwrap_or_default();
-        let entry = entry::encode(first.iter().flatten().chain(writes), bytes);
+        let (first, mut rise) = (time.map(EntryTime::writes).unwrap_or_default(), Rise::default());
+        let writes = first.iter().flatten().chain(writes).inspect(|write| rise = rise.with(write));
+        let entry = entry::encode(writes, bytes);
+        self.entries.push_back((time, count, rise));
         entry::assert_decodable(&entry, first.iter().flatten().count() + count);
         (entry, count)
+    }
+
+    /// The rises of this many of its unapplied entries, from the oldest on.
+    pub fn rises(&self, entries: usize) -> impl Iterator<Item = Rise> {
+        self.entries.range(..entries).map(|&(.., rise)| rise)
     }
 
     /// The writes of this leader's oldest unapplied entry.
     pub fn oldest_entry(&self) -> impl Iterator<Item = &Write> {
         self.queue
             .iter()
-            .take(self.entries.front().map_or(0, |&(_, count)| count))
+            .take(self.entries.front().map_or(0, |&(_, count, _)| count))
             .map(|pending| &pending.write)
     }
 
     /// Applies this leader's oldest entry, from the writes that it was made of.
     pub fn apply<H: History>(&mut self, now: Now, state: &mut ShardState<H>) {
-        let (time, count) = self.entries.pop_front().expect("the entry is ours");
+        let (time, count, _) = self.entries.pop_front().expect("the entry is ours");
         self.proposed -= count;
         self.pace.note_applied();
         if let Some(time) = time {

@@ -152,6 +152,16 @@ impl Spool {
         }
     }
 
+    /// The empty spool of a stream that the archive holds up to `archived`.
+    pub(crate) fn after(archived: StreamCursor) -> Self {
+        let mut spool = Self::new(archived.range, archived.serial);
+        if archived.position > 0 {
+            spool.front = SpoolFront::Trimmed(archived);
+            spool.open = OpenPage::empty_at(spool.front.place());
+        }
+        spool
+    }
+
     pub(crate) fn set_limits(&mut self, limits: SpoolLimits) {
         self.limits = limits;
     }

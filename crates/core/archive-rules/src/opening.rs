@@ -1,0 +1,69 @@
+//! The ledger with which a restore opens an epoch, and what it has lost on the way.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tollgate_payment::{Expiry, Input, PaymentId};
+use tollgate_topology::IdRange;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Opening {
+    /// The hash of the plan that the operator approved.
+    pub plan: String,
+    /// Every root's first ledger time and watermark. No carried payment is later, and no old shard's time was.
+    pub time: u64,
+    /// No payment at or below this timestamp expires at `ids_from` or later.
+    pub ids_after: u64,
+    /// Those of earlier restores too.
+    pub losses: Losses,
+    /// The coins of lost parents that carried payments spend. They are new money.
+    pub cover: Vec<Input>,
+    /// The issuer's signature of the plan, in hex, if there is a cover.
+    pub cover_signature: Option<String>,
+    /// One for each root.
+    pub shards: Vec<OpeningShard>,
+}
+
+/// What a replica of a root must have loaded before it may start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningShard {
+    /// The payments from beyond the cut with which its stream begins.
+    pub carried: u64,
+    /// The accepted IDs that expire at `ids_from` or later.
+    pub ids: u64,
+    pub coins: u64,
+    pub amount: u128,
+}
+
+/// The IDs that may have been accepted before a restore, although the ledger has no record of it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Losses {
+    pub holes: Vec<Hole>,
+    /// Lost parents whose coins were covered. To accept one now would make those coins a second time.
+    pub barred: BTreeSet<PaymentId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+pub struct Hole {
+    pub range: IdRange,
+    pub first_expiry: Expiry,
+    pub last_expiry: Expiry,
+}
+
+impl Hole {
+    pub fn contains(&self, id: &PaymentId) -> bool {
+        self.range.contains(id) && (self.first_expiry..=self.last_expiry).contains(&id.expiry())
+    }
+}
+
+impl Losses {
+    pub fn may_include(&self, id: &PaymentId) -> bool {
+        self.barred.contains(id) || self.holes.iter().any(|hole| hole.contains(id))
+    }
+
+    /// `None` if nothing was lost.
+    pub fn last_expiry(&self) -> Option<Expiry> {
+        self.holes.iter().map(|hole| hole.last_expiry).chain(self.barred.iter().map(PaymentId::expiry)).max()
+    }
+}

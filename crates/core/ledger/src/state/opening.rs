@@ -1,0 +1,52 @@
+//! Building the state with which a shard of a restored cluster begins.
+
+use tollgate_archive_rules::StreamCursor;
+use tollgate_coins::TagKey;
+use tollgate_multiraft::disk::{Author, History, HistoryRecord};
+use tollgate_payment::{Expiry, Input, PaymentId};
+use tollgate_topology::Timestamp;
+
+use super::{ShardState, Totals};
+use crate::{LedgerTuning, Shard, Spool};
+
+/// All of that state but its coins and its accepted IDs.
+pub struct OpeningTotals {
+    /// The end of the payments that the restore has carried into the shard's stream.
+    pub archived: StreamCursor,
+    pub time: Timestamp,
+    pub horizon: Expiry,
+    pub minted: u128,
+    pub redeemed: u128,
+}
+
+pub struct OpeningState<H>(ShardState<H>);
+
+impl<H: History> OpeningState<H> {
+    /// `author` must be new to `history`.
+    pub fn new(opening: OpeningTotals, tag_key: TagKey, history: H, author: Author) -> Self {
+        let OpeningTotals { archived, time, horizon, minted, redeemed } = opening;
+        let mut totals = Totals { horizon, accepted: archived.serial, minted, redeemed, ..Totals::default() };
+        totals.time.advance(time);
+        let spool = Spool::after(archived);
+        Self(ShardState { totals, author, spool, ..ShardState::new(archived.range, tag_key, history) })
+    }
+
+    pub fn add_coins(&mut self, coins: &[Input]) {
+        for coin in coins {
+            assert!(self.0.range.contains(&coin.coin.payment), "a coin is outside the range");
+            self.0.coins.insert(self.0.tag(coin), coin.amount);
+        }
+    }
+
+    /// They may come in any order.
+    pub fn add_accepted(&mut self, id: PaymentId, record: HistoryRecord) {
+        let ShardState { range, totals, history, authors, author, .. } = &mut self.0;
+        assert!(range.contains(&id) && record.serial <= totals.accepted, "{id} is not of this shard's past");
+        authors.add(*author, &id, HistoryRecord { serial: totals.accepted, ..record });
+        history.insert(*author, id, record);
+    }
+
+    pub fn finish(self) -> Shard<H> {
+        Shard::of(self.0, LedgerTuning::default())
+    }
+}
