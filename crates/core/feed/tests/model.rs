@@ -71,7 +71,7 @@ impl ModelEpoch {
                 }
             }
         }
-        Self { epoch: Epoch { number, predecessor: None, roots }, shards, cut: None }
+        Self { epoch: Epoch { number, predecessor: None, roots, opening: None }, shards, cut: None }
     }
 
     fn lowest_watermark(&self) -> u64 {

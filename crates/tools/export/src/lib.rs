@@ -16,6 +16,7 @@ mod exporter;
 mod job;
 mod manifest;
 mod merge;
+mod payments;
 mod run;
 mod source;
 mod stores;
@@ -29,6 +30,7 @@ pub use audit::{audit_books, audit_history};
 pub use error::{Error, Result, Violation};
 pub use exporter::{Exporter, Worker};
 pub use manifest::{Books, Highest, Tally, Totals};
+pub use payments::StreamEnd;
 pub use source::Source;
 pub use unspent::{Coins, Unspent};
 

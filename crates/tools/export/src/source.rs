@@ -19,7 +19,7 @@ use crate::{Error, Result, walk};
 pub struct Source {
     pub(crate) stores: Stores,
     /// Oldest first, each with the time at which the next one cuts it.
-    lineage: Arc<[(Epoch, Option<u64>)]>,
+    pub(crate) lineage: Arc<[(Epoch, Option<u64>)]>,
 }
 
 /// What is left of one epoch.
@@ -98,7 +98,7 @@ impl Source {
         Leg { is_first: within.is_none(), from: within.unwrap_or_else(|| self.roots(epoch)), cut: *cut }
     }
 
-    fn roots(&self, epoch: &Epoch) -> Frontier {
+    pub(crate) fn roots(&self, epoch: &Epoch) -> Frontier {
         let origins = epoch
             .roots
             .iter()

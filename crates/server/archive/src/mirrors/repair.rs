@@ -54,7 +54,7 @@ pub struct Verified {
 
 /// What two files of one name must have in common, however they are encoded.
 #[derive(PartialEq)]
-enum Content {
+pub(crate) enum Content {
     Epoch(Epoch),
     /// An origin, or the end of a segment, whose hash stands for all its records.
     Cursor(StreamCursor),
@@ -216,7 +216,7 @@ impl Mirrors {
 
 impl Archive {
     /// A permanent file, with every checksum and hash checked.
-    async fn checked_file(&self, name: &str) -> Result<Option<(Bytes, Content)>> {
+    pub(crate) async fn checked_file(&self, name: &str) -> Result<Option<(Bytes, Content)>> {
         let Some(file) = self.store.get(name).await? else { return Ok(None) };
         let (name, ledger) = (name.to_owned(), self.ledger());
         compute(move || {

@@ -1,0 +1,113 @@
+//! What a restore reads and writes, besides an epoch and its streams.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_archive_rules::{ExpirySpan, StreamCursor, names};
+use tollgate_topology::FineRange;
+
+use crate::{Archive, Error, IdleMark, Result, Store, frame};
+
+const DRILL: &str = "drill";
+const COPIES_AT_ONCE: usize = 16;
+
+/// The restores that mean to begin one epoch. A store may let two racing creates succeed, so each has a file of its own.
+pub struct RestoreClaims<'a> {
+    store: &'a Store,
+    folder: String,
+}
+
+impl<'a> RestoreClaims<'a> {
+    pub fn of(store: &'a Store, epoch: u32) -> Self {
+        Self { store, folder: format!("restores/{epoch:06}") }
+    }
+
+    /// The file of a claim other than `own`, if there is one.
+    pub async fn rival(&self, own: &str) -> Result<Option<String>> {
+        Ok(self.store.list(&self.folder).await?.into_iter().find(|name| *name != self.name(own)))
+    }
+
+    pub async fn make(&self, own: &str, plan: Bytes) -> Result<()> {
+        self.store.create(&self.name(own), plan).await.map(drop)
+    }
+
+    pub async fn withdraw(&self, own: &str) -> Result<()> {
+        self.store.delete(&self.folder, &[self.name(own)]).await
+    }
+
+    fn name(&self, claim: &str) -> String {
+        format!("{}/{claim}.json", self.folder)
+    }
+}
+
+impl Archive {
+    /// Whether the store holds a drill's copy of an archive, whose last epoch never happened.
+    pub async fn is_drill(store: &Store) -> Result<bool> {
+        Ok(store.stamp(DRILL).await?.is_some())
+    }
+
+    pub async fn declare_drill(store: &Store) -> Result<()> {
+        store.create(DRILL, Bytes::new()).await.map(drop)
+    }
+
+    /// The streams of this epoch that have any file.
+    pub async fn stream_names(&self) -> Result<Vec<u32>> {
+        self.store.numbered_folders(&names::streams(self.epoch().number), 16).await
+    }
+
+    /// The position at which the last segment of a stream of this epoch starts.
+    pub async fn last_segment_start(&self, shard: u32) -> Result<Option<u64>> {
+        let mut last = None;
+        let note = |name: String, _| last = last.max(names::parse_segment(&name));
+        self.store.visit(&names::stream(self.epoch().number, shard), note).await?;
+        Ok(last.map(|(position, _)| position))
+    }
+
+    /// The ranges of this epoch's sealed files that have this expiry.
+    pub async fn sealed_ranges_at(&self, expiry: u32) -> Result<Vec<FineRange>> {
+        let mut ranges = Vec::new();
+        for span in ExpirySpan::containing(expiry, self.manifest.period_seconds) {
+            ranges.extend(self.list_sealed(self.epoch().number, span).await?.iter());
+        }
+        Ok(ranges)
+    }
+
+    /// Lets a reader of this store alone see that a stream is complete up to `cut`.
+    pub async fn close_stream(&self, end: StreamCursor, cut: u64) -> Result<()> {
+        match self.idle_mark_in(end.epoch, end.shard()).await {
+            Ok(Some(mark)) if mark.watermark >= cut => Ok(()),
+            Ok(_) | Err(Error::Damaged { .. }) => {
+                let mark = frame::encode(self.ledger(), &IdleMark { at: end, watermark: cut });
+                self.store.replace(&names::idle_mark(end.epoch, end.shard()), mark.into()).await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Gives `target` the files of the ledger and its exports that it lacks. Those that are damaged here are left to another store.
+    pub async fn copy_into(&self, target: &Store, on_file: impl Fn()) -> Result<()> {
+        let mut lacking = vec![names::MANIFEST.to_owned()];
+        for folder in [names::EPOCHS, "exports"] {
+            let held = BTreeSet::from_iter(target.list(folder).await?);
+            let is_wanted =
+                |name: &str| folder != names::EPOCHS || names::is_permanent(name) || name.ends_with("/watermark");
+            let listed = self.store.list(folder).await?;
+            lacking.extend(listed.into_iter().filter(|name| is_wanted(name) && !held.contains(name)));
+        }
+        let copies = stream::iter(&lacking).map(|name| self.copy_file(name, target));
+        copies.buffer_unordered(COPIES_AT_ONCE).inspect(|_| on_file()).try_collect().await
+    }
+
+    async fn copy_file(&self, name: &str, target: &Store) -> Result<()> {
+        let file = match names::is_permanent(name) {
+            true => self.checked_file(name).await.map(|file| file.map(|(bytes, _)| bytes)),
+            false => self.store.get(name).await,
+        };
+        match file {
+            Ok(Some(bytes)) => target.create(name, bytes).await.map(drop),
+            Ok(None) | Err(Error::Damaged { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Beginning the epoch that a plan describes. All is read and checked before anything is written.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tollgate_archive::{
+    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Opening, OpeningShard,
+    Predecessor, Record, RestoreClaims, Root, Store, StreamCursor,
+};
+use tollgate_directory::{Genesis, Restored};
+use tollgate_export::{StreamEnd, Tally, Violation};
+use tollgate_payment::{CoinId, Input, LedgerId, PaymentId, SecretKey};
+use tollgate_topology::IdRange;
+
+use crate::closure::Survivor;
+use crate::progress::step;
+use crate::{OldCluster, OldEpoch, Plan, ranges};
+
+const SHARDS_AT_ONCE: usize = 4;
+
+impl Plan {
+    pub fn is_drill(&self) -> bool {
+        self.old_cluster == OldCluster::LeftRunning
+    }
+
+    /// Turns the genesis of a new ledger into that of the restored cluster.
+    pub fn shape(&self, old: &OldEpoch, genesis: &mut Genesis) {
+        if self.carried > 0 {
+            genesis.set_ranges(&ranges::divide(self.streams.iter().map(|it| it.range).collect(), genesis.shards.len()));
+        }
+        let drill = self.is_drill().then(|| LedgerId::new(std::time::SystemTime::now(), rand::random()));
+        genesis.restored = Some(Restored { losses: self.losses(old), drill });
+        (genesis.epoch, genesis.seal_period_s) = (self.epoch + 1, old.period_seconds());
+    }
+
+    fn losses(&self, old: &OldEpoch) -> Losses {
+        let mut losses = old.source.epoch().opening.as_ref().map(|it| it.losses.clone()).unwrap_or_default();
+        losses.holes.extend(&self.holes);
+        losses.barred.extend(self.cover().iter().map(|it| it.coin.payment));
+        losses
+    }
+
+    fn cover(&self) -> &[Input] {
+        if self.is_covered { &self.unbacked } else { &[] }
+    }
+}
+
+pub struct Founding<'a> {
+    old: &'a OldEpoch,
+    plan: &'a Plan,
+    epoch: Epoch,
+    /// The first records of each root.
+    carried: Vec<Vec<Record>>,
+    old_ends: Vec<StreamEnd>,
+}
+
+impl<'a> Founding<'a> {
+    /// Works out the first state of each shard of `genesis`, which the plan must have [shaped](Plan::shape).
+    pub async fn prepare(
+        (old, plan): (&'a OldEpoch, &'a Plan),
+        genesis: &Genesis,
+        issuer: Option<&SecretKey>,
+        scratch: &Path,
+    ) -> Result<Self> {
+        ensure!(old.ledger() == plan.ledger.id, "the plan is for another ledger than the archive's");
+        ensure!(plan.is_drill() || !old.is_drill().await?, "that archive is a drill's copy, and not the ledger");
+        let signer = issuer.filter(|key| plan.is_covered && key.public() == plan.ledger.issuer);
+        ensure!(signer.is_some() || !plan.is_covered, "the cover makes money, so give the issuer's --issuer-key");
+
+        // The old cluster may have uploaded more since the plan was made.
+        let is_kept = |it: &Accepted| {
+            plan.carried > 0 && it.serial <= plan.stream_of(&it.id).serial && !plan.dropped.contains(&it.id)
+        };
+        let (kept, old_ends) = old.survivors(plan.cut, is_kept).await?;
+        ensure!(kept.len() as u64 == plan.carried, "the archive no longer has the payments that the plan keeps");
+
+        let root = |range: IdRange| {
+            let serials = plan.streams.iter().filter(|it| it.range.overlaps(&range)).map(|it| it.serial);
+            Root { range, serial: serials.max().unwrap_or(0) }
+        };
+        let roots = Vec::from_iter(genesis.shards.iter().map(|shard| root(shard.range)));
+        let shards = count(old, plan, &roots, &kept, scratch).await?;
+        let mut carried = vec![Vec::new(); roots.len()];
+        for Survivor { timestamp, payment, .. } in kept {
+            let (id, signed) = (payment.id(), payment.submission().clone());
+            let root = root_of(&roots, &id);
+            let serial = roots[root].serial + carried[root].len() as u64 + 1;
+            carried[root].push(Record::Payment(Accepted { id, serial, timestamp, signed }));
+        }
+        let opening = Opening {
+            plan: plan.hash(),
+            time: plan.time,
+            ids_after: plan.ids_after,
+            losses: plan.losses(old),
+            cover: plan.cover().to_vec(),
+            cover_signature: signer.map(|key| hex::encode(key.sign(&plan.ledger.id, &plan.digest()))),
+            shards,
+        };
+        let predecessor = Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
+        let epoch = Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
+        Ok(Self { old, plan, epoch, carried, old_ends })
+    }
+
+    /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
+    /// be used for only one cluster.
+    pub async fn write(&self, stores: &[(String, Store)], claim: &str) -> Result<()> {
+        for (name, store) in stores {
+            self.check_store(store).await.with_context(|| format!("cannot use {name}"))?;
+        }
+        let new = stores.iter().map(|(_, store)| store);
+        // The old stores get the epoch too, so that no other restore can begin from them, and the old witnesses retire.
+        let old = self.old.stores.iter().filter(|_| !self.plan.is_drill());
+        let all = Vec::from_iter(old.chain(new));
+        self.claim(&all, claim).await?;
+        let progress = step("Giving each store the files that it lacks", "files");
+        for store in &all {
+            if self.plan.is_drill() {
+                Archive::declare_drill(store).await?;
+            }
+            for archive in &self.old.archives {
+                archive.copy_into(store, || progress.inc(1)).await?;
+            }
+        }
+        drop(progress);
+        let progress = step(&format!("Beginning epoch {}", self.epoch.number), "stores");
+        for store in all {
+            self.begin_in(store).await?;
+            progress.inc(1);
+        }
+        Ok(())
+    }
+
+    async fn check_store(&self, store: &Store) -> Result<()> {
+        let is_drill = Archive::is_drill(store).await?;
+        ensure!(self.plan.is_drill() || !is_drill, "it holds a drill");
+        let is_empty = matches!(self.open(store, 0).await, Err(Error::Missing { .. }));
+        ensure!(!self.plan.is_drill() || is_drill || is_empty, "it holds an archive, and a drill needs empty stores");
+        match self.open(store, self.epoch.number).await {
+            Ok(archive) if *archive.epoch() != self.epoch => bail!(
+                "a restore has begun epoch {} with another plan or other shards; only the same command can finish it",
+                self.epoch.number
+            ),
+            Ok(archive) => {
+                for root in &self.epoch.roots {
+                    let mark = archive.idle_mark(root.range.first).await?;
+                    let has_run = mark.is_some_and(|it| it.watermark > self.plan.time);
+                    ensure!(!has_run, "another restore's cluster has run in epoch {}", self.epoch.number);
+                }
+                Ok(())
+            }
+            Err(Error::Missing { .. }) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Of two restores that race, at least one sees the other's claim after it has made its own.
+    async fn claim(&self, stores: &[&Store], own: &str) -> Result<()> {
+        let claims = Vec::from_iter(stores.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
+        let own = &format!("{}-{own}", self.plan.hash());
+        let find_rival = async || {
+            let rivals = try_join_all(claims.iter().map(|it| it.rival(own))).await;
+            rivals.map(|rivals| rivals.into_iter().flatten().next())
+        };
+        let mut rival = find_rival().await?;
+        if rival.is_none() {
+            for claim in &claims {
+                claim.make(own, self.plan.to_json().into()).await?;
+            }
+            rival = find_rival().await?;
+            for claim in claims.iter().filter(|_| rival.is_some()) {
+                claim.withdraw(own).await?;
+            }
+        }
+        let Some(rival) = rival else { return Ok(()) };
+        bail!(
+            "another restore has claimed epoch {}, with the archive's file {rival}. If it was cut short, run it again with \
+             its own --out",
+            self.epoch.number
+        )
+    }
+
+    async fn begin_in(&self, store: &Store) -> Result<()> {
+        let old = self.open(store, self.plan.epoch).await?;
+        for end in &self.old_ends {
+            old.close_stream(end.cursor, self.plan.cut).await?;
+        }
+        old.begin_epoch(&self.epoch).await?;
+        let archive = self.open(store, self.epoch.number).await?;
+        let carry = async |(root, records): (&Root, &Vec<Record>)| {
+            let mut from = StreamCursor::origin(archive.ledger(), self.epoch.number, root.range, root.serial);
+            while let Appended::TrimTo(end) =
+                archive.append(from, records[from.position as usize..].to_vec(), self.plan.time).await?
+            {
+                from = end;
+            }
+            Ok(())
+        };
+        let roots = stream::iter(self.epoch.roots.iter().zip(&self.carried));
+        roots.map(carry).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
+    }
+
+    async fn open(&self, store: &Store, epoch: u32) -> Result<Archive, Error> {
+        Archive::open(store.clone(), self.plan.ledger.id, epoch, ArchiveLimits::default()).await
+    }
+}
+
+fn root_of(roots: &[Root], id: &PaymentId) -> usize {
+    roots.partition_point(|root| root.range.last < id.prefix())
+}
+
+/// Reads every coin at the cut. It fails unless they add up, and each input of a kept payment has its coin.
+async fn count(
+    old: &OldEpoch,
+    plan: &Plan,
+    roots: &[Root],
+    kept: &[Survivor],
+    scratch: &Path,
+) -> Result<Vec<OpeningShard>> {
+    let mut shards = vec![OpeningShard::default(); roots.len()];
+    plan.visit_unsealed_ids(old, |id| shards[root_of(roots, &id)].ids += 1).await?;
+    // The coins that the kept payments leave, and those of the cut that they spend.
+    let mut made: HashMap<CoinId, Input> = plan.cover().iter().map(|it| (it.coin, *it)).collect();
+    let mut spent = HashMap::new();
+    for Survivor { payment, .. } in kept {
+        for input in payment.inputs() {
+            if made.remove(&input.coin) != Some(input) && spent.insert(input.coin, input).is_some() {
+                bail!(Violation::SpentTwice(input.coin));
+            }
+        }
+        made.extend(payment.coins().map(|it| (it.coin, it)));
+        let shard = &mut shards[root_of(roots, &payment.id())];
+        (shard.carried, shard.ids) = (shard.carried + 1, shard.ids + 1);
+    }
+
+    let (unspent, spent) = (old.unspent(plan.cut, scratch).await?, Arc::new(spent));
+    let progress = step(&format!("Counting {} coins", unspent.totals().coins()), "coins");
+    let tally = |root: &Root| {
+        let (mut coins, spent, progress) = (unspent.range(root.range), spent.clone(), progress.clone());
+        tokio::spawn(async move {
+            let mut left = Tally::default();
+            while let Some(batch) = coins.next().await? {
+                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.amount);
+                progress.inc(batch.len() as u64);
+            }
+            anyhow::Ok((coins.tally(), left))
+        })
+    };
+    let (mut tallies, mut at_cut) = (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
+    for shard in &mut shards {
+        let (all, left) = tallies.next().await.expect("each root has a tally")??;
+        (shard.coins, shard.amount) = (left.coins, left.amount);
+        at_cut += all;
+    }
+    unspent.totals().check(at_cut)?;
+    let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
+    ensure!(found == spent.len() as u64, "a payment that the plan keeps spends a coin that the archive lacks");
+    for coin in made.values() {
+        let shard = &mut shards[root_of(roots, &coin.coin.payment)];
+        (shard.coins, shard.amount) = (shard.coins + 1, shard.amount + u128::from(coin.amount.get()));
+    }
+    Ok(shards)
+}

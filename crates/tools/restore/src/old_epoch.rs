@@ -1,0 +1,133 @@
+//! What the archive holds of the epoch that a restore ends. A file counts if any store has it.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use tollgate_archive::{Accepted, Archive, ArchiveLimits, Error, Store};
+use tollgate_export::{Limits, Source, StreamEnd, Unspent};
+use tollgate_payment::{LedgerId, Payment, SignedPayment};
+use tollgate_topology::{IdRange, Timestamp};
+
+use crate::closure::Survivor;
+use crate::progress::step;
+use crate::ranges::cover_all;
+
+pub struct OldEpoch {
+    pub(crate) stores: Vec<Store>,
+    pub(crate) archives: Vec<Archive>,
+    pub(crate) source: Source,
+}
+
+/// How far the names and the idle marks of a stream show that it has got.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traces {
+    pub position: u64,
+    pub watermark: u64,
+}
+
+impl OldEpoch {
+    /// Opens `epoch`, or else the latest. Every store must answer, since each may have payments that the others lack.
+    pub async fn open(stores: Vec<(String, Store)>, epoch: Option<u32>) -> Result<Self> {
+        let (names, stores): (Vec<_>, Vec<_>) = stores.into_iter().unzip();
+        let (source, mut archives) = (Source::open(stores.clone(), epoch).await?, Vec::new());
+        for (name, store) in names.iter().zip(&stores) {
+            let open = Archive::open(store.clone(), source.ledger(), source.epoch().number, ArchiveLimits::default());
+            let archive = open.await.with_context(|| format!("cannot use {name}"))?;
+            ensure!(archive.epoch() == source.epoch(), "{name} has another restore's epoch than the other stores");
+            archives.push(archive);
+        }
+        Ok(Self { stores, archives, source })
+    }
+
+    pub fn ledger(&self) -> LedgerId {
+        self.source.ledger()
+    }
+
+    pub fn number(&self) -> u32 {
+        self.source.epoch().number
+    }
+
+    /// Whether the stores are a drill's copies.
+    pub(crate) async fn is_drill(&self) -> Result<bool> {
+        Ok(try_join_all(self.stores.iter().map(Archive::is_drill)).await?.contains(&true))
+    }
+
+    pub(crate) fn period_seconds(&self) -> u32 {
+        self.archives[0].manifest().period_seconds
+    }
+
+    /// The time at which a restore opened the epoch, or zero.
+    pub(crate) fn opened_at(&self) -> u64 {
+        self.source.epoch().opening.as_ref().map_or(0, |opening| opening.time)
+    }
+
+    /// How many payments that restore carried into this stream.
+    pub(crate) fn carried_into(&self, shard: u32) -> u64 {
+        let epoch = self.source.epoch();
+        let mut roots = epoch.roots.iter().zip(epoch.opening.iter().flat_map(|it| &it.shards));
+        roots.find(|(root, _)| root.range.first == shard).map_or(0, |(_, opening)| opening.carried)
+    }
+
+    /// Call it before the streams are read, or an upload in between would look like a gap.
+    pub(crate) async fn traces(&self) -> Result<BTreeMap<u32, Traces>> {
+        let mut streams = BTreeMap::<u32, Traces>::new();
+        for archive in &self.archives {
+            for shard in archive.stream_names().await? {
+                let Traces { position, watermark } = streams.entry(shard).or_default();
+                *position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1).max(*position);
+                match archive.idle_mark(shard).await {
+                    Ok(Some(mark)) => {
+                        (*position, *watermark) = (mark.at.position.max(*position), mark.watermark.max(*watermark))
+                    }
+                    Ok(None) | Err(Error::Damaged { .. }) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+        }
+        Ok(streams)
+    }
+
+    pub(crate) async fn unspent(&self, cut: u64, scratch: &Path) -> Result<Unspent> {
+        let _progress = step("Sorting the payments since the last export", "");
+        Ok(Unspent::at(&self.source, cut, scratch, Limits::default()).await?)
+    }
+
+    /// Reads all payments beyond `cut`, and returns those that `is_wanted` in the order of their timestamps.
+    pub(crate) async fn survivors(
+        &self,
+        cut: u64,
+        mut is_wanted: impl FnMut(&Accepted) -> bool,
+    ) -> Result<(Vec<Survivor>, Vec<StreamEnd>)> {
+        let (progress, mut wanted) = (step("Reading the payments beyond the cut", "payments"), Vec::new());
+        let visit = |accepted: Accepted| {
+            progress.inc(1);
+            wanted.extend(Some(accepted).filter(&mut is_wanted));
+        };
+        let ends = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, visit).await?;
+        wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
+        let survivor =
+            |it: Accepted| Ok(Survivor { timestamp: it.timestamp, serial: it.serial, payment: decode(it)? });
+        Ok((wanted.into_iter().map(survivor).collect::<Result<_>>()?, ends))
+    }
+
+    /// The highest expiry, at or below `cut`, below which every ID is sealed. A shard seals without gaps, so halving finds it.
+    pub(crate) async fn sealed_below(&self, cut: u64) -> Result<u32> {
+        let period = self.period_seconds();
+        let (mut low, mut high) =
+            (self.source.epoch().ids_from() / period, u32::try_from(Timestamp(cut).seconds())? / period);
+        while low < high {
+            let middle = low.midpoint(high) + 1;
+            let ranges = try_join_all(self.archives.iter().map(|it| it.sealed_ranges_at(middle * period - 1)));
+            (low, high) = if cover_all(ranges.await?.concat()) { (middle, high) } else { (low, middle - 1) };
+        }
+        Ok(low * period)
+    }
+}
+
+pub(crate) fn decode(Accepted { id, signed, .. }: Accepted) -> Result<Payment> {
+    let signed = SignedPayment::decode(signed).with_context(|| format!("the archived payment {id} is not valid"))?;
+    ensure!(signed.id() == id, "the archived payment {id} has the bytes of another");
+    Ok(signed.into_payment())
+}

@@ -1,0 +1,248 @@
+//! The plan of a restore: which payments are kept, and which IDs may be lost. It is also the report of the loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+use tollgate_archive::Hole;
+use tollgate_export::{StreamEnd, show_time};
+use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey};
+use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
+
+use crate::old_epoch::Traces;
+use crate::progress::step;
+use crate::retirement::Marked;
+use crate::{OldEpoch, Testimony, closure};
+
+/// What the operator has asked for.
+#[derive(Debug, Clone, Copy)]
+pub struct Choice {
+    pub issuer: PublicKey,
+    /// Keep no payment with a later timestamp.
+    pub until: Option<u64>,
+    pub covers: bool,
+    /// The old cluster's setting, and this machine's clock. They stand in for the marks, unless it is retired.
+    pub max_lifetime: Duration,
+    pub clock: Timestamp,
+}
+
+/// What keeps the old cluster from paying on beside the new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OldCluster {
+    Retired,
+    StatedStopped,
+    /// Nothing does, since the new one is a drill.
+    LeftRunning,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    pub ledger: Ledger,
+    /// The epoch that ends.
+    pub epoch: u32,
+    pub old_cluster: OldCluster,
+    pub(crate) cut: u64,
+    /// The new cluster's first ledger time.
+    pub(crate) time: u64,
+    pub(crate) ids_from: u32,
+    pub(crate) ids_after: u64,
+    /// The number of payments at or below the cut.
+    pub(crate) payments: u64,
+    /// The number of archived payments beyond the cut, and how many of those are kept.
+    pub(crate) survivors: u64,
+    pub(crate) carried: u64,
+    pub(crate) streams: Vec<Stream>,
+    pub(crate) holes: Vec<Hole>,
+    /// The payments that survivors name as parents, and the archive lacks.
+    pub(crate) lost_parents: BTreeSet<PaymentId>,
+    /// The coins of those parents that survivors spend.
+    pub(crate) unbacked: Vec<Input>,
+    /// Whether the issuer makes those coins anew.
+    pub is_covered: bool,
+    /// Otherwise, the survivors that descend from them.
+    pub(crate) dropped: BTreeSet<PaymentId>,
+}
+
+/// The end of an old shard's stream.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub range: IdRange,
+    pub serial: u64,
+    pub watermark: u64,
+    /// The most payments that its range may have accepted after those. `None` if no witness can say.
+    pub missing: Option<u64>,
+}
+
+impl Plan {
+    /// It changes nothing, and fails if the archive has a gap or damage in what the restore needs.
+    pub async fn make(
+        old: &OldEpoch,
+        (old_cluster, testimony): (OldCluster, &Testimony),
+        choice: Choice,
+        scratch: &Path,
+    ) -> Result<Self> {
+        let (traces, marks) = (old.traces().await?, testimony.marked());
+        let complete = old.source.lowest_watermark().await?;
+        let cut = choose_cut(old, complete, choice.until)?;
+
+        let (mut count, mut latest) = (0, cut);
+        let is_candidate = |it: &tollgate_archive::Accepted| {
+            (count, latest) = (count + 1, latest.max(it.timestamp));
+            choice.until.is_none()
+        };
+        let (survivors, ends) = old.survivors(cut, is_candidate).await?;
+        if choice.until.is_none() {
+            check_gaps(&traces, &ends, complete)?;
+        }
+        let is_retired = old_cluster == OldCluster::Retired;
+        if is_retired && testimony.check_retired().is_ok() {
+            check_marks(old, &traces, &ends, &marks)?;
+        }
+        let streams = Vec::from_iter(ends.iter().map(|StreamEnd { cursor, watermark }| Stream {
+            range: cursor.range,
+            serial: cursor.serial,
+            watermark: complete.max(*watermark),
+            missing: is_retired.then(|| {
+                marks_in(&marks, cursor.range).map(|it| it.bounds.serial.saturating_sub(cursor.serial)).sum()
+            }),
+        }));
+        let times = streams.iter().map(|it| it.watermark).chain(marks.iter().map(|it| it.bounds.time.0));
+        let times = times.chain(traces.values().map(|it| it.watermark));
+        let time = times.chain((!is_retired).then_some(choice.clock.0)).fold(latest, u64::max);
+
+        let totals = old.unspent(cut, scratch).await?.totals();
+        let (ids_from, lifetime) = (old.sealed_below(cut).await?, totals.longest_lifetime.0);
+        let mut plan = Self {
+            ledger: Ledger { id: old.ledger(), issuer: choice.issuer },
+            epoch: old.number(),
+            old_cluster,
+            cut,
+            time,
+            ids_from,
+            ids_after: (u64::from(ids_from).saturating_sub(lifetime) * 1_000_000).saturating_sub(1),
+            payments: totals.payments,
+            survivors: count,
+            carried: 0,
+            streams,
+            holes: Vec::new(),
+            lost_parents: BTreeSet::new(),
+            unbacked: Vec::new(),
+            is_covered: false,
+            dropped: BTreeSet::new(),
+        };
+        let mut lost = closure::suspects(&survivors, |parent| plan.stream_of(parent).watermark);
+        plan.visit_unsealed_ids(old, |id| _ = lost.remove(&id)).await?;
+        plan.unbacked = closure::unbacked(&survivors, &lost);
+        plan.is_covered = choice.covers && !lost.is_empty();
+        if !plan.is_covered {
+            plan.dropped = closure::orphans(&survivors, &lost);
+        }
+        (plan.carried, plan.lost_parents) = ((survivors.len() - plan.dropped.len()) as u64, lost);
+        let lifetime = choice.max_lifetime.max(Duration::from_secs(lifetime)).saturating_add(MOST_CLOCK_DOUBT);
+        plan.holes = plan.find_holes(&marks, choice.until.is_some(), lifetime);
+        Ok(plan)
+    }
+
+    /// Without marks, a lost payment may expire as much as `lifetime` after the plan's time.
+    fn find_holes(&self, marks: &[Marked], drops_all_survivors: bool, lifetime: Duration) -> Vec<Hole> {
+        let second = |seconds: u64| Expiry(seconds.try_into().unwrap_or(u32::MAX));
+        let with_orphans = BTreeSet::from_iter(self.dropped.iter().map(|id| self.stream_of(id).range));
+        let hole = |&Stream { range, watermark, missing, .. }: &Stream| {
+            let has_dropped = with_orphans.contains(&range) || (drops_all_survivors && self.survivors > 0);
+            // No payment is accepted after its expiry.
+            let first_expiry = second(Timestamp(if has_dropped { self.cut } else { watermark }).seconds());
+            let last_expiry = match missing {
+                Some(_) => marks_in(marks, range).map(|it| it.bounds.expiry).max(),
+                None => Some(second(Timestamp(self.time).seconds().saturating_add(lifetime.as_secs()))),
+            };
+            // A new shard that has no mark yet may still have had payments while it was part of another.
+            let last_expiry = last_expiry.or(marks.iter().map(|it| it.bounds.expiry).max())?;
+            (has_dropped || missing != Some(0)).then_some(Hole { range, first_expiry, last_expiry })
+        };
+        self.streams.iter().filter_map(hole).collect()
+    }
+
+    /// Visits the IDs at or below the cut that no sealed file is relied on for.
+    pub(crate) async fn visit_unsealed_ids(&self, old: &OldEpoch, mut visit: impl FnMut(PaymentId)) -> Result<()> {
+        let progress = step("Reading the IDs that are not sealed yet", "payments");
+        let read = old.source.visit_payments(IdRange::ALL, self.ids_after + 1..=self.cut, |it| {
+            progress.inc(1);
+            if it.id.expiry().0 >= self.ids_from {
+                visit(it.id);
+            }
+        });
+        Ok(read.await.map(drop)?)
+    }
+
+    pub(crate) fn stream_of(&self, id: &PaymentId) -> &Stream {
+        &self.streams[self.streams.partition_point(|it| it.range.last < id.prefix())]
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("plain data")
+    }
+
+    /// What the operator approves.
+    pub fn hash(&self) -> String {
+        hex::encode(self.digest())
+    }
+
+    /// What the issuer signs for a cover. No payment's body begins like this, so the signature fits no payment.
+    pub(crate) fn digest(&self) -> [u8; 32] {
+        Sha256::new_with_prefix("tollgate restore 1").chain_update(self.to_json()).finalize().into()
+    }
+}
+
+/// The marks of a stream's shard, and of those whose splits from it are not archived.
+fn marks_in(marks: &[Marked], range: IdRange) -> impl Iterator<Item = &Marked> {
+    marks.iter().filter(move |it| it.range.overlaps(&range))
+}
+
+fn choose_cut(old: &OldEpoch, complete: u64, until: Option<u64>) -> Result<u64> {
+    let (epoch, opened, cut) = (old.number(), old.opened_at(), until.unwrap_or(complete));
+    ensure!(
+        complete >= opened,
+        "the restore that began epoch {epoch} has not finished; run its `tollgate restore found` again"
+    );
+    ensure!(cut <= complete, "--until is too late: the archive is complete only up to {}", show_time(complete));
+    ensure!(cut >= opened, "--until is too early: the last restore opened the ledger at {}", show_time(opened));
+    Ok(cut)
+}
+
+fn check_gaps(traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], complete: u64) -> Result<()> {
+    let reached = BTreeMap::from_iter(ends.iter().map(|end| (end.cursor.shard(), end.cursor.position)));
+    for (shard, traces) in traces {
+        ensure!(
+            reached.get(shard) >= Some(&traces.position),
+            "the archive has a gap: no store has {}, although later files exist. Put that file back from a copy of \
+             the archive, or give up all that follows with --until {}",
+            match reached.get(shard) {
+                Some(position) => format!("the segment at position {position} of stream {shard:08x}"),
+                None => format!("the split that began stream {shard:08x}"),
+            },
+            show_time(complete)
+        );
+    }
+    Ok(())
+}
+
+/// Nothing is archived before it is marked.
+fn check_marks(old: &OldEpoch, traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], marks: &[Marked]) -> Result<()> {
+    for StreamEnd { cursor, .. } in ends {
+        let shard = cursor.shard();
+        let has_run = cursor.position > old.carried_into(shard)
+            || traces.get(&shard).is_some_and(|it| it.watermark > old.opened_at());
+        let reaches = |it: &Marked| it.bounds.serial >= cursor.serial && it.range.last <= cursor.range.last;
+        ensure!(
+            marks.iter().find(|it| it.range.first == shard).map_or(!has_run, reaches),
+            "the witnesses know less of shard {shard:08x} than the archive does, so some were not asked or have \
+             forgotten. Name all with --witness, or stop every old node and give only --old-cluster-is-stopped"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,39 @@
+//! A plan in words, for the operator who must approve it.
+
+use std::fmt;
+
+use tollgate_export::show_time;
+
+use crate::{OldCluster, Plan};
+
+impl fmt::Display for Plan {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { ledger, epoch, payments, survivors, carried, .. } = self;
+        writeln!(f, "Ledger {}, epoch {epoch}, with the issuer {}.", ledger.id, ledger.issuer)?;
+        writeln!(f, "kept      {payments} payments up to the cut at {}, and {carried} later ones", show_time(self.cut))?;
+        let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
+        writeln!(f, "dropped   {} archived payments{why}", survivors - carried)?;
+        match self.streams.iter().map(|it| it.missing).sum::<Option<u64>>() {
+            Some(0) => writeln!(f, "missing   none: the witnesses show that the archive has every payment")?,
+            Some(missing) => writeln!(f, "missing   at most {missing} payments, which the archive lacks")?,
+            None => writeln!(f, "missing   any payment that the archive lacks; no witness can say how many")?,
+        }
+        writeln!(f, "holes     in {} of {} shards", self.holes.len(), self.streams.len())?;
+        if !self.unbacked.is_empty() {
+            let amount: u128 = self.unbacked.iter().map(|it| u128::from(it.amount.get())).sum();
+            let (coins, parents) = (self.unbacked.len(), self.lost_parents.len());
+            let cover = format!("{amount} of new money, in {coins} coins of {parents} lost payments");
+            match self.is_covered {
+                true => writeln!(f, "cover     {cover}")?,
+                false => writeln!(f, "--cover would keep the dropped payments, for {cover}.")?,
+            }
+        }
+        match self.old_cluster {
+            OldCluster::Retired => Ok(()),
+            OldCluster::StatedStopped => {
+                writeln!(f, "You have stated that the old cluster is stopped. If it runs, a coin can be spent twice.")
+            }
+            OldCluster::LeftRunning => writeln!(f, "This is a drill. It changes nothing in the cluster or its archive."),
+        }
+    }
+}
