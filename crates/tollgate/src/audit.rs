@@ -1,6 +1,6 @@
 //! `tollgate audit`: of a quiet cluster, of one under load, or of the archive alone.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,7 +11,7 @@ use tollgate_archive::{Archive, ArchiveLimits, Depth};
 use tollgate_client::{Client, ConnectArgs};
 use tollgate_export::{Books, Limits, Source, audit_books, audit_history, show_time};
 use tollgate_node::ArchiveLocation;
-use tollgate_payment::{Ledger, PublicKey};
+use tollgate_payment::{Ledger, LedgerId, PublicKey};
 use tollgate_process::LogFormat;
 
 use crate::operate::{connect, print_json};
@@ -173,7 +173,7 @@ async fn books_at_watermark(args: &Args, began: u64) -> Result<Books> {
 async fn of_archive(args: &Args) -> Result<()> {
     let locations = args.stores.locations()?;
     let source = Source::open(stores::open(&locations)?, None).await?;
-    let issuer = args.issuer.map_or_else(|| saved_issuer(args, &source), Ok)?;
+    let issuer = args.issuer.map_or_else(|| saved_issuer(&args.stores.admin_dir, source.ledger()), Ok)?;
     let mut problems = Vec::new();
     for location in &locations {
         let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);
@@ -202,12 +202,12 @@ async fn of_archive(args: &Args) -> Result<()> {
 }
 
 /// The archive does not name its issuer. If it did, whoever could forge a mint there could change that too.
-fn saved_issuer(args: &Args, source: &Source) -> Result<PublicKey> {
-    let path = args.stores.admin_dir.join("ledger.json");
+pub fn saved_issuer(admin: &Path, archived: LedgerId) -> Result<PublicKey> {
+    let path = admin.join("ledger.json");
     let read = || -> Result<Ledger> { Ok(serde_json::from_slice(&std::fs::read(&path)?)?) };
     let ledger =
         read().with_context(|| format!("give --issuer or --admin-dir: cannot read {}", path.display()))?;
-    ensure!(ledger.id == source.ledger(), "{} is not of the archive's ledger; give --issuer", path.display());
+    ensure!(ledger.id == archived, "{} is not of the archive's ledger; give --issuer", path.display());
     Ok(ledger.issuer)
 }
 

@@ -191,7 +191,7 @@ fn parse_start(text: &str) -> Result<Start> {
     if text == "now" { Ok(Start::Present) } else { parse_time(text).map(Start::After) }
 }
 
-fn parse_time(text: &str) -> Result<u64> {
+pub fn parse_time(text: &str) -> Result<u64> {
     // Ten digits or thirteen would be seconds or milliseconds.
     if let Ok(timestamp @ (0 | 1_000_000_000_000_000..)) = text.parse() {
         return Ok(timestamp);

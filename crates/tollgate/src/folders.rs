@@ -49,7 +49,7 @@ pub struct RenewArgs {
 pub struct AuthorityArgs {
     /// The `admin` folder that `tollgate init` wrote
     #[arg(long, env = "TOLLGATE_ADMIN_DIR", value_name = "DIR", default_value = "admin")]
-    admin_dir: PathBuf,
+    pub admin_dir: PathBuf,
     /// How long the certificate lasts
     #[arg(long, value_name = "TIME", default_value = CERTIFICATE_LIFE, value_parser = humantime::parse_duration)]
     valid_for: Duration,

@@ -7,13 +7,16 @@ mod feed;
 mod folders;
 mod founders;
 mod init;
+mod new_cluster;
 mod node;
 mod operate;
+mod restore;
 mod settings;
 mod status;
 mod stores;
 mod up;
 mod witness;
+mod witness_addresses;
 
 use std::process::ExitCode;
 
@@ -43,6 +46,8 @@ enum Command {
     ///
     /// Until then, nodes that find only copies of their stores take them for mounted backups, and archive nothing.
     MoveArchive(stores::StoreArgs),
+    #[command(subcommand)]
+    Restore(Box<restore::RestoreCommand>),
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
@@ -80,6 +85,7 @@ fn run(command: Command) -> Result<()> {
         Command::Audit(args) => tollgate_process::finish(block_on(audit::run(args))),
         Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
+        Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Vouch(args) => block_on(operate::vouch(args)),

@@ -118,7 +118,9 @@ async fn add(new: NewWitness, replaces: Option<String>) -> Result<()> {
     settings.insert("witness".into(), Value::try_from(cluster)?);
     let credentials = new.authority.issue(&new.name, &config)?;
 
-    admin.add_witness(&AddWitness { witness: witness_profile(&new.name, &config), replaces }).await?;
+    let witness = witness_profile(&new.name, &config);
+    admin.add_witness(&AddWitness { witness: witness.clone(), replaces }).await?;
+    crate::witness_addresses::note(&new.authority.admin_dir, &witness)?;
     write_node(&folder, &settings, &credentials)?;
     println!("Wrote {}. On its machine, run: tollgate node --config node.toml", folder.display());
     Ok(())

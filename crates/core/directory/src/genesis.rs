@@ -145,6 +145,11 @@ impl Genesis {
         }
     }
 
+    /// What nodes compare before they listen to each other. It tells a restored cluster from the ledger's earlier ones.
+    pub fn cluster_id(&self) -> LedgerId {
+        LedgerId((u128::from_be_bytes(self.ledger.id.0) ^ u128::from(self.epoch)).to_be_bytes())
+    }
+
     /// The ledger for which clients sign.
     pub fn signing_ledger(&self) -> Ledger {
         Ledger { id: self.restored.as_ref().and_then(|it| it.drill).unwrap_or(self.ledger.id), ..self.ledger }

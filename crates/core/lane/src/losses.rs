@@ -8,11 +8,9 @@ use std::collections::BTreeMap;
 use tollgate_archive_rules::Losses;
 use tollgate_payment::ClientResponse::{self, Coin, Status, Submit};
 use tollgate_payment::{
-    ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, RejectReason, Rejection, Verdict,
+    ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, Verdict,
 };
 use tollgate_topology::ClientId;
-
-const LOST: Verdict = Verdict::Rejected(Rejection { reason: RejectReason::MaybeLost, input: None });
 
 pub(crate) struct LossScreen {
     losses: Losses,
@@ -48,7 +46,7 @@ impl LossScreen {
         };
         if Some(payment.expiry()) <= self.last_expiry {
             if !request.is_look_up() && self.losses.barred.contains(&payment) {
-                return Err(Submit(LOST));
+                return Err(Submit(Verdict::MAYBE_LOST));
             }
             self.watched.insert(tag, Watched { client, payment, coin: None });
         }
@@ -72,7 +70,7 @@ impl LossScreen {
                     parents.push((*tag, client, payment));
                     return false;
                 }
-                (Submit(Verdict::EXPIRED), _) if is_in_hole() => Submit(LOST),
+                (Submit(Verdict::EXPIRED), _) if is_in_hole() => Submit(Verdict::MAYBE_LOST),
                 (Status(status), None) => Status(self.status(&payment, status)),
                 (Status(status), Some(coin)) => Coin(match self.status(&payment, status) {
                     PaymentStatus::MaybeLost { for_good } => CoinStatus::MaybeLost { for_good },
@@ -144,9 +142,9 @@ mod tests {
     fn a_lost_payment_may_be_sent_again_unless_it_is_barred_or_has_expired() {
         let send = |expiry, responses: &[_]| told(ClientRequest::Submit(mint(expiry)), responses);
         assert_eq!(send(10, &[Submit(Verdict::Accepted)]), Submit(Verdict::Accepted));
-        assert_eq!(send(10, &[Submit(Verdict::EXPIRED)]), Submit(LOST));
+        assert_eq!(send(10, &[Submit(Verdict::EXPIRED)]), Submit(Verdict::MAYBE_LOST));
         assert_eq!(send(21, &[Submit(Verdict::EXPIRED)]), Submit(Verdict::EXPIRED));
-        assert_eq!(send(15, &[]), Submit(LOST));
+        assert_eq!(send(15, &[]), Submit(Verdict::MAYBE_LOST));
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl<'a> Parts<'a> {
         let peer_views = Arc::new(PeerViews {
             id,
             incarnation,
-            ledger,
+            ledger: genesis.cluster_id(),
             identity: identity.clone(),
             peer_ip: config.peer_ip(),
             view: view.clone(),
@@ -159,7 +159,7 @@ impl<'a> Parts<'a> {
             progress: progress.clone(),
             peer_views: peer_views.clone(),
         });
-        let mesh = MeshConfig { ledger, node: id, address: config.peer_address(), tuning: config.mesh };
+        let mesh = MeshConfig { ledger: genesis.cluster_id(), node: id, address: config.peer_address(), tuning: config.mesh };
         let mesh = Arc::new(Mesh::start(mesh, peer_listener, identity.clone(), handler)?);
         let (cluster, askers) = (ClusterId { ledger, epoch: genesis.epoch }, lanes.clone());
         let witnesses = WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| {

@@ -156,11 +156,15 @@ impl DataDir {
         let Some(join_info) = founding.load()? else { return Ok(()) };
         if !self.0.join(IDENTITY).try_exists()? && !has_been_opened(&self.0)? {
             self.stamp(&join_info)?;
-        } else if self
-            .load()
-            .is_ok_and(|own| own.is_some_and(|it| it.genesis.ledger != join_info.genesis.ledger))
-        {
-            return Ok(());
+        } else if let Ok(Some(own)) = self.load() {
+            if own.genesis.ledger != join_info.genesis.ledger {
+                return Ok(());
+            }
+            if own.genesis != join_info.genesis {
+                let data = self.0.display();
+                let why = format!("{data} holds the data of a cluster from before the restore; give this node an empty `data_dir`");
+                return Err(std::io::Error::other(why).into());
+            }
         }
         remove_durably(&original).map_err(|error| {
             let (original, copy) = (original.display(), self.0.display());

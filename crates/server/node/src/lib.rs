@@ -35,6 +35,7 @@ mod peer_call;
 mod peer_handler;
 mod peer_views;
 mod place;
+mod restored;
 mod service;
 mod slowness;
 mod starting;

@@ -17,7 +17,7 @@ use tollgate_process as process;
 use crate::assembly::{Member, Running, assemble};
 use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig, Threads};
 use crate::data_dir::{DataDir, Found};
-use crate::{join::join, lanes::Lanes, limits, peer_call::JoinRequest, starting::Starting};
+use crate::{join::join, lanes::Lanes, limits, peer_call::JoinRequest, restored, starting::Starting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
@@ -138,6 +138,11 @@ async fn start(
             (join_info, data_dir.open(config)?)
         }
     };
+
+    if join_info.genesis.restored.is_some() {
+        let starting = Starting::serve(config, &identity, &api_listener, api_runtime.handle())?;
+        restored::load(config, &join_info, &storage, &starting).await;
+    }
 
     let member = Member { join_info, identity, credentials, storage };
     Ok((assemble(config, threads, member, peer_listener, api_runtime.handle()).await?, api_listener))

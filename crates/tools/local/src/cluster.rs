@@ -40,6 +40,11 @@ struct SavedCluster {
 impl LocalCluster {
     /// Forms a new cluster in `dir`, and starts nothing.
     pub fn create(dir: &Path, spec: Spec) -> Result<Self> {
+        Self::create_by(dir, spec, &["init"])
+    }
+
+    /// The same, with a command that describes a cluster as `init` does.
+    pub fn create_by(dir: &Path, spec: Spec, command: &[&str]) -> Result<Self> {
         ensure!(spec.nodes > 0 && spec.zones > 0, "a cluster needs at least one node and one zone");
         tollgate_durable::create_folder(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let saved = SavedCluster { nodes: spec.nodes + spec.validators, witnesses: spec.witnesses, spec };
@@ -53,7 +58,7 @@ impl LocalCluster {
         );
         fs::write(&plan, text)?;
         let mut init = cluster.command();
-        init.arg("init").arg("--from").arg(plan).arg("--out").arg(&cluster.dir);
+        init.args(command).arg("--from").arg(plan).arg("--out").arg(&cluster.dir);
         if let Some([archive, mirror]) = &cluster.spec.archive {
             init.args(["--archive", archive, "--archive-mirror", mirror]);
         }
@@ -65,10 +70,15 @@ impl LocalCluster {
 
     /// Like [`LocalCluster::create`], in a folder under `TMPDIR` that is deleted with the cluster. If another
     /// temporary cluster has the addresses in `spec`, it gets others.
-    pub fn temporary(mut spec: Spec) -> Result<Self> {
+    pub fn temporary(spec: Spec) -> Result<Self> {
+        Self::temporary_by(spec, Self::create)
+    }
+
+    /// The same, with another way to create it.
+    pub fn temporary_by(mut spec: Spec, create: impl FnOnce(&Path, Spec) -> Result<Self>) -> Result<Self> {
         let reservation = spec.addresses.reserve().context("cannot reserve addresses for the nodes")?;
         let dir = tempfile::Builder::new().prefix("tollgate-").tempdir()?;
-        let mut cluster = Self::create(dir.path(), spec)?;
+        let mut cluster = create(dir.path(), spec)?;
         cluster.temporary = Some(dir);
         cluster.reservation = Some(reservation);
         Ok(cluster)

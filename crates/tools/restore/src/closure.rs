@@ -12,7 +12,6 @@ use tollgate_topology::Timestamp;
 #[derive(Debug, Clone)]
 pub(crate) struct Survivor {
     pub timestamp: u64,
-    pub serial: u64,
     pub payment: Payment,
 }
 
@@ -69,7 +68,7 @@ mod tests {
             let timestamp = serial * STEP_US;
             let payment = draft.expiring(Expiry((Timestamp(timestamp).seconds() + lifetime) as u32)).seal().unwrap();
             coins.extend(payment.coins());
-            Survivor { timestamp, serial, payment }
+            Survivor { timestamp, payment }
         };
         (1..).zip(steps).map(pay).collect()
     }

@@ -1,21 +1,20 @@
 //! Beginning the epoch that a plan describes. All is read and checked before anything is written.
 
-use std::collections::HashMap;
 use std::path::Path;
-use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tollgate_archive::{
-    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Opening, OpeningShard,
+    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Opening,
     Predecessor, Record, RestoreClaims, Root, Store, StreamCursor,
 };
 use tollgate_directory::{Genesis, Restored};
-use tollgate_export::{StreamEnd, Tally, Violation};
-use tollgate_payment::{CoinId, Input, LedgerId, PaymentId, SecretKey};
+use tollgate_export::StreamEnd;
+use tollgate_payment::{Input, LedgerId, SecretKey};
 use tollgate_topology::IdRange;
 
 use crate::closure::Survivor;
+use crate::counting::{count, root_of};
 use crate::progress::step;
 use crate::{OldCluster, OldEpoch, Plan, ranges};
 
@@ -43,7 +42,7 @@ impl Plan {
         losses
     }
 
-    fn cover(&self) -> &[Input] {
+    pub(crate) fn cover(&self) -> &[Input] {
         if self.is_covered { &self.unbacked } else { &[] }
     }
 }
@@ -70,13 +69,7 @@ impl<'a> Founding<'a> {
         let signer = issuer.filter(|key| plan.is_covered && key.public() == plan.ledger.issuer);
         ensure!(signer.is_some() || !plan.is_covered, "the cover makes money, so give the issuer's --issuer-key");
 
-        // The old cluster may have uploaded more since the plan was made.
-        let is_kept = |it: &Accepted| {
-            plan.carried > 0 && it.serial <= plan.stream_of(&it.id).serial && !plan.dropped.contains(&it.id)
-        };
-        let (kept, old_ends) = old.survivors(plan.cut, is_kept).await?;
-        ensure!(kept.len() as u64 == plan.carried, "the archive no longer has the payments that the plan keeps");
-
+        let (kept, old_ends) = plan.read_carried(old).await?;
         let root = |range: IdRange| {
             let serials = plan.streams.iter().filter(|it| it.range.overlaps(&range)).map(|it| it.serial);
             Root { range, serial: serials.max().unwrap_or(0) }
@@ -207,59 +200,3 @@ impl<'a> Founding<'a> {
     }
 }
 
-fn root_of(roots: &[Root], id: &PaymentId) -> usize {
-    roots.partition_point(|root| root.range.last < id.prefix())
-}
-
-/// Reads every coin at the cut. It fails unless they add up, and each input of a kept payment has its coin.
-async fn count(
-    old: &OldEpoch,
-    plan: &Plan,
-    roots: &[Root],
-    kept: &[Survivor],
-    scratch: &Path,
-) -> Result<Vec<OpeningShard>> {
-    let mut shards = vec![OpeningShard::default(); roots.len()];
-    plan.visit_unsealed_ids(old, |id| shards[root_of(roots, &id)].ids += 1).await?;
-    // The coins that the kept payments leave, and those of the cut that they spend.
-    let mut made: HashMap<CoinId, Input> = plan.cover().iter().map(|it| (it.coin, *it)).collect();
-    let mut spent = HashMap::new();
-    for Survivor { payment, .. } in kept {
-        for input in payment.inputs() {
-            if made.remove(&input.coin) != Some(input) && spent.insert(input.coin, input).is_some() {
-                bail!(Violation::SpentTwice(input.coin));
-            }
-        }
-        made.extend(payment.coins().map(|it| (it.coin, it)));
-        let shard = &mut shards[root_of(roots, &payment.id())];
-        (shard.carried, shard.ids) = (shard.carried + 1, shard.ids + 1);
-    }
-
-    let (unspent, spent) = (old.unspent(plan.cut, scratch).await?, Arc::new(spent));
-    let progress = step(&format!("Counting {} coins", unspent.totals().coins()), "coins");
-    let tally = |root: &Root| {
-        let (mut coins, spent, progress) = (unspent.range(root.range), spent.clone(), progress.clone());
-        tokio::spawn(async move {
-            let mut left = Tally::default();
-            while let Some(batch) = coins.next().await? {
-                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.amount);
-                progress.inc(batch.len() as u64);
-            }
-            anyhow::Ok((coins.tally(), left))
-        })
-    };
-    let (mut tallies, mut at_cut) = (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
-    for shard in &mut shards {
-        let (all, left) = tallies.next().await.expect("each root has a tally")??;
-        (shard.coins, shard.amount) = (left.coins, left.amount);
-        at_cut += all;
-    }
-    unspent.totals().check(at_cut)?;
-    let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
-    ensure!(found == spent.len() as u64, "a payment that the plan keeps spends a coin that the archive lacks");
-    for coin in made.values() {
-        let shard = &mut shards[root_of(roots, &coin.coin.payment)];
-        (shard.coins, shard.amount) = (shard.coins + 1, shard.amount + u128::from(coin.amount.get()));
-    }
-    Ok(shards)
-}

@@ -12,6 +12,7 @@
 //! 4. Every file of the new epoch follows from the plan and the new shards' ranges, so step 3 can be repeated.
 
 mod closure;
+mod counting;
 mod founding;
 mod load;
 mod old_epoch;

@@ -108,7 +108,7 @@ impl OldEpoch {
         let ends = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, visit).await?;
         wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
         let survivor =
-            |it: Accepted| Ok(Survivor { timestamp: it.timestamp, serial: it.serial, payment: decode(it)? });
+            |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
         Ok((wanted.into_iter().map(survivor).collect::<Result<_>>()?, ends))
     }
 

@@ -60,8 +60,19 @@ impl Testimony {
 
     /// Fails unless the old cluster can commit nothing more, and these marks cover all that it has.
     pub fn check_retired(&self) -> Result<()> {
+        self.check_quorums()?;
+        ensure!(self.are_retired(), "its witnesses are not retired");
+        Ok(())
+    }
+
+    /// Whether all that have answered are retired.
+    pub fn are_retired(&self) -> bool {
+        self.replies.iter().all(|it| it.is_retired)
+    }
+
+    /// Fails unless those that have answered are enough to stop every group.
+    pub fn check_quorums(&self) -> Result<()> {
         ensure!(!self.replies.is_empty(), "no witness has answered");
-        ensure!(self.replies.iter().all(|it| it.is_retired), "its witnesses are not retired");
         // A shard that has no mark yet has acked nothing, but nothing says which roster it has.
         let are_all_marked = cover_all(self.marked().iter().map(|it| it.range.into()).collect());
         ensure!(are_all_marked || self.silent.is_empty(), "a shard has no mark, so every witness must answer");

@@ -1,0 +1,67 @@
+//! `tollgate restore`: plans the way back from a disaster, and founds the new cluster.
+
+mod found;
+mod plan;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use tollgate_archive::Store;
+use tollgate_node::ArchiveLocation;
+use tollgate_process::LogFormat;
+use tollgate_restore::Plan;
+
+const EXAMPLES: &str = "Examples:
+  tollgate restore plan --admin-dir old/admin             # only looks
+  tollgate restore plan --admin-dir old/admin --retire    # stops the old cluster for good
+  tollgate restore found --approve HASH --from cluster.toml --out new
+
+docs/upgrade-and-restore.md has every step.";
+
+/// Found a new cluster from the archive, after a disaster or as a drill
+///
+/// The ledger keeps its ID, its coins and its records. Payments that the archive lacks are lost.
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLES)]
+pub enum RestoreCommand {
+    Plan(plan::Args),
+    Found(found::Args),
+}
+
+#[derive(clap::Args)]
+struct Files {
+    /// The file of the plan
+    #[arg(long, value_name = "FILE", default_value = "restore-plan.json")]
+    plan: PathBuf,
+    /// Where to sort the payments since the last export [default: the folder for temporary files]
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir(), hide_default_value = true)]
+    scratch: PathBuf,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PlanFile {
+    /// The settings that name the stores from which it was made.
+    stores: toml::Table,
+    plan: Plan,
+}
+
+pub async fn run(command: RestoreCommand) -> Result<()> {
+    tollgate_process::start_logging(LogFormat::Text, "warn")?;
+    let restore = async {
+        match command {
+            RestoreCommand::Plan(args) => plan::run(args).await,
+            RestoreCommand::Found(args) => found::run(args).await,
+        }
+    };
+    // Dropping the work deletes its scratch folder, which may be very large.
+    tokio::select! {
+        result = restore => result,
+        _ = tokio::signal::ctrl_c() => bail!("the restore was interrupted; run the same command again"),
+    }
+}
+
+fn open_all(locations: &[ArchiveLocation]) -> Result<Vec<(String, Store)>> {
+    let open = |it: &ArchiveLocation| Ok((it.to_string(), it.store().with_context(|| format!("cannot use {it}"))?));
+    locations.iter().map(open).collect()
+}

@@ -1,0 +1,111 @@
+//! `tollgate restore plan`: retires the old cluster, and says what a restore will keep and lose.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tollgate_directory::Settings;
+use tollgate_payment::Address;
+use tollgate_pki::Authority;
+use tollgate_restore::{Choice, OldCluster, OldEpoch, Plan, Testimony};
+use tollgate_witness::ClusterId;
+
+use super::{Files, PlanFile, open_all};
+use crate::{audit::saved_issuer, feed::parse_time, folders::write_text, stores::StoreArgs, witness_addresses};
+
+/// Work out what a restore keeps and loses, and write that plan for your approval
+///
+/// Without --retire, --old-cluster-is-stopped or --drill, it only shows what would be lost. It never writes to the archive.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Retire the old cluster's witnesses, after which it accepts no payment. THIS CANNOT BE UNDONE
+    #[arg(long)]
+    retire: bool,
+    /// State that no old node runs or ever will, if too few witnesses can be retired. A false statement can spend a coin twice
+    #[arg(long)]
+    old_cluster_is_stopped: bool,
+    /// Plan a rehearsal, which leaves the cluster running and only reads its archive
+    #[arg(long, conflicts_with_all = ["retire", "old_cluster_is_stopped"])]
+    drill: bool,
+    /// Drop every payment after this time, such as 2027-01-31T09:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<u64>,
+    /// Keep the payments that descend from lost ones, and have the issuer make the coins that they lack
+    #[arg(long, conflicts_with = "until")]
+    cover: bool,
+    /// The peer address of an old witness. Repeat it for each [default: witnesses.toml in --admin-dir]
+    #[arg(long = "witness", value_name = "HOST:PORT")]
+    witnesses: Vec<String>,
+    /// The address or public key that may mint and redeem [default: from ledger.json in --admin-dir]
+    #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key)]
+    issuer: Option<Address>,
+    /// The old cluster's setting of that name. Without witnesses, it bounds the expiries of lost payments
+    #[arg(long, value_name = "SECONDS", default_value_t = Settings::default().max_lifetime_s)]
+    max_lifetime_s: u32,
+    #[command(flatten)]
+    files: Files,
+    #[command(flatten)]
+    stores: StoreArgs,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let locations = args.stores.locations()?;
+    let old = async { OldEpoch::open(open_all(&locations)?, None).await };
+    let old = old.await.context("every store must answer; if one is lost, name the others with --archive")?;
+    let saved = || saved_issuer(&args.stores.admin_dir, old.ledger());
+    let issuer = args.issuer.map_or_else(saved, |address| Ok(address.0))?;
+    ensure!(saved().ok().is_none_or(|it| it == issuer), "ledger.json in --admin-dir names another issuer");
+    let make = async |old_cluster, testimony: &Testimony| {
+        let (max_lifetime, clock) = (Duration::from_secs(args.max_lifetime_s.into()), tollgate_process::wall_clock());
+        let choice = Choice { issuer, until: args.until, covers: args.cover, max_lifetime, clock };
+        Plan::make(&old, (old_cluster, testimony), choice, &args.files.scratch).await
+    };
+
+    let mut testimony = if args.drill { Testimony::default() } else { hear(&args, &old, false).await? };
+    if args.retire && !testimony.are_retired() {
+        eprintln!("Checking that the archive can be restored, before anything is retired.");
+        let plan = make(OldCluster::LeftRunning, &testimony).await?;
+        plan.check_coins(&old, &args.files.scratch).await?;
+        eprintln!("Retiring the old cluster's witnesses...");
+        testimony = hear(&args, &old, true).await?;
+    }
+    testimony.silent.iter().for_each(|witness| eprintln!("No answer from the witness at {witness}."));
+    let old_cluster = match testimony.check_retired() {
+        _ if args.drill => OldCluster::LeftRunning,
+        _ if args.old_cluster_is_stopped => OldCluster::StatedStopped,
+        Ok(()) => OldCluster::Retired,
+        Err(_) if testimony.check_quorums().is_ok() && !args.retire => {
+            println!("{}", make(OldCluster::Retired, &testimony).await?);
+            println!("Nothing has changed. To stop the old cluster for good and write a plan, add --retire.");
+            return Ok(());
+        }
+        Err(why) => bail!(
+            "nothing proves that the old cluster is stopped: {why}. Start its witnesses and give --retire. If they are \
+             lost, stop every old node for good and give --old-cluster-is-stopped"
+        ),
+    };
+    let file = PlanFile { stores: args.stores.settings()?, plan: make(old_cluster, &testimony).await? };
+    write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
+    let (plan, path) = (&file.plan, args.files.plan.display().to_string());
+    let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };
+    println!(
+        "{plan}\n{path} lists the holes and the dropped payments. To approve it, run:\n  \
+         tollgate restore found --plan {} --approve {} --from cluster.toml --out NEW{key}",
+        shlex::try_quote(&path)?,
+        plan.hash()
+    );
+    Ok(())
+}
+
+async fn hear(args: &Args, old: &OldEpoch, retires: bool) -> Result<Testimony> {
+    let (admin, mut addresses) = (&args.stores.admin_dir, args.witnesses.clone());
+    if addresses.is_empty() {
+        addresses.extend(witness_addresses::read(admin)?.into_values());
+    }
+    if addresses.is_empty() {
+        return Ok(Testimony::default());
+    }
+    let authority = Authority::load(admin).context("only the old cluster's --admin-dir can reach its witnesses")?;
+    let cluster = ClusterId { ledger: old.ledger(), epoch: old.number() };
+    Ok(Testimony::gather(&authority, cluster, &addresses, retires).await)
+}

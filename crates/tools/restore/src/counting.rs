@@ -1,0 +1,93 @@
+//! Proving that the payments which a plan keeps are a ledger, and counting each new shard's part of it.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use futures::{StreamExt, stream};
+use tollgate_archive::{Accepted, OpeningShard, Root};
+use tollgate_export::{StreamEnd, Tally, Violation};
+use tollgate_payment::{CoinId, Input, PaymentId};
+
+use crate::closure::Survivor;
+use crate::progress::step;
+use crate::{OldEpoch, Plan};
+
+const SHARDS_AT_ONCE: usize = 4;
+
+impl Plan {
+    /// Makes every check that founding a cluster by this plan will make of the archive.
+    pub async fn check_coins(&self, old: &OldEpoch, scratch: &Path) -> Result<()> {
+        let roots = Vec::from_iter(self.streams.iter().map(|it| Root { range: it.range, serial: it.serial }));
+        count(old, self, &roots, &self.read_carried(old).await?.0, scratch).await.map(drop)
+    }
+
+    /// The payments beyond the cut that are kept, and the ends of the old streams.
+    pub(crate) async fn read_carried(&self, old: &OldEpoch) -> Result<(Vec<Survivor>, Vec<StreamEnd>)> {
+        // The old cluster may have uploaded more since the plan was made.
+        let is_kept = |it: &Accepted| {
+            self.carried > 0 && it.serial <= self.stream_of(&it.id).serial && !self.dropped.contains(&it.id)
+        };
+        let (kept, old_ends) = old.survivors(self.cut, is_kept).await?;
+        ensure!(kept.len() as u64 == self.carried, "the archive no longer has the payments that the plan keeps");
+ Ok((kept, old_ends))
+}
+}
+
+pub(crate) fn root_of(roots: &[Root], id: &PaymentId) -> usize {
+    roots.partition_point(|root| root.range.last < id.prefix())
+}
+
+/// Reads every coin at the cut. It fails unless they add up, and each input of a kept payment has its coin.
+pub(crate) async fn count(
+    old: &OldEpoch,
+    plan: &Plan,
+    roots: &[Root],
+    kept: &[Survivor],
+    scratch: &Path,
+) -> Result<Vec<OpeningShard>> {
+    let mut shards = vec![OpeningShard::default(); roots.len()];
+    plan.visit_unsealed_ids(old, |id| shards[root_of(roots, &id)].ids += 1).await?;
+    // The coins that the kept payments leave, and those of the cut that they spend.
+    let mut made: HashMap<CoinId, Input> = plan.cover().iter().map(|it| (it.coin, *it)).collect();
+    let mut spent = HashMap::new();
+    for Survivor { payment, .. } in kept {
+        for input in payment.inputs() {
+            if made.remove(&input.coin) != Some(input) && spent.insert(input.coin, input).is_some() {
+                bail!(Violation::SpentTwice(input.coin));
+            }
+        }
+        made.extend(payment.coins().map(|it| (it.coin, it)));
+        let shard = &mut shards[root_of(roots, &payment.id())];
+        (shard.carried, shard.ids) = (shard.carried + 1, shard.ids + 1);
+    }
+
+    let (unspent, spent) = (old.unspent(plan.cut, scratch).await?, Arc::new(spent));
+    let progress = step(&format!("Counting {} coins", unspent.totals().coins()), "coins");
+    let tally = |root: &Root| {
+        let (mut coins, spent, progress) = (unspent.range(root.range), spent.clone(), progress.clone());
+        tokio::spawn(async move {
+            let mut left = Tally::default();
+            while let Some(batch) = coins.next().await? {
+                batch.iter().filter(|it| spent.get(&it.coin) != Some(it)).for_each(|it| left += it.amount);
+                progress.inc(batch.len() as u64);
+            }
+            anyhow::Ok((coins.tally(), left))
+        })
+    };
+    let (mut tallies, mut at_cut) = (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
+    for shard in &mut shards {
+        let (all, left) = tallies.next().await.expect("each root has a tally")??;
+        (shard.coins, shard.amount) = (left.coins, left.amount);
+        at_cut += all;
+    }
+    unspent.totals().check(at_cut)?;
+    let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
+    ensure!(found == spent.len() as u64, "a payment that the plan keeps spends a coin that the archive lacks");
+    for coin in made.values() {
+        let shard = &mut shards[root_of(roots, &coin.coin.payment)];
+        (shard.coins, shard.amount) = (shard.coins + 1, shard.amount + u128::from(coin.amount.get()));
+    }
+    Ok(shards)
+}
