@@ -99,4 +99,3 @@ fn read_unfinished(path: &Path) -> Result<Option<LedgerId>> {
     let read = || anyhow::Ok(fs::read_to_string(path)?.parse()?);
     path.exists().then(read).transpose().with_context(|| format!("cannot read {}", path.display()))
 }
-

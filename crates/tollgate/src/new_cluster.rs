@@ -93,7 +93,13 @@ impl NewCluster {
             "a cluster that discards its records has no `archive`"
         );
         let stores = if discards_payments { Vec::new() } else { config.required_archive()? };
-        Ok(Self { genesis: Genesis { discards_payments, ..genesis }, stores, founders, shared: plan.shared, tokens })
+        Ok(Self {
+            genesis: Genesis { discards_payments, ..genesis },
+            stores,
+            founders,
+            shared: plan.shared,
+            tokens,
+        })
     }
 
     pub async fn check_stores(&self) -> Result<()> {
@@ -116,26 +122,26 @@ impl NewCluster {
         self.founders.write(out, genesis, &authority)
     }
 
-/// Describes it, and says what to do with its folders in `out`.
-pub fn explain(&self, out: &Path) -> Result<String> {
- let Self { genesis, stores, .. } = self;
-    let describe = |(number, store): (usize, &ArchiveLocation)| {
-        let role = if number == 0 { "Its archive" } else { "A mirror of the archive" };
-        match store.is_directory() {
-            true => format!("{role} is {store}, which every node must share."),
-            false => {
-                format!("{role} is {store}. Each node needs credentials for it in its environment.")
+    /// Describes it, and says what to do with its folders in `out`.
+    pub fn explain(&self, out: &Path) -> Result<String> {
+        let Self { genesis, stores, .. } = self;
+        let describe = |(number, store): (usize, &ArchiveLocation)| {
+            let role = if number == 0 { "Its archive" } else { "A mirror of the archive" };
+            match store.is_directory() {
+                true => format!("{role} is {store}, which every node must share."),
+                false => {
+                    format!("{role} is {store}. Each node needs credentials for it in its environment.")
+                }
             }
-        }
-    };
-    let archive = match stores {
-        [] => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
-        stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
-    };
-    let (admin, first) = (out.join(ADMIN).display().to_string(), &genesis.nodes[0].profile);
-    let (out, admin, endpoint) = (out.display(), try_quote(&admin)?, &first.api_address);
-    Ok(format!(
-        "ledger {}: {} nodes, {} witnesses, {} shards, {} replicas of each.
+        };
+        let archive = match stores {
+            [] => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
+            stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
+        };
+        let (admin, first) = (out.join(ADMIN).display().to_string(), &genesis.nodes[0].profile);
+        let (out, admin, endpoint) = (out.display(), try_quote(&admin)?, &first.api_address);
+        Ok(format!(
+            "ledger {}: {} nodes, {} witnesses, {} shards, {} replicas of each.
 {archive}
 
 1. Copy the folder of each node and witness in {out} to its machine, and there run it like this:
@@ -147,14 +153,14 @@ pub fn explain(&self, out: &Path) -> Result<String> {
      tollgate status
 
 docs/deployment.md has the rest.",
-        genesis.signing_ledger().id,
-        genesis.nodes.len(),
-        genesis.witnesses.all.len(),
-        genesis.shards.len(),
-        genesis.replication,
-        first.name,
-))
-}
+            genesis.signing_ledger().id,
+            genesis.nodes.len(),
+            genesis.witnesses.all.len(),
+            genesis.shards.len(),
+            genesis.replication,
+            first.name,
+        ))
+    }
 }
 
 impl ClusterPlan {
@@ -221,4 +227,3 @@ fn parse_node(flag: &str) -> Table {
     let keys = [("name", name), ("host", Some(host)), ("zone", zone)];
     keys.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?.into()))).collect()
 }
-

@@ -25,6 +25,27 @@ pub struct StoreArgs {
 
 impl StoreArgs {
     pub fn locations(&self) -> Result<Vec<ArchiveLocation>> {
+        let locations = self.config().and_then(|it| it.required_archive());
+        locations.context("name the archive with --archive, --config or --admin-dir")
+    }
+
+    /// The keys of `node.toml` that name the same stores from any folder.
+    pub fn settings(&self) -> Result<Table> {
+        let name = |store: &ArchiveLocation| match store.is_directory() {
+            true => anyhow::Ok(std::path::absolute(store.to_string())?.display().to_string()),
+            false => Ok(store.to_string()),
+        };
+        let (config, names) =
+            (self.config()?, self.locations()?.iter().map(name).collect::<Result<Vec<_>>>()?);
+        Ok(Table::try_from(serde_json::json!({
+            "archive": names[0],
+            "archive_mirrors": names[1..],
+            "archive_options": config.archive_options,
+            "archive_mirror_options": config.archive_mirror_options,
+        }))?)
+    }
+
+    fn config(&self) -> Result<NodeConfig> {
         // A reader needs no second store.
         let mut settings = Table::from_iter([("archive_is_replicated".into(), true.into())]);
         let file = match self.archive.split_first() {
@@ -35,8 +56,7 @@ impl StoreArgs {
             }
             None => Some(self.config.clone().unwrap_or_else(|| self.admin_dir.join(SHARED_SETTINGS))),
         };
-        let locations = NodeConfig::load(file.as_deref(), settings).and_then(|it| it.required_archive());
-        locations.context("name the archive with --archive, --config or --admin-dir")
+        NodeConfig::load(file.as_deref(), settings)
     }
 }
 

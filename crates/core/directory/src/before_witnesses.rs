@@ -7,14 +7,17 @@ use borsh::BorshDeserialize;
 use tollgate_topology::{RangeMap, Route};
 use tollgate_witness_rules::{DiskId, FoundingRosters};
 
-use crate::{Credential, NodeRecord, Restored, Settings, Witnesses, directory::encode, provenance::Provenance};
+use crate::{
+    Credential, NodeRecord, Restored, Settings, Witnesses, directory::encode, provenance::Provenance,
+};
 
 type ViewFields =
     (u64, Provenance, Vec<NodeRecord>, RangeMap, Route, Vec<Credential>, BTreeSet<[u8; 32]>, Settings);
 
 /// For bytes that end with a [`Genesis`](crate::Genesis).
 pub fn genesis(stored: &[u8]) -> Vec<u8> {
-    [stored, &encode(&(Witnesses::default(), Vec::<DiskId>::new(), FoundingRosters::new(), None::<Restored>))].concat()
+    [stored, &encode(&(Witnesses::default(), Vec::<DiskId>::new(), FoundingRosters::new(), None::<Restored>))]
+        .concat()
 }
 
 /// For bytes that end with a [`View`](crate::View).

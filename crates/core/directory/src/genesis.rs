@@ -118,7 +118,7 @@ impl Genesis {
             witnesses: Witnesses::default(),
             witness_disks: Vec::new(),
             founding_rosters: FoundingRosters::new(),
- restored: None,
+            restored: None,
         })
     }
 

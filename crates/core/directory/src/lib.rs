@@ -38,7 +38,7 @@ pub use agent::{Agent, AgentEvent};
 pub use alarms::rejoin_advice;
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
-pub use genesis::{Restored, Genesis, LayoutError};
+pub use genesis::{Genesis, LayoutError, Restored};
 pub use message::{AddressedMessage, DirectoryMessage, TokenPrefix, token_prefix};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use provenance::{Revision, ViewLabel};

@@ -7,9 +7,7 @@ use std::collections::BTreeMap;
 
 use tollgate_archive_rules::Losses;
 use tollgate_payment::ClientResponse::{self, Coin, Status, Submit};
-use tollgate_payment::{
-    ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, Verdict,
-};
+use tollgate_payment::{ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, Verdict};
 use tollgate_topology::ClientId;
 
 pub(crate) struct LossScreen {

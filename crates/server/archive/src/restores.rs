@@ -90,8 +90,9 @@ impl Archive {
         let mut lacking = vec![names::MANIFEST.to_owned()];
         for folder in [names::EPOCHS, "exports"] {
             let held = BTreeSet::from_iter(target.list(folder).await?);
-            let is_wanted =
-                |name: &str| folder != names::EPOCHS || names::is_permanent(name) || name.ends_with("/watermark");
+            let is_wanted = |name: &str| {
+                folder != names::EPOCHS || names::is_permanent(name) || name.ends_with("/watermark")
+            };
             let listed = self.store.list(folder).await?;
             lacking.extend(listed.into_iter().filter(|name| is_wanted(name) && !held.contains(name)));
         }

@@ -159,7 +159,12 @@ impl<'a> Parts<'a> {
             progress: progress.clone(),
             peer_views: peer_views.clone(),
         });
-        let mesh = MeshConfig { ledger: genesis.cluster_id(), node: id, address: config.peer_address(), tuning: config.mesh };
+        let mesh = MeshConfig {
+            ledger: genesis.cluster_id(),
+            node: id,
+            address: config.peer_address(),
+            tuning: config.mesh,
+        };
         let mesh = Arc::new(Mesh::start(mesh, peer_listener, identity.clone(), handler)?);
         let (cluster, askers) = (ClusterId { ledger, epoch: genesis.epoch }, lanes.clone());
         let witnesses = WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| {

@@ -162,7 +162,9 @@ impl DataDir {
             }
             if own.genesis != join_info.genesis {
                 let data = self.0.display();
-                let why = format!("{data} holds the data of a cluster from before the restore; give this node an empty `data_dir`");
+                let why = format!(
+                    "{data} holds the data of a cluster from before the restore; give this node an empty `data_dir`"
+                );
                 return Err(std::io::Error::other(why).into());
             }
         }

@@ -25,7 +25,9 @@ pub async fn load(config: &NodeConfig, own: &JoinInfo, storage: &Storage, starti
     let buffer_bytes = usual.buffer_bytes.min(config.memory_limit_bytes() as usize / 8 / tasks);
     let (limits, scratch) = (Limits { tasks, buffer_bytes, ..usual }, config.data_dir.join(SCRATCH));
     starting.explain("loads the restored ledger from the archive".into());
-    while let Err(error) = tollgate_restore::load((&own.genesis, own.node), storage, stores, &scratch, limits).await {
+    while let Err(error) =
+        tollgate_restore::load((&own.genesis, own.node), storage, stores, &scratch, limits).await
+    {
         tracing::error!("cannot load the restored ledger, and will try again: {error:#}");
         starting.explain("cannot load the restored ledger from the archive; its log says why".into());
         tokio::time::sleep(RETRY_AFTER).await;

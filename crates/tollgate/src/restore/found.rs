@@ -49,7 +49,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
     let read = || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
-    let PlanFile { mut stores, plan } = read().with_context(|| format!("cannot read the plan {}", path.display()))?;
+    let PlanFile { mut stores, plan } =
+        read().with_context(|| format!("cannot read the plan {}", path.display()))?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
         "{} is not the plan with that hash; it has been changed or made again",
@@ -68,7 +69,11 @@ pub async fn run(args: Args) -> Result<()> {
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;
     let genesis = &mut cluster.genesis;
-    ensure!(!genesis.witnesses.all.is_empty(), "a restored cluster needs witnesses. {}", advise_witnesses(genesis));
+    ensure!(
+        !genesis.witnesses.all.is_empty(),
+        "a restored cluster needs witnesses. {}",
+        advise_witnesses(genesis)
+    );
     let issuer = args.issuer_key.as_deref().map(read_key).transpose()?;
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());
@@ -87,7 +92,9 @@ pub async fn run(args: Args) -> Result<()> {
     fs::rename(&draft, out.join(WRITTEN)).and_then(|()| sync_name(&draft))?;
     publish(out)?;
     println!("{} {explanation}", if plan.is_drill() { "Restored a drill, as" } else { "Restored" });
-    println!("Each node loads its coins from the archive at its first start. Clients need the new ca.pem and new tokens.");
+    println!(
+        "Each node loads its coins from the archive at its first start. Clients need the new ca.pem and new tokens."
+    );
     Ok(())
 }
 

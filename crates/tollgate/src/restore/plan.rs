@@ -10,7 +10,9 @@ use tollgate_restore::{Choice, OldCluster, OldEpoch, Plan, Testimony};
 use tollgate_witness::ClusterId;
 
 use super::{Files, PlanFile, open_all};
-use crate::{audit::saved_issuer, feed::parse_time, folders::write_text, stores::StoreArgs, witness_addresses};
+use crate::{
+    audit::saved_issuer, feed::parse_time, folders::write_text, stores::StoreArgs, witness_addresses,
+};
 
 /// Work out what a restore keeps and loses, and write that plan for your approval
 ///
@@ -56,7 +58,8 @@ pub async fn run(args: Args) -> Result<()> {
     let issuer = args.issuer.map_or_else(saved, |address| Ok(address.0))?;
     ensure!(saved().ok().is_none_or(|it| it == issuer), "ledger.json in --admin-dir names another issuer");
     let make = async |old_cluster, testimony: &Testimony| {
-        let (max_lifetime, clock) = (Duration::from_secs(args.max_lifetime_s.into()), tollgate_process::wall_clock());
+        let (max_lifetime, clock) =
+            (Duration::from_secs(args.max_lifetime_s.into()), tollgate_process::wall_clock());
         let choice = Choice { issuer, until: args.until, covers: args.cover, max_lifetime, clock };
         Plan::make(&old, (old_cluster, testimony), choice, &args.files.scratch).await
     };
@@ -105,7 +108,8 @@ async fn hear(args: &Args, old: &OldEpoch, retires: bool) -> Result<Testimony> {
     if addresses.is_empty() {
         return Ok(Testimony::default());
     }
-    let authority = Authority::load(admin).context("only the old cluster's --admin-dir can reach its witnesses")?;
+    let authority =
+        Authority::load(admin).context("only the old cluster's --admin-dir can reach its witnesses")?;
     let cluster = ClusterId { ledger: old.ledger(), epoch: old.number() };
     Ok(Testimony::gather(&authority, cluster, &addresses, retires).await)
 }

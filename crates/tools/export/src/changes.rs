@@ -135,7 +135,8 @@ fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinR
         rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
         rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
         totals.payments += 1;
-        totals.longest_lifetime += Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
+        totals.longest_lifetime +=
+            Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
         totals.coins_spent += u64::from(payment.input_count());
         totals.coins_made += u64::from(payment.output_count());
         match payment.kind() {

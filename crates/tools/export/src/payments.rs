@@ -66,7 +66,8 @@ impl<V: FnMut(Accepted)> Reader<'_, V> {
         let skipped = stores.find(|it| it.skip_until(&origin, self.times.start().saturating_sub(1))).await;
         let mut places = skipped.into_iter().flatten().flatten().map(move |cursor| Place { cursor, ..place });
         place = places.next().unwrap_or(place);
-        let (mut walk, mut new_streams) = (Walk::begin(stores, &self.roots, place).await?, Vec::from_iter(places));
+        let (mut walk, mut new_streams) =
+            (Walk::begin(stores, &self.roots, place).await?, Vec::from_iter(places));
         while walk.place.watermark < last
             && let Some(Segment { header, payments }) = self.source.segment_at(&walk.place.cursor).await?
         {

@@ -60,13 +60,15 @@ mod tests {
         let pay = |(serial, (picks, lifetime)): (u64, (Vec<Index>, u64))| {
             let picks = picks.iter().take(coins.len());
             let inputs = Vec::from_iter(picks.map(|pick| coins.swap_remove(pick.index(coins.len()))));
-            let outputs = |count| vec![Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() }; count];
+            let outputs =
+                |count| vec![Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() }; count];
             let draft = match inputs.len() {
                 0 => Draft::mint(serial, outputs(2)),
                 count => Draft { placement: Placement::Scatter, ..Draft::transfer(inputs, outputs(count)) },
             };
             let timestamp = serial * STEP_US;
-            let payment = draft.expiring(Expiry((Timestamp(timestamp).seconds() + lifetime) as u32)).seal().unwrap();
+            let payment =
+                draft.expiring(Expiry((Timestamp(timestamp).seconds() + lifetime) as u32)).seal().unwrap();
             coins.extend(payment.coins());
             Survivor { timestamp, payment }
         };

@@ -30,9 +30,12 @@ impl Plan {
             self.carried > 0 && it.serial <= self.stream_of(&it.id).serial && !self.dropped.contains(&it.id)
         };
         let (kept, old_ends) = old.survivors(self.cut, is_kept).await?;
-        ensure!(kept.len() as u64 == self.carried, "the archive no longer has the payments that the plan keeps");
- Ok((kept, old_ends))
-}
+        ensure!(
+            kept.len() as u64 == self.carried,
+            "the archive no longer has the payments that the plan keeps"
+        );
+        Ok((kept, old_ends))
+    }
 }
 
 pub(crate) fn root_of(roots: &[Root], id: &PaymentId) -> usize {
@@ -76,7 +79,8 @@ pub(crate) async fn count(
             anyhow::Ok((coins.tally(), left))
         })
     };
-    let (mut tallies, mut at_cut) = (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
+    let (mut tallies, mut at_cut) =
+        (stream::iter(roots).map(tally).buffered(SHARDS_AT_ONCE), Tally::default());
     for shard in &mut shards {
         let (all, left) = tallies.next().await.expect("each root has a tally")??;
         (shard.coins, shard.amount) = (left.coins, left.amount);
@@ -84,7 +88,10 @@ pub(crate) async fn count(
     }
     unspent.totals().check(at_cut)?;
     let found = at_cut.coins - shards.iter().map(|it| it.coins).sum::<u64>();
-    ensure!(found == spent.len() as u64, "a payment that the plan keeps spends a coin that the archive lacks");
+    ensure!(
+        found == spent.len() as u64,
+        "a payment that the plan keeps spends a coin that the archive lacks"
+    );
     for coin in made.values() {
         let shard = &mut shards[root_of(roots, &coin.coin.payment)];
         (shard.coins, shard.amount) = (shard.coins + 1, shard.amount + u128::from(coin.amount.get()));

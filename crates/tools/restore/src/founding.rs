@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tollgate_archive::{
-    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Opening,
-    Predecessor, Record, RestoreClaims, Root, Store, StreamCursor,
+    Accepted, Appended, Archive, ArchiveLimits, Epoch, EpochCut, Error, Losses, Opening, Predecessor, Record,
+    RestoreClaims, Root, Store, StreamCursor,
 };
 use tollgate_directory::{Genesis, Restored};
 use tollgate_export::StreamEnd;
@@ -28,7 +28,10 @@ impl Plan {
     /// Turns the genesis of a new ledger into that of the restored cluster.
     pub fn shape(&self, old: &OldEpoch, genesis: &mut Genesis) {
         if self.carried > 0 {
-            genesis.set_ranges(&ranges::divide(self.streams.iter().map(|it| it.range).collect(), genesis.shards.len()));
+            genesis.set_ranges(&ranges::divide(
+                self.streams.iter().map(|it| it.range).collect(),
+                genesis.shards.len(),
+            ));
         }
         let drill = self.is_drill().then(|| LedgerId::new(std::time::SystemTime::now(), rand::random()));
         genesis.restored = Some(Restored { losses: self.losses(old), drill });
@@ -65,9 +68,15 @@ impl<'a> Founding<'a> {
         scratch: &Path,
     ) -> Result<Self> {
         ensure!(old.ledger() == plan.ledger.id, "the plan is for another ledger than the archive's");
-        ensure!(plan.is_drill() || !old.is_drill().await?, "that archive is a drill's copy, and not the ledger");
+        ensure!(
+            plan.is_drill() || !old.is_drill().await?,
+            "that archive is a drill's copy, and not the ledger"
+        );
         let signer = issuer.filter(|key| plan.is_covered && key.public() == plan.ledger.issuer);
-        ensure!(signer.is_some() || !plan.is_covered, "the cover makes money, so give the issuer's --issuer-key");
+        ensure!(
+            signer.is_some() || !plan.is_covered,
+            "the cover makes money, so give the issuer's --issuer-key"
+        );
 
         let (kept, old_ends) = plan.read_carried(old).await?;
         let root = |range: IdRange| {
@@ -92,8 +101,10 @@ impl<'a> Founding<'a> {
             cover_signature: signer.map(|key| hex::encode(key.sign(&plan.ledger.id, &plan.digest()))),
             shards,
         };
-        let predecessor = Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
-        let epoch = Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
+        let predecessor =
+            Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
+        let epoch =
+            Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
         Ok(Self { old, plan, epoch, carried, old_ends })
     }
 
@@ -130,7 +141,10 @@ impl<'a> Founding<'a> {
         let is_drill = Archive::is_drill(store).await?;
         ensure!(self.plan.is_drill() || !is_drill, "it holds a drill");
         let is_empty = matches!(self.open(store, 0).await, Err(Error::Missing { .. }));
-        ensure!(!self.plan.is_drill() || is_drill || is_empty, "it holds an archive, and a drill needs empty stores");
+        ensure!(
+            !self.plan.is_drill() || is_drill || is_empty,
+            "it holds an archive, and a drill needs empty stores"
+        );
         match self.open(store, self.epoch.number).await {
             Ok(archive) if *archive.epoch() != self.epoch => bail!(
                 "a restore has begun epoch {} with another plan or other shards; only the same command can finish it",
@@ -199,4 +213,3 @@ impl<'a> Founding<'a> {
         Archive::open(store.clone(), self.plan.ledger.id, epoch, ArchiveLimits::default()).await
     }
 }
-

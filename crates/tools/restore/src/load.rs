@@ -38,19 +38,30 @@ pub async fn load(
     if lacking.is_empty() {
         return Ok(());
     }
-    tracing::info!(shards = lacking.len(), epoch = genesis.epoch, "loading the restored ledger from the archive");
+    tracing::info!(
+        shards = lacking.len(),
+        epoch = genesis.epoch,
+        "loading the restored ledger from the archive"
+    );
     std::fs::create_dir(scratch)?;
     let source = Source::open(stores()?, Some(genesis.epoch)).await?;
     let opening = source.epoch().opening.clone().context("no restore has begun the archive's epoch")?;
-    let has_our_shards = source.epoch().roots.iter().map(|it| it.range).eq(genesis.shards.iter().map(|it| it.range));
+    let has_our_shards =
+        source.epoch().roots.iter().map(|it| it.range).eq(genesis.shards.iter().map(|it| it.range));
     let has_our_losses = genesis.restored.as_ref().is_some_and(|it| it.losses == opening.losses);
     ensure!(
         source.ledger() == genesis.ledger.id && has_our_shards && has_our_losses,
         "the archive is not the one that this cluster was restored in"
     );
     let unspent = Unspent::at(&source, opening.time, scratch, limits).await?;
-    let loader =
-        Arc::new(Loader { genesis: genesis.clone(), node, storage: storage.clone(), source, opening, unspent });
+    let loader = Arc::new(Loader {
+        genesis: genesis.clone(),
+        node,
+        storage: storage.clone(),
+        source,
+        opening,
+        unspent,
+    });
     let store = |number| {
         let (loader, runtime) = (loader.clone(), Handle::current());
         compute(move || loader.store_shard(number, &runtime))
@@ -76,14 +87,18 @@ impl Loader {
         let machine = runtime.block_on(self.build_shard(number, disk.clone()))?;
         let route = self.genesis.shards[number].clone();
         let (group, coins) = (route.group, machine.state().coin_count());
-        FoundingGroup { route, machine }.store(self.node, self.genesis.founding_rosters[&group].clone(), |job| {
-            let has_outcome = !matches!(job, DiskJob::BeginCheckpoint(..));
-            disk.submit(job);
-            self.storage.release_log();
-            if has_outcome {
-                done.recv().expect("a disk that fails ends the process");
-            }
-        });
+        FoundingGroup { route, machine }.store(
+            self.node,
+            self.genesis.founding_rosters[&group].clone(),
+            |job| {
+                let has_outcome = !matches!(job, DiskJob::BeginCheckpoint(..));
+                disk.submit(job);
+                self.storage.release_log();
+                if has_outcome {
+                    done.recv().expect("a disk that fails ends the process");
+                }
+            },
+        );
         tracing::info!(%group, coins, "loaded a shard, whose count and sum match the plan");
         Ok(())
     }
@@ -92,9 +107,15 @@ impl Loader {
         let Self { source, opening, .. } = self;
         let (epoch, expected) = (source.epoch(), opening.shards[number]);
         let (range, horizon) = (epoch.roots[number].range, Expiry(epoch.ids_from()));
-        let mut archived = StreamCursor::origin(source.ledger(), epoch.number, range, epoch.roots[number].serial);
+        let mut archived =
+            StreamCursor::origin(source.ledger(), epoch.number, range, epoch.roots[number].serial);
         while archived.position < expected.carried {
-            archived = source.segment_at(&archived).await?.context("the archive lacks a carried payment")?.header.end;
+            archived = source
+                .segment_at(&archived)
+                .await?
+                .context("the archive lacks a carried payment")?
+                .header
+                .end;
         }
         // Only the sums over all shards mean anything, so the first shard takes them.
         let sums = if number == 0 { self.unspent.totals() } else { Totals::default() };
@@ -109,7 +130,9 @@ impl Loader {
         let mut ids = 0;
         let remember = |accepted @ Accepted { id, serial, .. }: Accepted| {
             // One that cannot be decoded shows in the count.
-            if id.expiry() >= horizon && let Ok(payment) = decode(accepted) {
+            if id.expiry() >= horizon
+                && let Ok(payment) = decode(accepted)
+            {
                 state.add_accepted(id, HistoryRecord { serial, outputs: payment.output_count() });
                 ids += 1;
             }
@@ -118,7 +141,8 @@ impl Loader {
 
         let shard = state.finish();
         let audit = shard.state().audit();
-        let found = OpeningShard { carried: archived.position, ids, coins: audit.coins, amount: audit.unspent };
+        let found =
+            OpeningShard { carried: archived.position, ids, coins: audit.coins, amount: audit.unspent };
         ensure!(found == expected, "shard {:08x} has {found:?}, but the plan has {expected:?}", range.first);
         Ok(shard)
     }

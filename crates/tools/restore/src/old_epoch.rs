@@ -33,9 +33,17 @@ impl OldEpoch {
         let (names, stores): (Vec<_>, Vec<_>) = stores.into_iter().unzip();
         let (source, mut archives) = (Source::open(stores.clone(), epoch).await?, Vec::new());
         for (name, store) in names.iter().zip(&stores) {
-            let open = Archive::open(store.clone(), source.ledger(), source.epoch().number, ArchiveLimits::default());
+            let open = Archive::open(
+                store.clone(),
+                source.ledger(),
+                source.epoch().number,
+                ArchiveLimits::default(),
+            );
             let archive = open.await.with_context(|| format!("cannot use {name}"))?;
-            ensure!(archive.epoch() == source.epoch(), "{name} has another restore's epoch than the other stores");
+            ensure!(
+                archive.epoch() == source.epoch(),
+                "{name} has another restore's epoch than the other stores"
+            );
             archives.push(archive);
         }
         Ok(Self { stores, archives, source })
@@ -79,7 +87,8 @@ impl OldEpoch {
                 *position = archive.last_segment_start(shard).await?.map_or(0, |it| it + 1).max(*position);
                 match archive.idle_mark(shard).await {
                     Ok(Some(mark)) => {
-                        (*position, *watermark) = (mark.at.position.max(*position), mark.watermark.max(*watermark))
+                        (*position, *watermark) =
+                            (mark.at.position.max(*position), mark.watermark.max(*watermark))
                     }
                     Ok(None) | Err(Error::Damaged { .. }) => {}
                     Err(error) => return Err(error.into()),
@@ -107,8 +116,7 @@ impl OldEpoch {
         };
         let ends = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, visit).await?;
         wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
-        let survivor =
-            |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
+        let survivor = |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
         Ok((wanted.into_iter().map(survivor).collect::<Result<_>>()?, ends))
     }
 
@@ -119,7 +127,8 @@ impl OldEpoch {
             (self.source.epoch().ids_from() / period, u32::try_from(Timestamp(cut).seconds())? / period);
         while low < high {
             let middle = low.midpoint(high) + 1;
-            let ranges = try_join_all(self.archives.iter().map(|it| it.sealed_ranges_at(middle * period - 1)));
+            let ranges =
+                try_join_all(self.archives.iter().map(|it| it.sealed_ranges_at(middle * period - 1)));
             (low, high) = if cover_all(ranges.await?.concat()) { (middle, high) } else { (low, middle - 1) };
         }
         Ok(low * period)
@@ -127,7 +136,8 @@ impl OldEpoch {
 }
 
 pub(crate) fn decode(Accepted { id, signed, .. }: Accepted) -> Result<Payment> {
-    let signed = SignedPayment::decode(signed).with_context(|| format!("the archived payment {id} is not valid"))?;
+    let signed =
+        SignedPayment::decode(signed).with_context(|| format!("the archived payment {id} is not valid"))?;
     ensure!(signed.id() == id, "the archived payment {id} has the bytes of another");
     Ok(signed.into_payment())
 }

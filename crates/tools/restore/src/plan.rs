@@ -143,7 +143,8 @@ impl Plan {
             plan.dropped = closure::orphans(&survivors, &lost);
         }
         (plan.carried, plan.lost_parents) = ((survivors.len() - plan.dropped.len()) as u64, lost);
-        let lifetime = choice.max_lifetime.max(Duration::from_secs(lifetime)).saturating_add(MOST_CLOCK_DOUBT);
+        let lifetime =
+            choice.max_lifetime.max(Duration::from_secs(lifetime)).saturating_add(MOST_CLOCK_DOUBT);
         plan.holes = plan.find_holes(&marks, choice.until.is_some(), lifetime);
         Ok(plan)
     }
@@ -168,7 +169,11 @@ impl Plan {
     }
 
     /// Visits the IDs at or below the cut that no sealed file is relied on for.
-    pub(crate) async fn visit_unsealed_ids(&self, old: &OldEpoch, mut visit: impl FnMut(PaymentId)) -> Result<()> {
+    pub(crate) async fn visit_unsealed_ids(
+        &self,
+        old: &OldEpoch,
+        mut visit: impl FnMut(PaymentId),
+    ) -> Result<()> {
         let progress = step("Reading the IDs that are not sealed yet", "payments");
         let read = old.source.visit_payments(IdRange::ALL, self.ids_after + 1..=self.cut, |it| {
             progress.inc(1);
@@ -209,8 +214,16 @@ fn choose_cut(old: &OldEpoch, complete: u64, until: Option<u64>) -> Result<u64> 
         complete >= opened,
         "the restore that began epoch {epoch} has not finished; run its `tollgate restore found` again"
     );
-    ensure!(cut <= complete, "--until is too late: the archive is complete only up to {}", show_time(complete));
-    ensure!(cut >= opened, "--until is too early: the last restore opened the ledger at {}", show_time(opened));
+    ensure!(
+        cut <= complete,
+        "--until is too late: the archive is complete only up to {}",
+        show_time(complete)
+    );
+    ensure!(
+        cut >= opened,
+        "--until is too early: the last restore opened the ledger at {}",
+        show_time(opened)
+    );
     Ok(cut)
 }
 
@@ -232,7 +245,12 @@ fn check_gaps(traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], complete: u64)
 }
 
 /// Nothing is archived before it is marked.
-fn check_marks(old: &OldEpoch, traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], marks: &[Marked]) -> Result<()> {
+fn check_marks(
+    old: &OldEpoch,
+    traces: &BTreeMap<u32, Traces>,
+    ends: &[StreamEnd],
+    marks: &[Marked],
+) -> Result<()> {
     for StreamEnd { cursor, .. } in ends {
         let shard = cursor.shard();
         let has_run = cursor.position > old.carried_into(shard)

@@ -10,7 +10,11 @@ impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { ledger, epoch, payments, survivors, carried, .. } = self;
         writeln!(f, "Ledger {}, epoch {epoch}, with the issuer {}.", ledger.id, ledger.issuer)?;
-        writeln!(f, "kept      {payments} payments up to the cut at {}, and {carried} later ones", show_time(self.cut))?;
+        writeln!(
+            f,
+            "kept      {payments} payments up to the cut at {}, and {carried} later ones",
+            show_time(self.cut)
+        )?;
         let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
         writeln!(f, "dropped   {} archived payments{why}", survivors - carried)?;
         match self.streams.iter().map(|it| it.missing).sum::<Option<u64>>() {
@@ -31,9 +35,14 @@ impl fmt::Display for Plan {
         match self.old_cluster {
             OldCluster::Retired => Ok(()),
             OldCluster::StatedStopped => {
-                writeln!(f, "You have stated that the old cluster is stopped. If it runs, a coin can be spent twice.")
+                writeln!(
+                    f,
+                    "You have stated that the old cluster is stopped. If it runs, a coin can be spent twice."
+                )
             }
-            OldCluster::LeftRunning => writeln!(f, "This is a drill. It changes nothing in the cluster or its archive."),
+            OldCluster::LeftRunning => {
+                writeln!(f, "This is a drill. It changes nothing in the cluster or its archive.")
+            }
         }
     }
 }

@@ -38,7 +38,12 @@ pub(crate) struct Marked {
 
 impl Testimony {
     /// Reads the marks of the witnesses at these addresses. If it `retires` them, that cannot be undone.
-    pub async fn gather(authority: &Authority, cluster: ClusterId, addresses: &[String], retires: bool) -> Self {
+    pub async fn gather(
+        authority: &Authority,
+        cluster: ClusterId,
+        addresses: &[String],
+        retires: bool,
+    ) -> Self {
         let ask = async |address: &String| match retires {
             true => retire(authority, cluster, address).await,
             false => read_marks(authority, cluster, address).await,
@@ -75,7 +80,10 @@ impl Testimony {
         ensure!(!self.replies.is_empty(), "no witness has answered");
         // A shard that has no mark yet has acked nothing, but nothing says which roster it has.
         let are_all_marked = cover_all(self.marked().iter().map(|it| it.range.into()).collect());
-        ensure!(are_all_marked || self.silent.is_empty(), "a shard has no mark, so every witness must answer");
+        ensure!(
+            are_all_marked || self.silent.is_empty(),
+            "a shard has no mark, so every witness must answer"
+        );
         for (group, marks) in self.latest_marks() {
             for roster in marks.iter().flat_map(|mark| mark.successor.iter().chain([&mark.roster])) {
                 let starts = self.starts_in(roster);
@@ -142,7 +150,17 @@ mod tests {
     fn mark(serial: u64) -> Mark {
         let (leader, position, hash) = Default::default();
         let (roster, bounds) = (roster(1, [1, 2, 3]), Bounds { serial, ..Bounds::default() });
-        Mark { roster, count: 1, rank: 1, leader, position, hash, successor: None, range: IdRange::ALL, bounds }
+        Mark {
+            roster,
+            count: 1,
+            rank: 1,
+            leader,
+            position,
+            hash,
+            successor: None,
+            range: IdRange::ALL,
+            bounds,
+        }
     }
 
     fn retired(replies: &[(u64, &Mark)]) -> Testimony {
