@@ -1,7 +1,7 @@
 //! `tollgate init`: writes the files of a new cluster, without contacting any of its machines.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};

@@ -134,7 +134,7 @@ impl NewCluster {
                 }
             }
         };
-        let archive = match stores {
+        let archive = match &stores[..] {
             [] => "It is for measurements only, and keeps NO RECORD of its payments.".into(),
             stores => Vec::from_iter(stores.iter().enumerate().map(describe)).join("\n"),
         };

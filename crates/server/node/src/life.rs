@@ -141,7 +141,7 @@ async fn start(
 
     if join_info.genesis.restored.is_some() {
         let starting = Starting::serve(config, &identity, &api_listener, api_runtime.handle())?;
-        restored::load(config, &join_info, &storage, &starting).await;
+        restored::load(config, threads.cores, &join_info, &storage, &starting).await;
     }
 
     let member = Member { join_info, identity, credentials, storage };

@@ -6,13 +6,13 @@ use tollgate_directory::JoinInfo;
 use tollgate_export::Limits;
 use tollgate_storage::Storage;
 
-use crate::{config::NodeConfig, starting::Starting};
+use crate::{config::NodeConfig, limits::MemoryLimit, starting::Starting};
 
 const SCRATCH: &str = "restore-scratch";
 const RETRY_AFTER: Duration = Duration::from_secs(5);
 
 /// It waits for as long as the archive cannot give what the plan has.
-pub async fn load(config: &NodeConfig, own: &JoinInfo, storage: &Storage, starting: &Starting) {
+pub async fn load(config: &NodeConfig, cores: usize, own: &JoinInfo, storage: &Storage, starting: &Starting) {
     let stores = || {
         let mut stores = Vec::from_iter(config.required_archive()?.iter().map(|it| it.store()));
         let is_any_there = stores.iter().any(Result::is_ok);
@@ -20,9 +20,9 @@ pub async fn load(config: &NodeConfig, own: &JoinInfo, storage: &Storage, starti
         Ok(stores.into_iter().collect::<Result<_, _>>()?)
     };
     let usual = Limits::default();
-    let tasks = config.threads().cores.min(usual.tasks);
+    let tasks = cores.min(usual.tasks);
     // The coins need most of the memory.
-    let buffer_bytes = usual.buffer_bytes.min(config.memory_limit_bytes() as usize / 8 / tasks);
+    let buffer_bytes = usual.buffer_bytes.min(MemoryLimit::of(config).bytes() as usize / 8 / tasks);
     let (limits, scratch) = (Limits { tasks, buffer_bytes, ..usual }, config.data_dir.join(SCRATCH));
     starting.explain("loads the restored ledger from the archive".into());
     while let Err(error) =
