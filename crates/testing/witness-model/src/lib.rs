@@ -8,6 +8,7 @@
 //! | [`ranks`] | If they meet, is there one history, with terms and ranks and any count of marks? |
 //! | [`group`] | Do replicas keep what was acked, and can their group always commit again? |
 //! | [`family`] | Do a new shard and a restore find the right witnesses, after splits and changes of trio? |
+//! | [`revocation`] | Can a token pay once `revoke` has returned, through nodes that have not heard of that? |
 //!
 //! Each names its rules, and the tests show what goes wrong without each one. The models share no code with the
 //! product. `journal/decisions/witness-model.md` says what they leave out.
@@ -17,6 +18,7 @@ pub mod group;
 mod log;
 pub mod numbers;
 pub mod ranks;
+pub mod revocation;
 mod search;
 
 pub use search::{Harm, Model, assert_finds, assert_holds, assert_needed};

@@ -17,6 +17,8 @@ pub enum Harm {
     UnnoticedAck,
     /// There is no way on without an operator.
     Waits,
+    /// A payment that was sent after `revoke` had returned is accepted.
+    RevokedTokenPays,
 }
 
 pub trait Model: Copy + Debug + Send + Sync + 'static {

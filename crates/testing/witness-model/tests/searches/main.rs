@@ -4,3 +4,4 @@ mod family;
 mod group;
 mod numbers;
 mod ranks;
+mod revocation;
