@@ -3,8 +3,7 @@
 - **Outcome:** Shown impossible.
 - **Test:** `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token`, in the cluster tests, which is expected to fail.
 - **Cost:** None.
-- **Still open:** Payments go on while the directory is down or out of reach. So a node that missed a revocation, and hears of it neither from another node nor from the archive at its start, still takes signed payments and status queries from that token,
-  and shows it metrics and alarms. Unless every member of the directory has lost the revocation, it takes no command or vouch from it, and shows it no payment.
+- **Still open:** A node that missed a revocation, and hears of it neither from another node nor from the archive at its start, may still tell that token a payment's final status, and shows it metrics and alarms. Without witnesses, it also takes its signed payments. Unless every member of the directory has lost the revocation, it takes no command or vouch from it, and shows it no payment.
 
 ## How it showed
 
@@ -16,10 +15,15 @@ Those nodes hold and hear exactly what they would if nothing had been revoked, s
 Waiting for every node to hear of a revocation would only make it impossible to revoke while one is down. We keep the payments going, since no token can spend a coin.
 [The rest of the bug](../fixed-bugs/revoked-admin.md) is fixed.
 
+With witnesses, [each shard now logs the revocation](../decisions/revocations-in-shards.md). The argument above assumed that `revoke` must succeed while a whole shard is down.
+
 ## Changed tests
 
 Both tests named `nodes_that_all_missed_a_revocation_...` now have a validator that misses the revocation too. A restarted shard must now check its log against the archive, which three nodes of six cannot confirm.
 So the payment timed out whatever its token was, and the bug did not show. With four of seven it does. The assertion is the same.
+
+Both now run only without witnesses, since they begin with a `revoke` that succeeds while a shard is down. Their successor with witnesses is
+`nodes_that_know_nothing_of_a_revocation_take_no_payment_with_that_token`.
 
 ## Review
 

@@ -2,8 +2,8 @@
 
 use tollgate_archive_rules::{Split, StreamCursor};
 use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
-use tollgate_topology::IdRange;
 use tollgate_topology::Timestamp;
+use tollgate_topology::{ClientId, IdRange};
 
 use crate::{FenceToken, ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
 
@@ -19,6 +19,7 @@ const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
 const FENCE: u64 = 13;
 const NOTE_RELEASED: u64 = 14;
+const REVOKE: u64 = 15;
 const REPLAY_ACCEPT: u64 = 20;
 const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
@@ -74,6 +75,9 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number((*home).into());
                 ticket.pack(&mut to, &mut last);
             }
+            Write::Revoke { at, client } => {
+                [REVOKE, (*at).into(), client.0.into()].into_iter().for_each(|it| to.number(it));
+            }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
@@ -125,6 +129,7 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         FENCE => Write::Fence { home: from.number() as u32, ticket: Ticket::unpack(from, last) },
+        REVOKE => Write::Revoke { at: from.number() as u32, client: ClientId(from.number() as u32) },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
@@ -278,7 +283,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..18, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..19, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -320,6 +325,7 @@ mod tests {
                     serial: validator,
                     timestamp: Timestamp(time_us),
                 }),
+                17 => Write::Revoke { at: validator as u32, client: ClientId(time_us as u32) },
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

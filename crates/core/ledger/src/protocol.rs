@@ -65,6 +65,8 @@ pub enum Write {
     RaiseHorizon(Expiry),
     /// Made by the leader itself, while the shard replays the archive.
     Replay(crate::ReplayStep),
+    /// Sent to the shard that has prefix `at`: refuse this client for good, through whichever node it comes.
+    Revoke { at: u32, client: ClientId },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -125,9 +127,9 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } => Some(*payment),
-            Self::Fence { home, .. } => {
+            Self::Fence { home: prefix, .. } | Self::Revoke { at: prefix, .. } => {
                 let mut first = PaymentId([0; 32]);
-                first.0[..4].copy_from_slice(&home.to_be_bytes());
+                first.0[..4].copy_from_slice(&prefix.to_be_bytes());
                 Some(first)
             }
             Self::RaiseFloor(_)
@@ -204,12 +206,27 @@ impl Op {
             Self::Write(write) => {
                 matches!(
                     write,
-                    Write::Claim { .. } | Write::Commit { .. } | Write::Abort { .. } | Write::Fence { .. }
+                    Write::Claim { .. }
+                        | Write::Commit { .. }
+                        | Write::Abort { .. }
+                        | Write::Fence { .. }
+                        | Write::Revoke { .. }
                 )
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
             Self::Grant(_) | Self::Renew { .. } | Self::Withdraw { .. } => false,
         }
+    }
+
+    /// Whether it takes a coin or asks a question. The others only end work that has begun.
+    pub(crate) fn begins_work(&self) -> bool {
+        matches!(
+            self,
+            Self::Write(Write::Claim { .. } | Write::Commit { .. })
+                | Self::DryRun(_)
+                | Self::Offer(_)
+                | Self::Read(_)
+        )
     }
 
     /// Whether a client is waiting for it.
@@ -300,6 +317,8 @@ pub enum ShardReply {
     /// A reply to a Commit with claims: it lacks this token of the home. A deposed leader may say so too, so the ticket must be
     /// aborted before its claims are released.
     WrongToken(FenceToken),
+    /// A reply to a Revoke: it holds for the prefixes up to this one, however they are split later.
+    Revoked { up_to: u32 },
 }
 
 impl ShardReply {

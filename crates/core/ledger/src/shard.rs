@@ -127,6 +127,12 @@ impl<H: History> Shard<H> {
         proposer.knows_its_payments =
             !self.state.is_replaying_own_stream() && !self.uploader.has_diverged(self.state.spool());
         for request in requests {
+            // The node that took the request has yet to hear of the revocation. Another will tell the client.
+            if self.state.is_revoked(request.client) && request.op.begins_work() {
+                let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
+                proposer.replies.entry(from).or_default().push(refusal);
+                continue;
+            }
             if let Op::Write(Write::Fence { .. }) = request.op {
                 self.uploader.hurry(self.state.spool());
             }

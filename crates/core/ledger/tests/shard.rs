@@ -12,6 +12,8 @@ mod full;
 mod held;
 #[path = "shard/replay.rs"]
 mod replay;
+#[path = "shard/revoked.rs"]
+mod revoked;
 #[path = "shard/spool.rs"]
 mod spool;
 mod support;

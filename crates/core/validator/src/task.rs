@@ -47,6 +47,10 @@ pub(crate) enum TaskKind {
         coins: BTreeSet<CoinId>,
     },
     Fence(FenceOutcome),
+    Revoke {
+        tag: u64,
+        up_to: Option<u32>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -102,6 +106,10 @@ impl TaskKind {
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
             (Self::Fence(outcome), ShardReply::Fenced { end }) => {
                 outcome.end = Some(end);
+                return true;
+            }
+            (Self::Revoke { up_to: outcome, .. }, ShardReply::Revoked { up_to }) => {
+                *outcome = Some(up_to);
                 return true;
             }
             (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
@@ -165,7 +173,7 @@ impl TaskKind {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve { .. } | Self::Fence(_) => {}
+            Self::Resolve { .. } | Self::Fence(_) | Self::Revoke { .. } => {}
         }
         true
     }

@@ -51,6 +51,8 @@ pub struct ValidatorOutput {
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
     pub fences: Vec<FenceOutcome>,
+    /// The tag of each [revocation](Validator::revoke) that has ended, and the last prefix that it covers if it has succeeded.
+    pub revocations: Vec<(u64, Option<u32>)>,
 }
 
 /// How a [fence](Validator::fence) has ended.
@@ -171,6 +173,16 @@ impl Validator {
                 is_slowed: false,
             });
             TaskKind::Fence(FenceOutcome { asker, asked: now, home, end: None })
+        });
+    }
+
+    /// Has the shard with prefix `at` refuse this client for good. Exactly one outcome follows.
+    pub fn revoke(&mut self, now: Now, tag: u64, client: ClientId, at: u32) {
+        self.start(now, None, ClientId(0), |world| {
+            let call = CallKind::Abort(world.ticket());
+            let op = Op::Write(Write::Revoke { at, client });
+            world.emit(Effect::Ask { call, op, empty_handed: true, seniority: None, is_slowed: false });
+            TaskKind::Revoke { tag, up_to: None }
         });
     }
 
@@ -296,7 +308,7 @@ impl Validator {
             shard_client,
             commit_order,
             tickets,
-            output: ValidatorOutput { contested, responses, fences },
+            output: ValidatorOutput { contested, responses, fences, revocations },
             ..
         } = self;
         let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
@@ -346,6 +358,7 @@ impl Validator {
                     )
                 }
                 TaskKind::Fence(outcome) => fences.push(outcome),
+                TaskKind::Revoke { tag, up_to } => revocations.push((tag, up_to)),
                 _ => {}
             }
         }

@@ -23,8 +23,17 @@ pub fn new_token() -> String {
 
 /// A secret for a credential that is issued to a running cluster. It ends with the time, so that a node which has yet to hear
 /// of it need not call it unknown. Anybody can forge that, and gains only the advice to try again.
-pub fn new_dated_token() -> String {
-    format!("{}_{}", new_token(), unix_s())
+///
+/// Its client ID is none that a token of this view has or had, since shards know a revoked token only by that.
+pub fn new_dated_token(view: &View) -> String {
+    let hashes = view.credentials.iter().map(|it| &it.token_sha256).chain(&view.revoked);
+    loop {
+        let token = format!("{}_{}", new_token(), unix_s());
+        let client = client_of(&Credential::hash(&token));
+        if hashes.clone().all(|hash| client_of(hash) != client) {
+            return token;
+        }
+    }
 }
 
 /// Why a node refuses a token that is not on its keyring. `is_confirmed` says whether that keyring is known to be recent.
@@ -141,9 +150,13 @@ impl Keyring {
     }
 }
 
-/// Derived from the token, so that a shard sees the same client whichever node its requests come through.
 fn client_id(credential: &Credential) -> ClientId {
-    let [a, b, c, d, ..] = credential.token_sha256;
+    client_of(&credential.token_sha256)
+}
+
+/// Derived from the token, so that a shard sees the same client whichever node its requests come through.
+pub fn client_of(token_sha256: &[u8; 32]) -> ClientId {
+    let [a, b, c, d, ..] = *token_sha256;
     ClientId(u32::from_be_bytes([a, b, c, d]).max(ANYONE.0 + 1))
 }
 

@@ -16,7 +16,7 @@ mod signatures;
 mod spent;
 mod stream;
 
-pub use access::{ANYONE, Keyring, check_name, new_dated_token, new_token, refusal_of_unknown};
+pub use access::{ANYONE, Keyring, check_name, client_of, new_dated_token, new_token, refusal_of_unknown};
 pub use meters::{Meters, RequestLabel};
 pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;

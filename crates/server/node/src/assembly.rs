@@ -128,7 +128,11 @@ impl<'a> Parts<'a> {
 
         let policy =
             TokenPolicy { requires_tokens: config.secure, trusts_saved: config.trust_saved_credentials };
-        let access = Arc::new(Access::new(Confirmation::new(id, policy, view.subscribe()), archiver.clone()));
+        let access = Arc::new(Access::new(
+            Confirmation::new(id, policy, view.subscribe()),
+            archiver.clone(),
+            lanes.clone(),
+        ));
         let peer_views = Arc::new(PeerViews {
             id,
             incarnation,

@@ -21,6 +21,9 @@
 //! The last row keeps payments going while the directory is down. No token can spend a coin. It leaves out a token that a peer
 //! lacks in another history of the directory, unless this node can tell that its own is the later one.
 //!
+//! In a cluster with witnesses, a revocation also waits until every shard has logged it, and so refuses the token whatever
+//! this node knows, and until every lease from before it has run out.
+//!
 //! A directory may be lost for good, and shards that outlive it must still take vouches and show their payments. No token can
 //! be trusted to say so, but whoever may edit the node's settings can: with `trust_saved_credentials`, having tried is enough.
 //!
@@ -40,7 +43,7 @@ use tollgate_topology::{Incarnation, NodeId};
 /// How often the node must [note that it is awake](Confirmation::tick).
 pub const TICK: Duration = Duration::from_millis(250);
 /// For how long an answer counts, from when it was asked for.
-const LEASE: Duration = Duration::from_secs(5);
+pub const LEASE: Duration = Duration::from_secs(5);
 /// After its start or a pause, a node tries for this long before it goes by what it has. That is time to ask the voters,
 /// and also other nodes if none of those answers.
 const TRY_FOR: Duration = Duration::from_secs(3);
@@ -60,7 +63,7 @@ pub struct TokenPolicy {
 pub struct Confirmation {
     me: NodeId,
     pub policy: TokenPolicy,
-    view: watch::Receiver<Arc<View>>,
+    pub view: watch::Receiver<Arc<View>>,
     state: watch::Sender<State>,
 }
 

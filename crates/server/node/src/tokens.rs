@@ -2,26 +2,28 @@
 
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::{RwLock, RwLockReadGuard};
-use tollgate_admission::{ANYONE, Keyring, refusal_of_unknown};
+use tollgate_admission::{ANYONE, Keyring, client_of, refusal_of_unknown};
 use tollgate_api::{Caller, Denied, Scope};
 use tollgate_archiver::{Archiver, record_revocation};
 use tollgate_directory::{TokenPrefix, View};
 use tollgate_operator::{Certainty, Tokens};
-use tollgate_topology::NodeId;
+use tollgate_topology::{GroupId, NodeId};
 
-use crate::confirmation::Confirmation;
+use crate::confirmation::{Confirmation, LEASE};
+use crate::lanes::Lanes;
 
 pub struct Access {
     keyring: RwLock<Keyring>,
     archiver: Arc<Archiver>,
+    lanes: Lanes,
     pub confirmation: Confirmation,
 }
 
 impl Access {
-    pub fn new(confirmation: Confirmation, archiver: Arc<Archiver>) -> Self {
-        Self { keyring: RwLock::default(), archiver, confirmation }
+    pub fn new(confirmation: Confirmation, archiver: Arc<Archiver>, lanes: Lanes) -> Self {
+        Self { keyring: RwLock::default(), archiver, lanes, confirmation }
     }
 
     pub fn keyring(&self) -> RwLockReadGuard<'_, Keyring> {
@@ -102,6 +104,19 @@ impl Tokens for Access {
                     .confirmation
                     .save_revocation(version, record_revocation(&self.archiver, token_sha256))
                     .await
+        })
+    }
+
+    fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>> {
+        let view = self.confirmation.view.borrow().clone();
+        Box::pin(async move {
+            if !self.are_required() || view.witnesses.all.is_empty() {
+                return Ok(());
+            }
+            let shards =
+                view.shards.routes().iter().map(|it| self.lanes.revoke(client_of(&token_sha256), it.range));
+            let (outcomes, ()) = tokio::join!(join_all(shards), tokio::time::sleep(LEASE));
+            outcomes.into_iter().try_for_each(|it| it.map_err(|prefix| view.shards.route(prefix).group))
         })
     }
 

@@ -52,6 +52,10 @@ pub trait Tokens: Send + Sync {
     /// Waits until the revocation in this version of the view is saved for good, and returns whether it is.
     fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool>;
 
+    /// Waits until a revocation that is saved also binds the nodes that have not heard of it. The error is a shard that
+    /// has not logged it.
+    fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>>;
+
     /// See [`tollgate_admission::Keyring::admin_to_revoke_before`].
     fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str>;
 }

@@ -340,7 +340,7 @@ async fn issue(
     if owners.len() > MAX_OWNERS {
         return Err(ApiError::bad_request(format!("at most {MAX_OWNERS} owners")).at_field("owners"));
     }
-    let token = new_dated_token();
+    let token = new_dated_token(&node.view.borrow());
     let credential =
         Credential { expires_unix_s, rate_limit, owners, ..Credential::new(&name, scopes, &token) };
     order(&node, &headers, DirectoryCommand::Issue(credential)).await?;
@@ -366,12 +366,20 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
         command => tracing::info!(?command, "an admin gives a command"),
     }
     let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
-    if let CommandReply::Revoked { version, token_sha256 } = reply
-        && !node.tokens.save_revocation(version, token_sha256).await
-    {
+    let CommandReply::Revoked { version, token_sha256 } = reply else { return Ok(StatusCode::NO_CONTENT) };
+    if !node.tokens.save_revocation(version, token_sha256).await {
         let message = "the credential is revoked, but that has yet to be saved by all of the directory's members, or by \
                        most of them and the archive";
         return Err(directory_unavailable(message));
+    }
+    if let Err(shard) = node.tokens.enforce_revocation(token_sha256).await {
+        let message = format!(
+            "the credential is revoked, but shard {shard} has yet to log that, so it may still pay there through a node \
+             that is cut off. Revoke it again once the shard serves"
+        );
+        return Err(
+            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "no_majority", message).retry_after(RETRY_AFTER)
+        );
     }
     Ok(StatusCode::NO_CONTENT)
 }

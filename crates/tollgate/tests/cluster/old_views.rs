@@ -18,7 +18,7 @@ use crate::archive::copy;
 use crate::support::{PATIENCE, TestCluster, eventually, to, with_home, with_token};
 
 /// Issues an admin's token, and returns once it is on the node's disk.
-async fn issue_admin(cluster: &TestCluster, name: &str, known_to: Option<usize>) -> String {
+pub async fn issue_admin(cluster: &TestCluster, name: &str, known_to: Option<usize>) -> String {
     let (scopes, owners) = ([Scope::Admin].into(), [].into());
     let wanted = CredentialInfo { name: name.into(), scopes, expires_unix_s: None, rate_limit: None, owners };
     eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
@@ -132,7 +132,7 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
 
 /// A shard's nodes miss a revocation, and start again after all the nodes that know of it have stopped.
 async fn pay_after_a_missed_revocation(does_the_archive_tell: bool) {
-    let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 1, ..Spec::new(6) }).await;
+    let mut cluster = TestCluster::unwitnessed_as(Spec { secure: true, validators: 1, ..Spec::new(6) }).await;
     let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
     let status = eventually("the cluster to settle", is_settled).await;
     let informed = &status.directory.voters;

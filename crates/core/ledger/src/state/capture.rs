@@ -4,11 +4,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_coins::{CoinChunk, CoinTag, STORED_COIN_BYTES};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
+use tollgate_topology::ClientId;
 
 use super::{ShardState, Totals};
 use crate::{StreamRead, Ticket, spool::SpoolPiece};
 
-/// Claims, abort records or unbacked coins in one piece.
+/// Claims, abort records, unbacked coins or revoked clients in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -20,6 +21,7 @@ enum StateChunk {
     Spool(SpoolPiece),
     Unbacked(Vec<(CoinId, Amount)>),
     Unread(Vec<StreamRead>),
+    Revoked(Vec<ClientId>),
 }
 
 impl StateChunk {
@@ -45,7 +47,13 @@ impl<H: History> ShardState<H> {
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
         let unbacked = Vec::from_iter(self.unbacked.iter().map(|(&coin, &amount)| (coin, amount)));
         let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
-        let rows = claims.chain(aborts).chain(unbacked).chain(self.unread.clone().map(StateChunk::Unread));
+        let revoked = Vec::from_iter(self.revoked.iter().copied());
+        let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
+        let rows = claims
+            .chain(aborts)
+            .chain(unbacked)
+            .chain(revoked)
+            .chain(self.unread.clone().map(StateChunk::Unread));
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -71,6 +79,7 @@ impl<H: History> ShardState<H> {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
             StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
+            StateChunk::Revoked(rows) => self.revoked.extend(rows),
             StateChunk::Unread(streams) => self.unread = Some(streams),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }

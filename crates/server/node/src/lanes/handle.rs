@@ -15,7 +15,7 @@ use tollgate_lane::{
 };
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, Marks, NodeId, Now, Route, Slowness};
+use tollgate_topology::{ClientId, GroupId, IdRange, Marks, NodeId, Now, Route, Slowness};
 use tollgate_witness_rules::{Abandonment, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
@@ -96,6 +96,18 @@ impl Lanes {
 
     pub fn set_alarms(&self, alarms: Vec<Alarm>) {
         self.tell_all(|| LaneInput::Alarms(alarms.clone()));
+    }
+
+    /// Has the shards that now cover `range` refuse this client for good. The error is a prefix whose shard has not answered.
+    pub async fn revoke(&self, client: ClientId, range: IdRange) -> Result<(), u32> {
+        let mut at = range.first;
+        loop {
+            match self.call(0, |reply| LaneInput::Revoke(client, at, reply)).await {
+                Ok(Some(up_to)) if up_to >= range.last => return Ok(()),
+                Ok(Some(up_to)) => at = up_to + 1,
+                _ => return Err(at),
+            }
+        }
     }
 
     pub fn hand_over(&self) {

@@ -9,7 +9,7 @@ use tollgate_lane::{
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, Marks, NodeId, Now, Slowness};
+use tollgate_topology::{ClientId, GroupId, Marks, NodeId, Now, Slowness};
 
 pub enum LaneInput {
     Requests(CheckedBatch),
@@ -27,6 +27,7 @@ pub enum LaneInput {
         max_bytes: u64,
         reply: oneshot::Sender<Option<SpoolTail>>,
     },
+    Revoke(ClientId, u32, oneshot::Sender<Option<u32>>),
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
     ViewVersion(u64),
