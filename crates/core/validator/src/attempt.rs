@@ -28,7 +28,7 @@ use tollgate_topology::Timestamp;
 
 /// What an attempt needs from the validator that runs it.
 pub trait AttemptContext {
-    /// A ticket that has never been used.
+    /// A ticket that this validator does not remember using.
     fn ticket(&mut self) -> Ticket;
     /// A guess at the token of the payment's home. A wrong guess costs a ticket.
     fn fence_token(&self, payment: &PaymentId) -> FenceToken;
@@ -353,6 +353,16 @@ impl Attempt {
         }
     }
 
+    /// A Release names only a coin and a ticket, and a validator that is reverted or cloned with its memory can draw a ticket again.
+    /// So a keyed hash of the payment goes into it, or a late Release could free a rival's claim.
+    fn draw_ticket(&self, world: &mut impl AttemptContext) -> Ticket {
+        // These take four bytes in a log entry.
+        const HASH_BITS: u32 = 28;
+        let Ticket { time_us, validator } = world.ticket();
+        let id = u64::from_le_bytes(self.payment.id().0[8..16].try_into().expect("eight bytes"));
+        Ticket { time_us, validator: validator ^ (id.wrapping_mul(validator | 1) >> (u64::BITS - HASH_BITS)) }
+    }
+
     fn take_ticket(&mut self, stray: Option<u16>, world: &mut impl AttemptContext) {
         let home = self.payment.id();
         let hold = |(position, input): (u16, Input)| {
@@ -360,11 +370,11 @@ impl Attempt {
             if is_at_home { Hold::AtHome } else { Hold::Wanted }
         };
         self.inputs = (0..).zip(self.payment.inputs()).map(hold).collect();
-        (self.ticket, self.awaited, self.stage) = (world.ticket(), 0, AttemptStage::Claiming);
+        (self.ticket, self.awaited, self.stage) = (self.draw_ticket(world), 0, AttemptStage::Claiming);
     }
 
     fn start_with_dry_run(&mut self, world: &mut impl AttemptContext) {
-        let (ticket, count) = (world.ticket(), self.payment.input_count());
+        let (ticket, count) = (self.draw_ticket(world), self.payment.input_count());
         (self.ticket, self.awaited, self.stage) =
             (ticket, count, AttemptStage::DryRun { home_passed: false });
         self.inputs.fill(Hold::InDryRun);

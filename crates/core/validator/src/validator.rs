@@ -597,6 +597,31 @@ mod tests {
     }
 
     #[test]
+    fn clones_that_jump_past_one_floor_give_rivals_different_tickets() {
+        let output =
+            Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
+        let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
+        let floor = Ticket { time_us: 60_000_000, validator: 0 };
+        let [first, second] = [1, 2].map(|clone| {
+            let (mut validator, now) = (beside_one_shard(), Duration::from_millis(clone.into()));
+            let payee = Output { owner: SecretKey::from_seed(&[clone; 32]).public(), ..output };
+            let rival = Draft::transfer(vec![coin], vec![payee]).seal().unwrap();
+            validator.ask(now, 1, ClientId(1), ClientRequest::Submit(rival));
+            reply_to_all(&mut validator, now, ShardReply::Dead { floor });
+            let mut sent = Vec::new();
+            validator.dispatch(now, None, |_, dispatch| {
+                if let Dispatch::Requests { requests, .. } = dispatch {
+                    sent.extend(requests);
+                }
+            });
+            let Op::Write(Write::Commit { ticket, .. }) = sent[0].op else { panic!("{sent:?}") };
+            ticket
+        });
+        assert_eq!(first.time_us, second.time_us);
+        assert_ne!(first, second);
+    }
+
+    #[test]
     fn a_claim_whose_home_has_forgotten_its_payment_is_resolved_by_the_archive() {
         let (coin, ticket) = (PaymentId([1; 32]).coin(0), Default::default());
         let ends =
