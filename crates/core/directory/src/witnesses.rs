@@ -125,14 +125,21 @@ impl Witnesses {
         trios
     }
 
-    /// For each witness, the spares that a leader may take while it is silent. Those of its own zone come first.
+    /// For each witness, those that a leader may take while it is silent. Its own zone comes first, and then spares before the
+    /// members of trios.
     pub fn stand_ins(&self) -> StandIns {
         let spares_for = |silent: &WitnessRecord| {
             let stand_in = |it: &WitnessRecord| StandIn {
                 id: it.id,
                 is_in_same_zone: it.profile.zone == silent.profile.zone,
             };
-            let mut spares = Vec::from_iter(self.all.iter().filter(|it| it.lifecycle == Spare).map(stand_in));
+            let active = self.all.iter().filter(|it| matches!(it.lifecycle, Active { .. }));
+            let others = self
+                .all
+                .iter()
+                .filter(|it| it.lifecycle == Spare)
+                .chain(active.filter(|it| it.lifecycle != silent.lifecycle));
+            let mut spares = Vec::from_iter(others.map(stand_in));
             spares.sort_by_key(|spare| !spare.is_in_same_zone);
             (silent.id, spares)
         };
