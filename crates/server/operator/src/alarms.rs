@@ -84,6 +84,7 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
             let silent = Vec::from_iter(silent.iter().map(|&id| view.witnesses.name(id))).join(", ");
             format!("they are no quorum without {silent}")
         }
+        WitnessWait::Slow => "they answer, but slowly. Check their disks and links".into(),
         WitnessWait::Lacks(entry) => format!(
             "they have marked entry {} of term {} of {}, which {me} lacks. Start its partners with their newest disks",
             entry.index,

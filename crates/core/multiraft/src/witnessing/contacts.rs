@@ -138,8 +138,11 @@ impl Contacts {
         if roster.ids().any(|id| matches!(self.answering(now, id), Some((_, Standing::Retired)))) {
             return WitnessWait::Retired;
         }
-        WitnessWait::NoQuorum {
-            silent: roster.ids().filter(|&id| self.answering(now, id).is_none()).collect(),
+        let silent = Vec::from_iter(roster.ids().filter(|&id| self.answering(now, id).is_none()));
+        if silent.is_empty() && self.reach(now, roster) {
+            WitnessWait::Slow
+        } else {
+            WitnessWait::NoQuorum { silent }
         }
     }
 

@@ -19,6 +19,8 @@ pub struct WitnessingStatus {
 pub enum WitnessWait {
     /// Those that answer are no quorum. If none is `silent`, too many have other disks, or have yet to read the archive.
     NoQuorum { silent: Vec<WitnessId> },
+    /// A quorum answers, but late.
+    Slow,
     /// They have marked this entry, and this log lacks it. The group needs a replica that has it, or a restore.
     Lacks(Position),
     /// Most of them are abandoned, so the leader must see the log of every voter. It has yet to hear from these.

@@ -3,7 +3,7 @@
 use tollgate_multiraft::WitnessWait;
 
 use crate::cluster::{Cluster, witness};
-use crate::process::SHARD;
+use crate::process::{Packet, SHARD};
 
 fn wait_of_a(cluster: &Cluster) -> Option<WitnessWait> {
     cluster.status('a', SHARD)?.witnessing?.wait
@@ -69,6 +69,21 @@ fn a_leader_gives_way_only_if_a_follower_reaches_the_witnesses() {
     assert_eq!(cluster.leaders(SHARD), ['a']);
     cluster.link("abc b123");
     assert!(cluster.commits_within(2.0, SHARD, "y"));
+}
+
+#[test]
+fn witnesses_that_are_slow_are_not_said_to_be_no_quorum() {
+    let mut cluster = Cluster::form();
+    cluster.write('a', SHARD, "x");
+    for _ in 0..200 {
+        cluster.step();
+        for (.., packet) in &mut cluster.in_flight {
+            if let Packet::Reply(reply) = packet {
+                reply.slots.clear();
+            }
+        }
+    }
+    assert_eq!(wait_of_a(&cluster), Some(WitnessWait::Slow));
 }
 
 #[test]
