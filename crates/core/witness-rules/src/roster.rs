@@ -79,16 +79,6 @@ impl Roster {
         self.seats.contains(&start.into())
     }
 
-    /// Whether these starts are a quorum that a single old disk would mislead: no majority of them is named, and only a bare majority
-    /// has the named disks.
-    pub fn is_weak_quorum(&self, starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone) -> bool {
-        let majority = self.seats.len() / 2 + 1;
-        self.seats_with(starts.clone().map(|it| it.0), |seat, start| *seat == start.into()) < majority
-            && self.seats_with(starts.clone().map(|it| it.0), |seat, start| seat.disk == start.disk)
-                == majority
-            && self.is_quorum(starts)
-    }
-
     /// A quorum is a majority of named starts. Failing that, it is every witness, with a majority on the named disks.
     pub fn is_quorum(&self, starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone) -> bool {
         let counted = starts.filter_map(|(start, standing)| match standing {
@@ -96,19 +86,13 @@ impl Roster {
             Standing::Checked => Some(start),
             Standing::Retired => None,
         });
+        let seats_with = |test: fn(&Seat, WitnessStart) -> bool| {
+            let is_filled = |seat: &&Seat| counted.clone().any(|it| it.id == seat.id && test(seat, it));
+            self.seats.iter().filter(is_filled).count()
+        };
         let majority = self.seats.len() / 2 + 1;
-        self.seats_with(counted.clone(), |seat, start| {
-            *seat == start.into() || planted(Bug::CountAnyWitnessStart)
-        }) >= majority
-            || (self.seats_with(counted.clone(), |_, _| true) == self.seats.len()
-                && self.seats_with(counted.clone(), |seat, start| seat.disk == start.disk) >= majority)
-    }
-
-    fn seats_with(
-        &self,
-        starts: impl Iterator<Item = WitnessStart> + Clone,
-        test: fn(&Seat, WitnessStart) -> bool,
-    ) -> usize {
-        self.seats.iter().filter(|seat| starts.clone().any(|it| it.id == seat.id && test(seat, it))).count()
+        seats_with(|seat, start| *seat == start.into() || planted(Bug::CountAnyWitnessStart)) >= majority
+            || (seats_with(|_, _| true) == self.seats.len()
+                && seats_with(|seat, start| seat.disk == start.disk) >= majority)
     }
 }

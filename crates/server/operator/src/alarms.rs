@@ -92,7 +92,7 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
             describe(&[first])
         ),
         WitnessWait::Voters(nodes) => format!(
-            "too many are abandoned or on new disks, so it needs every voter. Start {}, and repeat any abandonment",
+            "most are abandoned, so it needs every voter. Start {}, and abandon them again",
             names(view, nodes.iter().copied())
         ),
         WitnessWait::Retired => "a restore has retired them, so this cluster will never commit again".into(),

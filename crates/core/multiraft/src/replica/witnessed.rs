@@ -74,7 +74,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn stand_again_if_witnesses_are_few(&mut self, io: &HostContext<D>) {
         let log = LogView::of(&self.raft, self.lifecycle.state());
         if let (Some(witnessing), Some(contacts), Some(log)) = (&mut self.witnessing, &io.witnesses, log)
-            && witnessing.note_need_to_muster(contacts, &log)
+            && witnessing.note_abandonment(contacts, &log)
             && self.raft.role() == StateRole::Leader
             && !planted(Bug::LeadThroughAbandon)
         {

@@ -113,20 +113,11 @@ impl Canvass {
         roster: &Roster,
         counts: impl Fn(Option<&Mark>) -> bool,
     ) -> bool {
-        contacts.is_quorum(roster, self.counted(roster, &counts))
-    }
-
-    pub fn has_weak_quorum(&self, roster: &Roster, counts: impl Fn(Option<&Mark>) -> bool) -> bool {
-        roster.is_weak_quorum(self.counted(roster, &counts))
-    }
-
-    fn counted(
-        &self,
-        roster: &Roster,
-        counts: &impl Fn(Option<&Mark>) -> bool,
-    ) -> impl Iterator<Item = (WitnessStart, Standing)> + Clone {
         let eligible =
             self.answers.iter().filter(|it| roster.names(it.from) || self.known.contains(&it.from));
-        eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing))
+        contacts.is_quorum(
+            roster,
+            eligible.filter(|it| counts(it.mark.as_ref())).map(|it| (it.from, it.standing)),
+        )
     }
 }

@@ -117,12 +117,8 @@ impl Contacts {
     }
 
     /// Whether a quorum of one of these rosters may have missed a chosen mark.
-    pub fn may_miss_marks(&self, mut rosters: impl Iterator<Item = Roster>) -> bool {
-        rosters.any(|roster| self.abandonment.may_miss_marks(&roster) || self.are_weak_quorum(&roster))
-    }
-
-    pub fn are_weak_quorum(&self, roster: &Roster) -> bool {
-        roster.is_weak_quorum(roster.seats.iter().filter_map(|seat| self.by_id.get(&seat.id)?.last))
+    pub fn may_miss_marks<I: Iterator<Item = Roster>>(&self, rosters: impl FnOnce() -> I) -> bool {
+        !self.abandonment.gone.is_empty() && rosters().any(|roster| self.abandonment.may_miss_marks(&roster))
     }
 
     pub fn set_spares(&mut self, spares: StandIns) {

@@ -125,7 +125,7 @@ impl Fence {
         if let Some(marked) = clear_up_to(contacts, canvass, log, |mark| log.covers(mark)) {
             (reading.has_quorum, self.lacked) = (true, None);
             let term = canvass.marks().map(|mark| mark.leader.term).max()?;
-            let is_confirmed = reading.hearsay.index <= marked && !contacts.may_miss_marks(log.rosters());
+            let is_confirmed = reading.hearsay.index <= marked && !contacts.may_miss_marks(|| log.rosters());
             return is_confirmed.then_some((reading.hearsay, term));
         }
         let would_do = |fence: &&Mark| {

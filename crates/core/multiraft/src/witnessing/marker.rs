@@ -25,8 +25,6 @@ use crate::timeouts::YIELD_TO_MARK_AFTER;
 pub(crate) struct Marker {
     group: GroupId,
     known: Knowledge,
-    /// If the leader has [mustered](super::muster) its voters, where its log then ended. A weak quorum counts for rosters up to there.
-    mustered_at: Option<u64>,
     seals_left: u8,
     /// The last one sent. There is one under way at a time.
     mark: Mark,
@@ -103,7 +101,6 @@ impl Marker {
         link: (&mut Contacts, Now),
         group: GroupId,
         log: &LogView<M, D>,
-        has_mustered: bool,
     ) -> Self {
         let hash = log.hash_at(log.last().index).expect("a leader's first entry is stamped");
         let leader = Leader { term: log.last().term, hash };
@@ -113,7 +110,6 @@ impl Marker {
         Self {
             group,
             known,
-            mustered_at: has_mustered.then(|| log.last().index),
             seals_left: SEALS,
             mark,
             is_chosen: false,
@@ -133,10 +129,6 @@ impl Marker {
 
     pub fn is_sealed(&self) -> bool {
         self.seals_left == 0
-    }
-
-    pub fn may_use_weak_quorum(&self) -> bool {
-        self.mustered_at >= Some(self.mark.roster.number)
     }
 
     pub fn waits_since(&self) -> Option<Now> {
@@ -188,7 +180,6 @@ impl Marker {
         if !self.canvass.take(answer) || self.waits_since.is_none() {
             return None;
         }
-        let may_be_weak = self.may_use_weak_quorum();
         let Self { known, canvass, mark: sent, .. } = self;
         let marks = canvass.marks().filter(|mark| mark.number() >= sent.number());
         for mark in marks.clone() {
@@ -197,15 +188,13 @@ impl Marker {
             }
         }
         let highest = marks.filter(|mark| known.counts(log, mark)).map(Mark::number).max();
-        let has_quorum = |counts: &dyn Fn(Option<&Mark>) -> bool| {
-            canvass.has_quorum(link.0, &sent.roster, counts)
-                && (may_be_weak || !canvass.has_weak_quorum(&sent.roster, counts))
-        };
         if let Some(number) = highest.filter(|&number| number > sent.number()) {
             self.send(link, log, number.count, 0);
-        } else if has_quorum(&|mark| mark == Some(sent)) {
+        } else if canvass.has_quorum(link.0, &sent.roster, |mark| mark == Some(sent)) {
             return self.choose(link, log);
-        } else if has_quorum(&|mark| mark.is_some_and(|it| known.counts(log, it))) {
+        } else if canvass
+            .has_quorum(link.0, &sent.roster, |mark| mark.is_some_and(|it| known.counts(log, it)))
+        {
             self.send(link, log, self.mark.count + 1, 0);
         } else if canvass.is_complete() {
             return self.refusal(log);

@@ -6,7 +6,7 @@
 //! - [`marker`] is the leader's part, on which that rests.
 //! - [`mod@screen`] compares logs by their hashes, since a replica that forgets can write one term and index twice.
 //! - [`fence`] and [`startup`] keep a replica that lacks a committed entry from getting in the way of one that has it.
-//! - [`seating`] chooses the next roster, and [`muster`] makes up for lost disks of witnesses.
+//! - [`seating`] chooses the next roster, and [`muster`] makes up for abandoned witnesses.
 //!
 //! Each part owns its state, and sees the log only through a [`LogView`]. [`Witnessing`] carries out their decisions in Raft.
 
@@ -53,7 +53,7 @@ pub(crate) struct Witnessing {
     startup: Startup,
     fence: Fence,
     seating: Seating,
-    /// Set while so many of its witnesses are abandoned or on new disks that the others may have missed a mark.
+    /// Set while so many of its witnesses are abandoned that the others may have missed a mark.
     muster: Option<Muster>,
     /// It may outlast its term until the next call that is given Raft.
     marker: Option<Marker>,
@@ -113,20 +113,21 @@ impl Witnessing {
                 self.unsent = Some((log.last(), self.without_unsent(before)));
                 self.startup.hear_leader(log.last());
             }
-            self.note_need_to_muster(link.0, &log);
+            self.note_abandonment(link.0, &log);
             if self.unmustered(raft, state).is_empty() || planted(Bug::SealUnmustered) {
-                self.marker = Some(Marker::begin(link, self.group, &log, self.muster.is_some()));
+                self.marker = Some(Marker::begin(link, self.group, &log));
             }
         }
     }
 
     /// Returns whether a leader must now muster its voters.
-    pub fn note_need_to_muster<M: StateMachine, D: Disk>(
+    pub fn note_abandonment<M: StateMachine, D: Disk>(
         &mut self,
         contacts: &Contacts,
         log: &LogView<M, D>,
     ) -> bool {
-        self.muster = contacts.may_miss_marks(log.rosters()).then(|| self.muster.take().unwrap_or_default());
+        self.muster =
+            contacts.may_miss_marks(|| log.rosters()).then(|| self.muster.take().unwrap_or_default());
         if self.muster.is_none() {
             self.fence.forget_muster();
         }
@@ -171,7 +172,7 @@ impl Witnessing {
         has_leader: bool,
     ) {
         let Some(log) = LogView::of(raft, state) else { return };
-        self.note_need_to_muster(contacts, &log);
+        self.note_abandonment(contacts, &log);
         self.reaches_quorum = false;
         for roster in log.rosters() {
             contacts.watch(now, roster.ids());
@@ -185,12 +186,6 @@ impl Witnessing {
         self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
         if let Some(progress) = self.marker(raft).and_then(|marker| marker.tick((contacts, now), &log)) {
             self.carry_out(raft, progress);
-        }
-        if self
-            .marker(raft)
-            .is_some_and(|it| !it.may_use_weak_quorum() && contacts.are_weak_quorum(it.roster()))
-        {
-            raft.step_down(raft.term());
         }
     }
 

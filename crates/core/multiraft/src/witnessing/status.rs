@@ -23,7 +23,7 @@ pub enum WitnessWait {
     Slow,
     /// They have marked this entry, and this log lacks it. The group needs a replica that has it, or a restore.
     Lacks(Position),
-    /// Too many are abandoned or on new disks, so the leader must see the log of every voter. It has yet to hear from these.
+    /// Most of them are abandoned, so the leader must see the log of every voter. It has yet to hear from these.
     Voters(Vec<NodeId>),
     /// A restore has ended this cluster.
     Retired,

@@ -32,50 +32,6 @@ fn a_witness_on_an_old_disk_makes_no_quorum_with_one_that_lags() {
 }
 
 #[test]
-fn an_old_disk_and_an_empty_one_hide_nothing_that_a_voter_remembers() {
-    let mut cluster = Cluster::form();
-    let (old, stored) = (cluster.image('a'), cluster.witnesses[&'1'].records().collect());
-    cluster.store("x", ['a', 'b'], "12");
-    cluster.start('a', old);
-    cluster.start_witness('1', stored);
-    cluster.empty_witness('2');
-    cluster.in_flight.clear();
-    cluster.only("ac123", "123");
-    assert!(!cluster.commits_within(5.0, SHARD, "y"));
-    cluster.heal();
-    cluster.commit("y");
-}
-
-#[test]
-fn a_deposed_leader_does_not_go_on_at_an_old_disk_and_an_empty_one() {
-    let mut cluster = Cluster::form();
-    let (old, stored) = (cluster.memory('b'), cluster.witnesses[&'1'].records().collect());
-    cluster.only("bc12", "12");
-    cluster.commit("x");
-    cluster.revert('b', old);
-    cluster.start_witness('1', stored);
-    cluster.empty_witness('2');
-    cluster.in_flight.clear();
-    cluster.only("ab123", "123");
-    assert!(!cluster.commits_within(5.0, SHARD, "y"));
-    cluster.heal();
-    cluster.commit("y");
-}
-
-#[test]
-fn a_power_cut_that_empties_a_witness_needs_no_operator() {
-    let mut cluster = Cluster::form();
-    cluster.commit("x");
-    "abc".chars().for_each(|name| cluster.restart(name));
-    "12".chars().for_each(|name| cluster.restart_witness(name));
-    cluster.empty_witness('3');
-    assert!(cluster.commits_within(3.0, SHARD, "y"));
-    cluster.run(0.5);
-    cluster.kill("a1");
-    cluster.commit("z");
-}
-
-#[test]
 fn witnesses_that_forget_in_turn_do_not_add_up_to_a_quorum() {
     let mut cluster = Cluster::form();
     let (old, stored) = (cluster.image('b'), Vec::from_iter(cluster.witnesses[&'1'].records()));
