@@ -33,6 +33,11 @@ The likeliest damage is a lost end, as when a shell sees `&`. With the amount la
 
 A payment settles a request only if the payee owns none of its inputs. Otherwise a refund that quotes the order's reference would settle the order with the shop's own change.
 
-## What it does not solve
+## Backups
 
-The ledger accepts two payments with one reference. The wallet refuses to pay a request twice and takes an invoice once, but each goes by its own folder. A shop that goes back to an old backup can deliver an order again.
+`receive` at first went by the wallet's folder alone, so an old backup took an invoice again. A backup from just before `receive` is the very folder that rightly succeeded, so `receive` must write to the ledger.
+It now spends the coin in a *receipt* to the wallet's own key, and the ledger lets a coin be spent once. That costs a second payment for each sale. It also moves coins of `for_invoice` keys to where the key alone finds them.
+The test is `no_backup_takes_an_invoice_again`.
+
+The ledger accepts two payments with one reference, and has no index of references. So a backup knows a second payment for one invoice only from the receipt in the feed. Waiting for a complete search would stop
+`receive` on a large ledger, and for tokens without the `feed` scope. A backup that cannot search may thus deliver again, but only for an order that has also been paid again.

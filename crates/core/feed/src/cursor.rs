@@ -97,6 +97,16 @@ impl FeedCursor {
         self.places().map(|place| place.watermark).min().unwrap_or(0)
     }
 
+    /// The same, for the payments whose IDs lie in `range`.
+    pub fn complete_in(&self, range: IdRange) -> u64 {
+        let places = self.places.range(..=range.last).rev().map(|(_, place)| place);
+        places
+            .take_while(|place| place.range.overlaps(&range))
+            .map(|place| place.watermark)
+            .min()
+            .unwrap_or(0)
+    }
+
     /// Whether the cursor has passed this payment. A reader that has gone back to an older cursor can use this to
     /// recognise duplicates.
     pub fn has_passed(&self, payment: &Accepted) -> bool {

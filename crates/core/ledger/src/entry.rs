@@ -20,6 +20,7 @@ const CUT_SPOOL: u64 = 12;
 const FENCE: u64 = 13;
 const NOTE_RELEASED: u64 = 14;
 const REVOKE: u64 = 15;
+const RESERVE: u64 = 16;
 const REPLAY_ACCEPT: u64 = 20;
 const REPLAY_SPLIT: u64 = 21;
 const REPLAY_WATERMARK: u64 = 22;
@@ -78,6 +79,12 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
             Write::Revoke { at, client } => {
                 [REVOKE, (*at).into(), client.0.into()].into_iter().for_each(|it| to.number(it));
             }
+            Write::Reserve { key, value, client } => {
+                to.number(RESERVE);
+                to.id(key);
+                to.id(&PaymentId(*value));
+                to.number(client.0.into());
+            }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
                 floor.pack(&mut to, &mut last);
@@ -130,6 +137,9 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
         FENCE => Write::Fence { home: from.number() as u32, ticket: Ticket::unpack(from, last) },
         REVOKE => Write::Revoke { at: from.number() as u32, client: ClientId(from.number() as u32) },
+        RESERVE => {
+            Write::Reserve { key: from.id(), value: from.id().0, client: ClientId(from.number() as u32) }
+        }
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
@@ -283,7 +293,7 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..19, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..20, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
@@ -326,6 +336,11 @@ mod tests {
                     timestamp: Timestamp(time_us),
                 }),
                 17 => Write::Revoke { at: validator as u32, client: ClientId(time_us as u32) },
+                18 => Write::Reserve {
+                    key: payment.id(),
+                    value: input.owner.0,
+                    client: ClientId(time_us as u32),
+                },
                 _ => Write::AdvanceTime(Timestamp(time_us)),
             }
         })

@@ -67,12 +67,16 @@ pub enum Write {
     Replay(crate::ReplayStep),
     /// Sent to the shard that has prefix `at`: refuse this client for good, through whichever node it comes.
     Revoke { at: u32, client: ClientId },
+    /// Gives the key this value, unless it has one. A key has a shard and an expiry as a payment's ID does.
+    Reserve { key: PaymentId, value: [u8; 32], client: ClientId },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Read {
     Status(PaymentId),
     Coin(Input),
+    /// The watermark of the shard that has this ID.
+    Watermark(PaymentId),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -126,7 +130,7 @@ impl Write {
             | Self::Settle { coin }
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
-            Self::Abort { payment, .. } => Some(*payment),
+            Self::Abort { payment, .. } | Self::Reserve { key: payment, .. } => Some(*payment),
             Self::Fence { home: prefix, .. } | Self::Revoke { at: prefix, .. } => {
                 let mut first = PaymentId([0; 32]);
                 first.0[..4].copy_from_slice(&prefix.to_be_bytes());
@@ -169,7 +173,9 @@ impl Read {
     #[inline]
     pub fn address(&self) -> PaymentId {
         match self {
-            Self::Status(payment) | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
+            Self::Status(payment)
+            | Self::Watermark(payment)
+            | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
         }
     }
 }
@@ -211,6 +217,7 @@ impl Op {
                         | Write::Abort { .. }
                         | Write::Fence { .. }
                         | Write::Revoke { .. }
+                        | Write::Reserve { .. }
                 )
             }
             Self::DryRun(_) | Self::Read(_) | Self::Offer(_) | Self::CommitOffer { .. } => true,
@@ -222,7 +229,7 @@ impl Op {
     pub(crate) fn begins_work(&self) -> bool {
         matches!(
             self,
-            Self::Write(Write::Claim { .. } | Write::Commit { .. })
+            Self::Write(Write::Claim { .. } | Write::Commit { .. } | Write::Reserve { .. })
                 | Self::DryRun(_)
                 | Self::Offer(_)
                 | Self::Read(_)
@@ -319,6 +326,10 @@ pub enum ShardReply {
     WrongToken(FenceToken),
     /// A reply to a Revoke: it holds for the prefixes up to this one, however they are split later.
     Revoked { up_to: u32 },
+    /// A reply to a Reserve: the value that the key has until it expires.
+    Reserved([u8; 32]),
+    /// A reply to a read: no payment that is accepted so far, in the prefixes up to this one, has a later timestamp.
+    Watermark { up_to: u32, watermark: Timestamp },
 }
 
 impl ShardReply {

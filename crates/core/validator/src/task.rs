@@ -47,9 +47,10 @@ pub(crate) enum TaskKind {
         coins: BTreeSet<CoinId>,
     },
     Fence(FenceOutcome),
-    Revoke {
+    /// See [`crate::Validator::ask_shard`].
+    Direct {
         tag: u64,
-        up_to: Option<u32>,
+        reply: Option<ShardReply>,
     },
 }
 
@@ -108,8 +109,8 @@ impl TaskKind {
                 outcome.end = Some(end);
                 return true;
             }
-            (Self::Revoke { up_to: outcome, .. }, ShardReply::Revoked { up_to }) => {
-                *outcome = Some(up_to);
+            (Self::Direct { reply: outcome, .. }, reply) => {
+                *outcome = Some(reply);
                 return true;
             }
             (Self::Status(_), ShardReply::Accepted) => ClientResponse::Status(PaymentStatus::Accepted),
@@ -173,7 +174,7 @@ impl TaskKind {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve { .. } | Self::Fence(_) | Self::Revoke { .. } => {}
+            Self::Resolve { .. } | Self::Fence(_) | Self::Direct { .. } => {}
         }
         true
     }

@@ -51,8 +51,8 @@ pub struct ValidatorOutput {
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
     pub fences: Vec<FenceOutcome>,
-    /// The tag of each [revocation](Validator::revoke) that has ended, and the last prefix that it covers if it has succeeded.
-    pub revocations: Vec<(u64, Option<u32>)>,
+    /// The tag of each [request to a shard](Validator::ask_shard) that has ended, with its reply if it has succeeded.
+    pub shard_replies: Vec<(u64, Option<ShardReply>)>,
 }
 
 /// How a [fence](Validator::fence) has ended.
@@ -176,13 +176,12 @@ impl Validator {
         });
     }
 
-    /// Has the shard with prefix `at` refuse this client for good. Exactly one outcome follows.
-    pub fn revoke(&mut self, now: Now, tag: u64, client: ClientId, at: u32) {
-        self.start(now, None, ClientId(0), |world| {
-            let call = CallKind::Abort(world.ticket());
-            let op = Op::Write(Write::Revoke { at, client });
+    /// Sends one request to the shard that it is for. Exactly one outcome follows.
+    pub fn ask_shard(&mut self, now: Now, tag: u64, client: ClientId, op: Op) {
+        self.start(now, None, client, |world| {
+            let call = if let Op::Read(_) = op { CallKind::Read } else { CallKind::Abort(world.ticket()) };
             world.emit(Effect::Ask { call, op, empty_handed: true, seniority: None, is_slowed: false });
-            TaskKind::Revoke { tag, up_to: None }
+            TaskKind::Direct { tag, reply: None }
         });
     }
 
@@ -308,7 +307,7 @@ impl Validator {
             shard_client,
             commit_order,
             tickets,
-            output: ValidatorOutput { contested, responses, fences, revocations },
+            output: ValidatorOutput { contested, responses, fences, shard_replies },
             ..
         } = self;
         let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
@@ -358,7 +357,7 @@ impl Validator {
                     )
                 }
                 TaskKind::Fence(outcome) => fences.push(outcome),
-                TaskKind::Revoke { tag, up_to } => revocations.push((tag, up_to)),
+                TaskKind::Direct { tag, reply } => shard_replies.push((tag, reply)),
                 _ => {}
             }
         }

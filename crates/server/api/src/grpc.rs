@@ -165,6 +165,10 @@ impl Grpc {
 
 type GrpcResult<T> = Result<Response<T>, Status>;
 
+fn or_retry<T>(answer: Option<T>) -> GrpcResult<T> {
+    answer.map(Response::new).ok_or_else(|| Status::unavailable("the shard cannot be asked now; try again"))
+}
+
 #[tonic::async_trait]
 impl Tollgate for Grpc {
     async fn get_ledger(&self, request: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
@@ -209,6 +213,17 @@ impl Tollgate for Grpc {
     async fn get_payment(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::PaymentLookup> {
         let id = payment_id(&request.get_ref().payment_id)?;
         Ok(Response::new(self.service.look_up_payment(token(&request), id).await?.into()))
+    }
+
+    async fn get_watermark(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::Watermark> {
+        let id = payment_id(&request.get_ref().payment_id)?;
+        or_retry(self.service.watermark(self.payer(&request)?, id).await)
+    }
+
+    async fn reserve(&self, request: Request<v1::ReserveRequest>) -> GrpcResult<v1::Reservation> {
+        let v1::ReserveRequest { key, value } = request.get_ref();
+        let value = value[..].try_into().map_err(|_| Status::invalid_argument("a value is 32 bytes"))?;
+        or_retry(self.service.reserve(self.payer(&request)?, payment_id(key)?, value).await)
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

@@ -27,4 +27,5 @@ pub use error::ApiError;
 pub use server::{ApiServer, Limits};
 pub use service::{JointStreams, Replier, Service};
 pub use tollgate_proto::Tag;
+pub use tollgate_proto::v1::{Reservation, Watermark};
 pub use tollgate_topology::Scope;

@@ -17,6 +17,7 @@ use tollgate_payment::{
     ClientRequest, ClientResponse, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason,
 };
 use tollgate_proto::Tag;
+use tollgate_proto::v1::{Reservation, Watermark};
 use tollgate_topology::ClientId;
 
 use crate::{Caller, Denied};
@@ -70,6 +71,21 @@ pub trait Service: Send + Sync + 'static {
     /// Each request must get exactly one answer, within seconds, even if that is "retry". Tags are the
     /// client's and may repeat. A submission's bytes count against its stream until they are dropped.
     fn ask(&self, caller: Caller, requests: Vec<(Tag, ClientRequest<Bytes>)>, replier: Replier);
+
+    /// The watermark of the shard that has this ID, as of some moment during the call. `None` means "retry".
+    fn watermark(&self, _caller: Caller, _id: PaymentId) -> BoxFuture<'_, Option<Watermark>> {
+        Box::pin(async { None })
+    }
+
+    /// Gives the key this value, unless it has one or has expired. `None` means "retry".
+    fn reserve(
+        &self,
+        _caller: Caller,
+        _key: PaymentId,
+        _value: [u8; 32],
+    ) -> BoxFuture<'_, Option<Reservation>> {
+        Box::pin(async { None })
+    }
 
     /// Finds a payment that is known to be accepted, within seconds. `None` means only that it cannot be read now.
     fn record(

@@ -346,6 +346,7 @@ impl<'a> Parts<'a> {
             admission: self.admission.clone(),
             archiver: self.archiver.clone(),
             feed: self.feed.clone(),
+            lanes: self.lanes.clone(),
         };
         let server =
             ApiServer::new(Arc::new(service)).routes(tollgate_operator::router(Arc::new(self.operator())));

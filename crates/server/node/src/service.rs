@@ -7,16 +7,18 @@ use std::time::Instant;
 use futures::{future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
-use tollgate_api::{Caller, Denied, Replier, Service};
+use tollgate_api::{Caller, Denied, Replier, Reservation, Service, Watermark};
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_archiver::{Archiver, find_record};
 use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
+use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_operator::{Readiness, Tokens};
-use tollgate_payment::{Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
 use tollgate_topology::ClientId;
 
 use crate::catching_up::{NodeStage, Progress};
+use crate::lanes::Lanes;
 use crate::tokens::Access;
 
 pub struct PublicService {
@@ -28,6 +30,7 @@ pub struct PublicService {
     pub admission: Arc<Admission>,
     pub archiver: Arc<Archiver>,
     pub feed: Arc<Feed>,
+    pub lanes: Lanes,
 }
 
 impl PublicService {
@@ -40,6 +43,16 @@ impl PublicService {
             }
             NodeStage::Stopping => Some(RetryReason::ShuttingDown),
         }
+    }
+
+    /// It is charged to the caller as one look-up.
+    async fn ask_shard(&self, caller: Caller, op: Op) -> Option<ShardReply> {
+        let look_up = [(0, ClientRequest::Status(PaymentId([0; 32])))];
+        let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| limit.charge(&look_up));
+        if excess.is_some() || self.why_not_now(caller).is_some() {
+            return None;
+        }
+        self.lanes.ask_shard(caller.client, op).await
     }
 }
 
@@ -88,6 +101,28 @@ impl Service for PublicService {
         payment: PaymentId,
     ) -> BoxFuture<'static, Option<PaymentRecord>> {
         Box::pin(find_record(self.archiver.clone(), client, payment))
+    }
+
+    fn watermark(&self, caller: Caller, id: PaymentId) -> BoxFuture<'_, Option<Watermark>> {
+        Box::pin(async move {
+            match self.ask_shard(caller, Op::Read(Read::Watermark(id))).await? {
+                ShardReply::Watermark { up_to, watermark } => {
+                    Some(Watermark { epoch: self.feed.epoch, last_prefix: up_to, timestamp_us: watermark.0 })
+                }
+                _ => None,
+            }
+        })
+    }
+
+    fn reserve(&self, caller: Caller, key: PaymentId, value: [u8; 32]) -> BoxFuture<'_, Option<Reservation>> {
+        Box::pin(async move {
+            let write = Write::Reserve { key, value, client: caller.client };
+            match self.ask_shard(caller, Op::Write(write)).await? {
+                ShardReply::Reserved(first) => Some(Reservation { value: first.to_vec().into() }),
+                ShardReply::Expired => Some(Reservation::default()),
+                _ => None,
+            }
+        })
     }
 
     fn visible_owners(&self, bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {

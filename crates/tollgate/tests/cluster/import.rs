@@ -131,6 +131,37 @@ async fn a_corrected_file_or_a_respelt_name_is_refused_and_mints_nothing() {
 }
 
 #[tokio::test]
+async fn a_long_name_that_is_respelt_mints_nothing() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let import = |set: &str| import_rows(&cluster, "rows.csv", &[100], &format!(" --json --set {set}"));
+    let name = "openingBalancesOfNorthAmericaAndSouthAsia";
+    json_of(import(name));
+    assert!(refusal_of(import(&name.to_lowercase())).contains("minted in another set"));
+    assert_eq!(json_of(import(name))["minted_earlier"], 1);
+    assert_eq!(cluster.audit().await.minted, 100);
+}
+
+#[tokio::test]
+async fn of_two_versions_or_spellings_that_are_imported_at_the_same_time_one_mints() {
+    let cluster = TestCluster::start().await;
+    let mut expected = 0;
+    for rivals in [[(100, "one"), (110, "one")], [(7, "Two"), (7, "two")]] {
+        let running = rivals.map(|(amount, set)| {
+            let mut import =
+                import_rows(&cluster, &format!("{set}{amount}.csv"), &[amount], &format!(" --set {set}"));
+            (amount, std::thread::spawn(move || import.output().unwrap()))
+        });
+        let mut ended = running.map(|(amount, thread)| (amount, thread.join().unwrap()));
+        ended.sort_by_key(|(_, output)| output.status.success());
+        let [(_, loser), (amount, winner)] = ended;
+        assert!(winner.status.success(), "{winner:?}");
+        assert!(String::from_utf8_lossy(&loser.stderr).contains("nothing was imported"), "{loser:?}");
+        expected += u128::from(amount);
+        assert_eq!(cluster.audit().await.minted, expected);
+    }
+}
+
+#[tokio::test]
 async fn no_output_replaces_a_file_that_is_not_its_own() {
     let cluster = TestCluster::start_as(Spec::new(1)).await;
     let path = |name| cluster.local.dir().join(name);

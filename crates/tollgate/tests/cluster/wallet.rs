@@ -25,7 +25,7 @@ impl<'a> WalletCli<'a> {
     }
 
     fn command(&self, args: &str) -> Command {
-        tollgate(self.cluster, &format!("wallet --json --wallet {} --deadline 90 {args}", self.name))
+        tollgate(self.cluster, &format!("wallet --json --wallet {} {args}", self.name))
     }
 
     /// A backup of those of the wallet's files whose names begin with `prefix`.
@@ -176,13 +176,38 @@ async fn an_invoice_is_taken_once_and_a_request_is_paid_once_and_only_on_its_led
 }
 
 #[tokio::test]
+async fn no_backup_takes_an_invoice_again() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let [shop, bob] = ["shop", "bob"].map(|name| WalletCli::with_1000(&cluster, name));
+    let pay = |invoice| bob.pay(&shop.address(&format!("address --invoice {invoice}")), 100)[0].clone();
+    let [first, second, spent] =
+        ["a", "a", "b"].map(|name| format!("receive {} --invoice {name} --due 100", pay(name)));
+    let (old, key_alone) = (shop.copy("old", ""), shop.copy("key-alone", "key"));
+    shop.run("balance");
+    let searched = shop.copy("searched", "");
+    let blind = issue(&cluster, "till --scope pay");
+
+    shop.run(&format!("{first} {blind}"));
+    for copy in [&old, &key_alone, &searched] {
+        copy.refuses(&format!("{first} {blind}"), "spent");
+        copy.refuses(&format!("{second} --deadline 600"), "already taken");
+    }
+    searched.refuses(&first, "already taken");
+
+    shop.pay(&bob.address("address"), 1299);
+    let after_spending = shop.copy("after-spending", "");
+    shop.run(&spent);
+    after_spending.refuses(&spent, "already taken");
+    assert_eq!(shop.run("balance")["balance"], "1");
+}
+
+#[tokio::test]
 async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
     let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
     let (shop, bob) = (WalletCli { cluster: &cluster, name: "shop" }, WalletCli::with_1000(&cluster, "bob"));
     let token = issue(&cluster, &format!("shop --scope pay,feed --owner {}", shop.address("new")));
     let requests = ["a", "b"].map(|name| shop.address(&format!("address --invoice {name} {token}")));
     let [a, b] = requests.each_ref().map(|request| bob.pay(request, 250)[0].clone());
-    shop.run(&format!("receive {a} --invoice a --due 250 {token}"));
     assert_eq!(shop.run(&format!("balance {token}"))["balance"], "500");
 
     let feed = |flags: &str| stdout_of(tollgate(&cluster, &format!("feed --until now {token}{flags}")));
@@ -191,6 +216,8 @@ async fn a_shops_token_sees_its_invoices_and_no_other_payments() {
     assert!(one.lines().count() == 1 && one.contains(&b[..64]), "{one}");
     let timestamp = shop.run(&format!("lookup {} --full", &a[..64]))["timestamp_us"].clone();
     assert_eq!(feed(&format!(" --since {}", timestamp.as_str().unwrap())), one);
+    shop.run(&format!("receive {a} --invoice a --due 250 {token}"));
+    assert_eq!(shop.run(&format!("balance {token}"))["balance"], "500");
 }
 
 #[tokio::test]

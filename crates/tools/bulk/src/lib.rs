@@ -6,5 +6,5 @@ mod once;
 mod progress;
 
 pub use minting::{Minter, mint_all};
-pub use once::{ImportRows, Ladder, MintService};
+pub use once::{ImportRows, Ladder, ListVersion, MintService};
 pub use progress::bar;

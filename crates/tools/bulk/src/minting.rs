@@ -11,12 +11,15 @@ use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender, TryRecvError};
 use indicatif::ProgressBar;
 use rayon::prelude::*;
+use sha2::{Digest, Sha256};
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
-use tollgate_client::{CatchUp, Client, ConnectionError, Endpoint, Timeouts};
-use tollgate_payment::{ClientRequest, ClientResponse, Ledger, Payment, SecretKey, SignedPayment, Verdict};
+use tollgate_client::{Client, ConnectionError, Endpoint, Present, Timeouts};
+use tollgate_payment::{
+    ClientRequest, ClientResponse, Expiry, Ledger, Payment, PaymentId, SecretKey, SignedPayment, Verdict,
+};
 
-use crate::once::MintService;
+use crate::once::{ListVersion, MintService};
 
 /// In every limit below, a mint counts once for each this many outputs, so that wide mints fill neither our memory nor
 /// the cluster's queues.
@@ -64,8 +67,8 @@ pub struct Minter {
     dispatcher: Dispatcher<MintRequest>,
     endpoints: Vec<Endpoint>,
     /// It is opened when it is first read, since only an import needs it.
-    feed: Option<FeedReader>,
-    catch_up: Option<CatchUp>,
+    feed: Option<(FeedReader, Present)>,
+    client: Client,
     ledger: Ledger,
     issuer: SecretKey,
     most_open: usize,
@@ -88,7 +91,7 @@ impl Minter {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
             endpoints: endpoints.to_vec(),
             feed: None,
-            catch_up: None,
+            client: Client::new(endpoints.to_vec())?.with_deadline(GIVE_UP_AFTER),
             ledger,
             issuer: issuer.clone(),
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
@@ -118,6 +121,17 @@ impl Minter {
         };
         self.ask_all(chunks, hear).await?;
         signer.await?
+    }
+
+    /// Otherwise the feed would wait for idle shards, and the next rung would be chosen by an old time.
+    async fn hurry_past(&self, rung: Expiry) {
+        if let Some((_, present)) = &self.feed {
+            let last_second = Expiry(Expiry::after(Duration::ZERO).0.saturating_sub(1));
+            tokio::join!(
+                present.hurry_past(&self.client, rung),
+                present.hurry_past(&self.client, last_second)
+            );
+        }
     }
 
     /// Calls `hear` with the final answer to each request.
@@ -168,33 +182,50 @@ impl MintService for Minter {
         &mut self,
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     ) -> Result<Vec<usize>> {
-        let mut expired = Vec::new();
+        let (mut mints, mut expired) = (mints.peekable(), Vec::new());
+        let rung = mints.peek().and_then(|mint| mint.as_ref().ok()).map(Payment::expiry);
         let note = |position| {
             expired.push(position);
             Ok(())
         };
         self.sign_and_submit(mints, note).await?;
+        if let Some(rung) = rung.filter(|_| !expired.is_empty()) {
+            self.hurry_past(rung).await;
+        }
         Ok(expired)
     }
 
-    async fn present(&mut self) -> Result<u64> {
-        let catch_up = CatchUp::to_present(&Client::new(self.endpoints.clone())?).await?;
-        Ok(self.catch_up.insert(catch_up).until())
+    async fn reserve(
+        &mut self,
+        turn: [u8; 32],
+        rung: Expiry,
+        version: ListVersion,
+    ) -> Result<Option<ListVersion>> {
+        // Only the issuer can know the key, so no other client can take the turn.
+        let key = PaymentId(Sha256::digest(self.issuer.sign(&self.ledger.id, &turn)).into());
+        let holder = self.client.reserve(key.with_expiry(rung), version).await?;
+        if holder.is_none() {
+            self.hurry_past(rung).await;
+        }
+        Ok(holder)
+    }
+
+    fn has_caught_up(&self) -> bool {
+        self.feed.as_ref().is_some_and(|(feed, present)| present.is_reached_by(feed.cursor()))
     }
 
     async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {
-        let feed = match &mut self.feed {
+        let (feed, _) = match &mut self.feed {
             Some(feed) => feed,
-            none => none.insert(FeedReader::new(
-                self.endpoints.clone(),
-                FeedCursor::default(),
-                OwnerFilter::default(),
-            )?),
+            none => {
+                let feed =
+                    FeedReader::new(self.endpoints.clone(), FeedCursor::default(), OwnerFilter::default())?;
+                none.insert((feed, self.client.present().await?))
+            }
         };
-        let catch_up = self.catch_up.as_mut().context("the feed is read only towards the present")?;
         let (began, complete) = (Instant::now(), feed.complete_until());
         loop {
-            let read = catch_up.next(feed).await;
+            let read = feed.next().await;
             let read = read.context(
                 "an import reads the whole feed, to find what is minted. It is safe to import again",
             )?;

@@ -11,6 +11,12 @@
 //! No timestamp is past its payment's expiry, so that mint can never be accepted at a lower rung. Runs that sign it for
 //! the same rung sign the same payment.
 //!
+//! Two versions of a list must not both mint, since each may lack rows of the other's. So they take *turns*, which the ledger
+//! reserves for the first version that asks:
+//!
+//! **A version signs for a rung only in a turn of its own. It asks for one only when the feed has given all that the earlier
+//! turns and rungs can mint, and it has been approved in the light of that.**
+//!
 //! A run succeeds only once the feed has given every row, so it notices acks that a restore has lost.
 
 use std::collections::HashSet;
@@ -24,10 +30,12 @@ use tollgate_payment::{Amount, CoinId, Draft, Expiry, Output, Payment, PaymentKi
 /// Changing this constant or the next would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
 const SET_DOMAIN: &[u8] = b"tollgate/import/v2";
+const TURN_DOMAIN: &[u8] = b"tollgate/import/turn";
 /// The rest of a group is signed in vain when its rung passes. So groups begin small at each rung, and double.
 const SMALLEST_GROUP: usize = 1 << 10;
 const LARGEST_GROUP: usize = 1 << 18;
 const MICROSECONDS: u64 = 1_000_000;
+pub(crate) const NOTHING_IMPORTED: &str = "nothing was imported";
 
 /// What [`Ladder`] asks of a cluster. Each call waits for final answers.
 pub trait MintService {
@@ -37,8 +45,16 @@ pub trait MintService {
         mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     ) -> impl Future<Output = Result<Vec<usize>>>;
 
-    /// A time by which the feed has every payment that is accepted so far. The rule for rungs does not depend on it.
-    fn present(&mut self) -> impl Future<Output = Result<u64>>;
+    /// Gives the turn to this version unless another has it, and returns the one that has. `None` if the rung has passed.
+    fn reserve(
+        &mut self,
+        turn: [u8; 32],
+        rung: Expiry,
+        version: ListVersion,
+    ) -> impl Future<Output = Result<Option<ListVersion>>>;
+
+    /// Whether the feed has given every payment that was accepted before this run. Neither rule depends on it.
+    fn has_caught_up(&self) -> bool;
 
     /// The next payments of the whole feed, from the ledger's beginning, and the time up to which it is then complete.
     fn read_feed(&mut self) -> impl Future<Output = Result<(Vec<Payment>, u64)>>;
@@ -48,7 +64,27 @@ pub trait MintService {
 pub(crate) type SetReference = [u8; 32];
 
 pub(crate) fn set_reference(name: &str) -> SetReference {
-    Sha256::new().chain_update(SET_DOMAIN).chain_update(name).finalize().into()
+    set_hasher().chain_update(name).finalize().into()
+}
+
+pub(crate) fn set_hasher() -> Sha256 {
+    Sha256::new_with_prefix(SET_DOMAIN)
+}
+
+/// The number of a list's rows in eight bytes, and then a hash of those rows and its set.
+pub type ListVersion = [u8; 32];
+
+fn version_of(set: SetReference, rows: &[Row]) -> ListVersion {
+    let add = |hash: Sha256, Row { output, .. }: &Row| {
+        hash.chain_update(output.owner.0).chain_update(output.amount.get().to_be_bytes())
+    };
+    let mut version: ListVersion = rows.iter().fold(Sha256::new_with_prefix(set), add).finalize().into();
+    version[..8].copy_from_slice(&(rows.len() as u64).to_be_bytes());
+    version
+}
+
+fn row_count(version: ListVersion) -> u64 {
+    u64::from_be_bytes(*version.first_chunk().expect("a version has 32 bytes"))
 }
 
 /// The rows of one run, and what has become of them. It takes 64 bytes for each.
@@ -56,8 +92,13 @@ pub struct ImportRows {
     /// In the order of their keys.
     rows: Vec<Row>,
     set: SetReference,
+    /// Names that differ only by case share their turns.
+    name_in_capitals: String,
+    version: ListVersion,
     /// How many of the rows the feed has given.
     fed: u64,
+    /// The time up to which it has given everything.
+    complete: u64,
     missing: Vec<Output>,
     other_sets: HashSet<SetReference>,
 }
@@ -100,7 +141,17 @@ impl ImportRows {
         for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
             identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
         }
-        Ok(Self { rows, set: set_reference(set), fed: 0, missing: Vec::new(), other_sets: HashSet::new() })
+        let (set, name_in_capitals) = (set_reference(set), set.trim().to_uppercase());
+        Ok(Self {
+            version: version_of(set, &rows),
+            rows,
+            set,
+            name_in_capitals,
+            fed: 0,
+            complete: 0,
+            missing: Vec::new(),
+            other_sets: HashSet::new(),
+        })
     }
 
     /// How many of the rows are minted, as far as the feed has been read.
@@ -182,18 +233,18 @@ impl Ladder {
     }
 
     /// Returns when every row has been minted, by this run or by another, and says how many had been before it began.
-    /// `service` must not have read any of the feed yet. Nothing is signed until `approve` has seen what the feed holds.
+    /// `service` must not have read any of the feed yet. `approve` sees what the feed holds before each turn is asked for.
     pub async fn mint_once(
         self,
         service: &mut impl MintService,
         rows: &mut ImportRows,
-        approve: impl FnOnce(&ImportRows) -> Result<()>,
+        approve: impl Fn(&ImportRows) -> Result<()>,
     ) -> Result<u64> {
         let mut complete = catch_up(service, rows, 0).await?;
-        approve(rows)?;
+        approve(rows).context(NOTHING_IMPORTED)?;
         let earlier = rows.fed;
 
-        let (mut next, mut size) = (0, SMALLEST_GROUP);
+        let (mut next, mut size, mut held) = (0, SMALLEST_GROUP, None);
         loop {
             let left = (next..rows.rows.len()).filter(|&at| rows.rows[at].expiry.is_none());
             let group: Arc<[(usize, Row)]> = left.take(size).map(|at| (at, rows.rows[at])).collect();
@@ -201,6 +252,14 @@ impl Ladder {
                 return confirm(service, rows).await.map(|()| earlier);
             };
             let (rung, set, signed) = (self.lowest_open_rung(complete)?, rows.set, group.clone());
+            if held != Some(rung) {
+                let so_far = held.map_or(NOTHING_IMPORTED, |_| "only some of the rows were imported");
+                match take_turn(service, rows, rung, |rows| approve(rows).context(so_far)).await? {
+                    true => held = Some(rung),
+                    false => complete = catch_up(service, rows, past(rung)).await?,
+                }
+                continue;
+            }
             let expired =
                 service.submit((0..group.len()).map(move |at| signed[at].1.mint(set, rung))).await?;
             group.iter().for_each(|&(at, _)| rows.rows[at].expiry = Some(rung));
@@ -219,22 +278,57 @@ impl Ladder {
     }
 }
 
-/// Reads the feed until it is complete up to the present and up to `at_least`, and returns how far it is complete.
-async fn catch_up(service: &mut impl MintService, rows: &mut ImportRows, at_least: u64) -> Result<u64> {
-    let until = at_least.max(service.present().await?);
-    read_until(service, rows, |_, complete| complete >= until).await
+/// Returns true once this version has a turn at the rung, and false if the rung passes first.
+async fn take_turn(
+    service: &mut impl MintService,
+    rows: &mut ImportRows,
+    rung: Expiry,
+    approve: impl Fn(&ImportRows) -> Result<()>,
+) -> Result<bool> {
+    let others = |rows: &ImportRows| rows.missing.len() + rows.other_sets.len();
+    for turn in 0_u64.. {
+        approve(rows)?;
+        let key = Sha256::new_with_prefix(TURN_DOMAIN)
+            .chain_update(turn.to_be_bytes())
+            .chain_update(&rows.name_in_capitals);
+        let Some(holder) = service.reserve(key.finalize().into(), rung, rows.version).await? else { break };
+        if holder == rows.version {
+            return Ok(true);
+        }
+        // The holder has every row that was minted before its turn, so the count says when it has finished.
+        let has_finished = |rows: &ImportRows| rows.fed + rows.missing.len() as u64 >= row_count(holder);
+        if !has_finished(rows) {
+            eprintln!(
+                "Another file is being imported into this set, or was a moment ago. Waiting for it, for up to five minutes."
+            );
+        }
+        while !has_finished(rows) {
+            let before = others(rows);
+            if read_on(service, rows).await? >= past(rung) {
+                return Ok(false);
+            }
+            if others(rows) > before {
+                approve(rows)?;
+            }
+        }
+    }
+    Ok(false)
 }
 
-/// Reads the feed until it has given every row and whatever else was minted meanwhile.
+/// Reads the feed until it has caught up and is complete up to `at_least`, and returns how far it is complete.
+async fn catch_up(service: &mut impl MintService, rows: &mut ImportRows, at_least: u64) -> Result<u64> {
+    while rows.complete < at_least || !service.has_caught_up() {
+        read_on(service, rows).await?;
+    }
+    Ok(rows.complete)
+}
+
+/// Reads the feed until it has given every row.
 async fn confirm(service: &mut impl MintService, rows: &mut ImportRows) -> Result<()> {
     let count = rows.rows.len() as u64;
-    if rows.fed < count {
-        let last_rung = rows.rows.iter().filter_map(|row| row.expiry).max().unwrap_or_default();
-        let present = service.present().await?;
-        let is_enough = |rows: &ImportRows, complete| {
-            complete >= if rows.fed == count { present } else { past(last_rung) }
-        };
-        read_until(service, rows, is_enough).await?;
+    let last_rung = rows.rows.iter().filter_map(|row| row.expiry).max().unwrap_or_default();
+    while rows.fed < count && rows.complete < past(last_rung) {
+        read_on(service, rows).await?;
     }
     ensure!(
         rows.fed == count,
@@ -244,18 +338,12 @@ async fn confirm(service: &mut impl MintService, rows: &mut ImportRows) -> Resul
     Ok(())
 }
 
-async fn read_until(
-    service: &mut impl MintService,
-    rows: &mut ImportRows,
-    is_enough: impl Fn(&ImportRows, u64) -> bool,
-) -> Result<u64> {
-    loop {
-        let (payments, complete) = service.read_feed().await?;
-        payments.iter().for_each(|payment| rows.note(payment));
-        if is_enough(rows, complete) {
-            return Ok(complete);
-        }
-    }
+/// Returns how far the feed is then complete.
+async fn read_on(service: &mut impl MintService, rows: &mut ImportRows) -> Result<u64> {
+    let (payments, complete) = service.read_feed().await?;
+    payments.iter().for_each(|payment| rows.note(payment));
+    rows.complete = complete;
+    Ok(complete)
 }
 
 /// A time that is later than the timestamp of every mint at this rung.
@@ -264,136 +352,4 @@ fn past(rung: Expiry) -> u64 {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::cell::RefCell;
-
-    use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
-    use tollgate_payment::PaymentId;
-
-    use super::*;
-
-    /// Three copies each of eight rows.
-    const ROWS: u64 = 24;
-
-    /// A ledger of four shards, each with a time of its own. Whatever was signed may arrive at any later moment.
-    struct Model {
-        random: SmallRng,
-        times: [u32; 4],
-        signed: Vec<Payment>,
-        accepted: HashSet<PaymentId>,
-        streams: [Vec<Payment>; 4],
-    }
-
-    impl Model {
-        fn has_expired(&self, id: PaymentId) -> bool {
-            !self.accepted.contains(&id) && id.expiry().0 < self.times[usize::from(id.0[0] % 4)]
-        }
-
-        fn deliver(&mut self, mint: &Payment) {
-            if !self.has_expired(mint.id()) && self.accepted.insert(mint.id()) {
-                self.streams[usize::from(mint.id().0[0] % 4)].push(mint.clone());
-            }
-        }
-
-        fn let_time_pass(&mut self) {
-            let leap = if self.random.random_ratio(1, 100) { 500 } else { 0 };
-            let latest = self.times.iter().max().unwrap() + leap + self.random.random_range(0..2);
-            self.times[self.random.random_range(0..4)] = latest;
-            if !self.signed.is_empty() && self.random.random_ratio(1, 4) {
-                let delayed = self.signed[self.random.random_range(0..self.signed.len())].clone();
-                self.deliver(&delayed);
-            }
-        }
-    }
-
-    /// One run, which is killed after so many steps.
-    struct ModelRun<'a> {
-        model: &'a RefCell<Model>,
-        steps: u32,
-        /// The position and the watermark in each shard's stream.
-        places: [(usize, u64); 4],
-    }
-
-    impl ModelRun<'_> {
-        async fn step(&mut self) -> Result<()> {
-            anyhow::ensure!(self.steps > 0, "killed");
-            self.steps -= 1;
-            tokio::task::yield_now().await;
-            self.model.borrow_mut().let_time_pass();
-            Ok(())
-        }
-
-        /// Imports so many of the rows, which are drawn and ordered at random.
-        async fn import(mut self, count: usize) -> Result<HashSet<PaymentId>> {
-            let row = |row| Output { owner: PublicKey([1; 32]), amount: Amount::new(1 + row % 8).unwrap() };
-            let mut outputs = Vec::from_iter((0..ROWS).map(row));
-            outputs.shuffle(&mut self.model.borrow_mut().random);
-            outputs.truncate(count);
-            let mut rows = ImportRows::new("model", outputs.clone())?;
-            Ladder::new(5).mint_once(&mut self, &mut rows, |_| Ok(())).await?;
-            let (listed, coins): (Vec<_>, Vec<_>) = rows.into_coins().map(Result::unwrap).unzip();
-            assert_eq!(listed, outputs);
-            Ok(coins.into_iter().map(|coin| coin.payment).collect())
-        }
-    }
-
-    impl MintService for ModelRun<'_> {
-        async fn submit(&mut self, mints: impl Iterator<Item = Result<Payment>>) -> Result<Vec<usize>> {
-            let mut mints: Vec<_> = mints.map(Result::unwrap).enumerate().collect();
-            mints.shuffle(&mut self.model.borrow_mut().random);
-            self.model.borrow_mut().signed.extend(mints.iter().map(|(_, mint)| mint.clone()));
-            let mut expired = Vec::new();
-            for (position, mint) in mints {
-                self.step().await?;
-                self.model.borrow_mut().deliver(&mint);
-                expired.extend(self.model.borrow().has_expired(mint.id()).then_some(position));
-            }
-            Ok(expired)
-        }
-
-        async fn present(&mut self) -> Result<u64> {
-            Ok(u64::from(self.model.borrow().times[0]) * MICROSECONDS)
-        }
-
-        async fn read_feed(&mut self) -> Result<(Vec<Payment>, u64)> {
-            self.step().await?;
-            let mut model = self.model.borrow_mut();
-            let shard = model.random.random_range(0..4);
-            let payments = model.streams[shard][self.places[shard].0..].to_vec();
-            self.places[shard] = (model.streams[shard].len(), u64::from(model.times[shard]) * MICROSECONDS);
-            Ok((payments, self.places.iter().map(|&(_, watermark)| watermark).min().unwrap()))
-        }
-    }
-
-    /// Otherwise this build would mint that one's imports again.
-    #[test]
-    fn a_rows_mint_is_the_one_that_657d967a_made() {
-        let owner = "e8842fbb1c1030862ebecc21d6fa2f52e3580ef3644b9de6df9a7d787f282f9c".parse().unwrap();
-        let rows =
-            ImportRows::new("s1", [Output { owner, amount: Amount::new(9_013_365).unwrap() }]).unwrap();
-        let rung = Ladder::default().lowest_open_rung((0x6b40_b5f8 - 299) * MICROSECONDS).unwrap();
-        let id = rows.rows[0].mint(rows.set, rung).unwrap().id();
-        assert_eq!(id.to_string(), "54a1de5687ee51585db996bfdf3d68e8f894351eca69a455b712c2496b40b5f8");
-    }
-
-    #[tokio::test]
-    async fn runs_that_overlap_and_are_killed_and_repeated_late_mint_everything_once() {
-        for seed in 0..2000 {
-            let mut random = SmallRng::seed_from_u64(seed);
-            let lives: [(u32, usize); 4] =
-                std::array::from_fn(|_| (random.random_range(0..90), random.random_range(1..=ROWS as usize)));
-            let (signed, accepted, streams) = Default::default();
-            let model = RefCell::new(Model { random, times: [30; 4], signed, accepted, streams });
-            let run = |(steps, count)| ModelRun { model: &model, steps, places: [(0, 0); 4] }.import(count);
-            let whole = (u32::MAX, ROWS as usize);
-
-            let _ = tokio::join!(run(lives[0]), run(lives[1]));
-            let _ = run(lives[2]).await;
-            let (first, second, _) = tokio::join!(run(whole), run(whole), run(lives[3]));
-            let mints = first.unwrap();
-            assert_eq!(second.unwrap(), mints, "seed {seed}");
-            assert_eq!(run(whole).await.unwrap(), mints, "seed {seed}");
-            assert_eq!((mints.len() as u64, &mints), (ROWS, &model.borrow().accepted), "seed {seed}");
-        }
-    }
-}
+mod tests;

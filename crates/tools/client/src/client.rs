@@ -134,7 +134,7 @@ impl Client {
     }
 
     /// One node's clock, in Unix seconds.
-    pub(crate) async fn time_at(&self, position: usize) -> Result<u32, TryError> {
+    async fn time_at(&self, position: usize) -> Result<u32, TryError> {
         Ok(Connection::open(self.endpoint(position)).await?.time().await?)
     }
 
@@ -205,6 +205,12 @@ impl Client {
             _ => None,
         };
         self.ask(ClientRequest::Coin(coin), read, Error::Unavailable).await
+    }
+
+    /// Gives the key this value unless it has one, and returns the first, or `None` once the key has expired. Like a
+    /// payment's ID, a key ends in its expiry. Any client that knows it can reserve it.
+    pub async fn reserve(&self, key: PaymentId, value: [u8; 32]) -> Result<Option<[u8; 32]>, Error> {
+        self.persist(|at| async move { Ok(self.connection(at).await?.reserve(key, value).await?) }).await
     }
 
     /// One request to one endpoint, with no retry and no failover.

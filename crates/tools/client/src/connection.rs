@@ -72,6 +72,21 @@ impl Connection {
         Ok(self.grpc.clone().get_payment(request).await?.into_inner().try_into()?)
     }
 
+    pub(crate) async fn watermark(&self, id: PaymentId) -> Result<v1::Watermark, ConnectionError> {
+        let request = self.request(v1::StatusRequest { payment_id: id.0.to_vec().into() });
+        Ok(self.grpc.clone().get_watermark(request).await?.into_inner())
+    }
+
+    pub(crate) async fn reserve(
+        &self,
+        key: PaymentId,
+        value: [u8; 32],
+    ) -> Result<Option<[u8; 32]>, ConnectionError> {
+        let request =
+            self.request(v1::ReserveRequest { key: key.0.to_vec().into(), value: value.to_vec().into() });
+        Ok(self.grpc.clone().reserve(request).await?.into_inner().value[..].try_into().ok())
+    }
+
     pub(crate) async fn feed(
         &self,
         request: v1::FeedRequest,

@@ -9,7 +9,6 @@
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod calls;
-mod catch_up;
 mod client;
 mod clock;
 mod connection;
@@ -19,15 +18,16 @@ mod error;
 pub mod feed;
 mod leaders;
 mod lookup;
+mod present;
 mod sweep;
 mod tls_check;
 pub mod wallet;
 
-pub use catch_up::CatchUp;
 pub use client::{Client, CoinState, PaymentState, Timeouts};
 pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver};
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error, TryError};
 pub use lookup::FoundPayment;
+pub use present::Present;
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;

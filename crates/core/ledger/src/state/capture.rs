@@ -6,10 +6,11 @@ use tollgate_multiraft::disk::History;
 use tollgate_payment::{Amount, CoinId, PaymentId};
 use tollgate_topology::ClientId;
 
+use super::reservations::Reservation;
 use super::{ShardState, Totals};
 use crate::{StreamRead, Ticket, spool::SpoolPiece};
 
-/// Claims, abort records, unbacked coins or revoked clients in one piece.
+/// Claims, abort records, unbacked coins, revoked clients or reservations in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -22,6 +23,7 @@ enum StateChunk {
     Unbacked(Vec<(CoinId, Amount)>),
     Unread(Vec<StreamRead>),
     Revoked(Vec<ClientId>),
+    Reserved(Vec<Reservation>),
 }
 
 impl StateChunk {
@@ -49,10 +51,13 @@ impl<H: History> ShardState<H> {
         let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
         let revoked = Vec::from_iter(self.revoked.iter().copied());
         let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
+        let reserved = self.reservations.capture();
+        let reserved = reserved.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Reserved(rows.to_vec()));
         let rows = claims
             .chain(aborts)
             .chain(unbacked)
             .chain(revoked)
+            .chain(reserved)
             .chain(self.unread.clone().map(StateChunk::Unread));
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
@@ -80,6 +85,7 @@ impl<H: History> ShardState<H> {
             }
             StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
             StateChunk::Revoked(rows) => self.revoked.extend(rows),
+            StateChunk::Reserved(rows) => self.reservations.restore(rows),
             StateChunk::Unread(streams) => self.unread = Some(streams),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }

@@ -74,6 +74,14 @@ impl Service for OnePayment {
         replier.send(requests.into_iter().map(|(tag, request)| (tag, answer(request))).collect());
     }
 
+    fn watermark(&self, _: Caller, _: PaymentId) -> BoxFuture<'_, Option<v1::Watermark>> {
+        Box::pin(async { Some(v1::Watermark::default()) })
+    }
+
+    fn reserve(&self, _: Caller, _: PaymentId, _: [u8; 32]) -> BoxFuture<'_, Option<v1::Reservation>> {
+        Box::pin(async { Some(v1::Reservation::default()) })
+    }
+
     fn record(self: Arc<Self>, _: ClientId, _: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
         Box::pin(async { Some(PaymentRecord { signed: payment().bytes().clone(), timestamp_us: 1 }) })
     }
@@ -87,7 +95,10 @@ fn sample(route: &str) -> (String, Bytes) {
     let body = match route.trim_start_matches("POST /tollgate.v1.") {
         "Tollgate/GetLedger" | "Tollgate/GetLeaders" | "Feed/Read" => grpc(Vec::new()),
         "Tollgate/Submit" => grpc(v1::SubmitRequest { payment: signed }.encode_to_vec()),
-        "Tollgate/GetStatus" | "Tollgate/GetPayment" => {
+        "Tollgate/Reserve" => {
+            grpc(v1::ReserveRequest { key: id.0.to_vec().into(), value: vec![0; 32].into() }.encode_to_vec())
+        }
+        "Tollgate/GetStatus" | "Tollgate/GetPayment" | "Tollgate/GetWatermark" => {
             grpc(v1::StatusRequest { payment_id: id.0.to_vec().into() }.encode_to_vec())
         }
         "Tollgate/GetCoin" => {

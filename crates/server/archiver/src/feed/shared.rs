@@ -11,7 +11,7 @@ use crate::archiver::Archiver;
 pub struct Feed {
     pub(super) archiver: Arc<Archiver>,
     pub(super) ledger: LedgerId,
-    pub(super) epoch: u32,
+    pub epoch: u32,
     pub(super) started: Instant,
     pub(super) pace: ReadPace,
     pub(super) sessions: PeerSessions,

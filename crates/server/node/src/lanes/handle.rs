@@ -10,8 +10,9 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, ReplayOutcome,
-    ReplicaStats, RoundOutcome, SealOutcome, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplayOutcome,
+    ReplicaStats, RoundOutcome, SealOutcome, ShardReply, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+    Write,
 };
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
@@ -98,13 +99,18 @@ impl Lanes {
         self.tell_all(|| LaneInput::Alarms(alarms.clone()));
     }
 
+    /// `None` if the shard is busy, or has not answered within seconds.
+    pub async fn ask_shard(&self, client: ClientId, op: Op) -> Option<ShardReply> {
+        self.call(0, |reply| LaneInput::AskShard(client, Box::new(op), reply)).await.ok().flatten()
+    }
+
     /// Has the shards that now cover `range` refuse this client for good. The error is a prefix whose shard has not answered.
     pub async fn revoke(&self, client: ClientId, range: IdRange) -> Result<(), u32> {
         let mut at = range.first;
         loop {
-            match self.call(0, |reply| LaneInput::Revoke(client, at, reply)).await {
-                Ok(Some(up_to)) if up_to >= range.last => return Ok(()),
-                Ok(Some(up_to)) => at = up_to + 1,
+            match self.ask_shard(ClientId(0), Op::Write(Write::Revoke { at, client })).await {
+                Some(ShardReply::Revoked { up_to }) if up_to >= range.last => return Ok(()),
+                Some(ShardReply::Revoked { up_to }) => at = up_to + 1,
                 _ => return Err(at),
             }
         }

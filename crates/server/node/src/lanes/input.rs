@@ -4,8 +4,8 @@ use tokio::sync::oneshot;
 use tollgate_admission::CheckedBatch;
 use tollgate_directory::{Alarm, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, RecordPlace, ReplayOutcome,
-    RoundOutcome, SealOutcome, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplayOutcome,
+    RoundOutcome, SealOutcome, ShardReply, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::PaymentId;
@@ -27,7 +27,7 @@ pub enum LaneInput {
         max_bytes: u64,
         reply: oneshot::Sender<Option<SpoolTail>>,
     },
-    Revoke(ClientId, u32, oneshot::Sender<Option<u32>>),
+    AskShard(ClientId, Box<Op>, oneshot::Sender<Option<ShardReply>>),
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
     ViewVersion(u64),

@@ -4,14 +4,16 @@ use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
 use rayon::prelude::*;
+use sha2::{Digest, Sha256};
 use tollgate_payment::{Address, Output};
 
 use super::amount::AmountFormat;
 use super::listed;
-use crate::once::{ImportRows, SetReference, set_reference};
+use crate::once::{ImportRows, SetReference, set_hasher};
 
-/// The case of this many letters of a name is tried in every way.
-const FREE_LETTERS: usize = 18;
+/// Each letter doubles the spellings to be tried. This many take about a second of one core.
+const MOST_LETTERS: usize = 24;
+const LETTERS_PER_TASK: usize = 18;
 
 /// Fails if the set has a coin that the file lacks. `lines` gives the line of each row.
 pub(super) fn check_rows(rows: &ImportRows, lines: &[usize], format: AmountFormat) -> Result<()> {
@@ -38,6 +40,12 @@ pub(super) fn check_name(name: &str, rows: &ImportRows) -> Result<()> {
     if rows.minted() > 0 {
         return Ok(());
     }
+    ensure!(
+        rows.other_sets().is_empty()
+            || name.chars().filter(|&it| forms(it).len() > 1).count() <= MOST_LETTERS,
+        "rows of this file were minted in another set, and a name of over {MOST_LETTERS} letters cannot be compared with that one's. \
+        Give just that name, or for other coins a shorter one"
+    );
     if let Some(earlier) = find_spelling(name.trim(), rows.other_sets()) {
         bail!(
             "rows of this file were minted in the set {earlier:?}. Give just that name, or for other coins a different one"
@@ -47,42 +55,43 @@ pub(super) fn check_name(name: &str, rows: &ImportRows) -> Result<()> {
     Ok(())
 }
 
-/// The ledger has only the hashes of names, so spellings are tried. In a long name, the letters that begin no word are
-/// the last to be varied. Those left over stay as they are, or are all in one case.
+/// The ledger has only the hashes of names, so every spelling is tried.
 fn find_spelling(name: &str, sets: &HashSet<SetReference>) -> Option<String> {
-    if sets.is_empty() {
-        return None;
-    }
-    let letters = Vec::from_iter(name.chars());
-    let has_case = |at: usize| letters[at].is_lowercase() || letters[at].is_uppercase();
-    let mut free = Vec::from_iter((0..letters.len()).filter(|&at| has_case(at)));
-    free.sort_by_key(|&at| at > 0 && has_case(at - 1));
-    free.truncate(FREE_LETTERS);
-    let bits = Vec::from_iter((0..letters.len()).map(|at| free.iter().position(|&it| it == at)));
-    let spell = |choice: usize| {
-        let (rest, mut spelling) = ([None, Some(false), Some(true)][choice >> free.len()], String::new());
-        for (letter, bit) in letters.iter().zip(&bits) {
-            match bit.map(|bit| choice >> bit & 1 == 1).or(rest) {
-                Some(true) => spelling.extend(letter.to_uppercase()),
-                Some(false) => spelling.extend(letter.to_lowercase()),
-                None => spelling.push(*letter),
-            }
-        }
-        spelling
+    let mut sets = Vec::from_iter(sets.iter().copied());
+    sets.sort_unstable();
+    sets.first()?;
+    find_ending(set_hasher(), &Vec::from_iter(name.chars().map(forms)), &sets)
+}
+
+fn find_ending(beginning: Sha256, rest: &[Vec<String>], sets: &[SetReference]) -> Option<String> {
+    let Some((forms, rest)) = rest.split_first() else {
+        return sets.binary_search(&beginning.finalize().into()).is_ok().then(String::new);
     };
-    (0..3usize << free.len())
-        .into_par_iter()
-        .map(spell)
-        .find_any(|spelling| sets.contains(&set_reference(spelling)))
+    let with = |form: &String| {
+        find_ending(beginning.clone().chain_update(form), rest, sets).map(|end| format!("{form}{end}"))
+    };
+    if rest.len() < LETTERS_PER_TASK {
+        forms.iter().find_map(with)
+    } else {
+        forms.par_iter().find_map_any(with)
+    }
+}
+
+/// A character in lower case and in upper case, if those differ.
+fn forms(character: char) -> Vec<String> {
+    let mut forms = vec![character.to_lowercase().collect(), character.to_uppercase().collect()];
+    forms.dedup();
+    forms
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::once::set_reference;
 
     #[test]
     fn a_name_is_found_from_its_hash_and_another_spelling() {
-        let long = "Opening Balances of North America and South Asia, 2027";
+        let long = "Opening Balances of McKay, 2027";
         for earlier in ["oPeNiNg", "Zürich-Q1", long, &long.to_uppercase(), &long.to_lowercase()] {
             let sets = HashSet::from([set_reference(earlier)]);
             assert_eq!(find_spelling(&earlier.to_lowercase(), &sets).as_deref(), Some(earlier));

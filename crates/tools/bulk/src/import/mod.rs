@@ -7,6 +7,7 @@ mod coin_list;
 mod conflicts;
 mod table;
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::{Instant, SystemTime};
 
@@ -20,11 +21,10 @@ use self::amount::AmountFormat;
 use self::coin_list::CoinList;
 use self::table::CoinTable;
 use crate::minting::Minter;
-use crate::once::{ImportRows, Ladder};
+use crate::once::{ImportRows, Ladder, NOTHING_IMPORTED};
 use crate::progress::bar;
 
 const MOST_ROWS_SHOWN: usize = 20;
-const NOTHING_IMPORTED: &str = "nothing was imported";
 /// There is no default, because a repeat and a file of other coins can have the same rows.
 const NEEDS_A_SET: &str = "nothing was imported, because these coins need a name: add `--set NAME`.
   If this file has been imported before, in part or in another version, give the name that it had then, or `default` if it had none. Its rows are then not minted again.
@@ -127,16 +127,17 @@ impl Args {
 
         let progress = bar("Importing", coins);
         let mut minter = Minter::connect(&self.connect.endpoints()?, ledger, &issuer, &progress).await?;
+        let is_first_check = Cell::new(true);
         let approve = |rows: &ImportRows| {
             // The last row of a file that is still being written may have lost some digits of its amount.
-            ensure!(version_of(&self.file)? == version, "the file is still changing");
+            ensure!(
+                !is_first_check.take() || version_of(&self.file)? == version,
+                "the file is still changing"
+            );
             conflicts::check_rows(rows, &table.lines, self.format)?;
             conflicts::check_name(set, rows)
         };
-        let approve = |rows: &ImportRows| approve(rows).context(NOTHING_IMPORTED);
         let earlier = Ladder::default().mint_once(&mut minter, &mut rows, approve).await?;
-        conflicts::check_rows(&rows, &table.lines, self.format)
-            .context("every row is minted, but another file was imported into this set at the same time")?;
 
         list.finish(draft, rows).await.with_context(cannot_write)?;
         Ok(earlier)

@@ -83,6 +83,16 @@ pub enum WalletError {
         "the invoice was already paid, with the coin {0}; this coin is kept too, so refund it, and do not deliver again"
     )]
     InvoiceTaken(CoinId),
+    #[error("a copy of this wallet has already taken that invoice; do not deliver again")]
+    TakenByCopy,
+    #[error(
+        "the coin is spent, and the wallet could not search the feed to see whether its invoice was taken"
+    )]
+    MaybeTaken(#[source] FeedError),
+    #[error(
+        "the wallet has spent all its coins, and needs one for the invoice's receipt; try again when it has one"
+    )]
+    NoCoinForReceipt,
     #[error("the request is for another ledger, {0}")]
     OtherLedger(LedgerId),
     #[error("the request is for an amount of {0}")]
@@ -147,6 +157,9 @@ struct Holdings {
     /// The coins that a search found, and that can still be received, even if the wallet has spent them.
     #[serde(default)]
     found: BTreeSet<CoinId>,
+    /// The references of the receipts that the feed has shown, whichever copy of the wallet made them.
+    #[serde(default)]
+    receipts: BTreeSet<String>,
     /// Coins that do not count until the ledger says that they are unspent.
     #[serde(default)]
     unconfirmed: Vec<Input>,
@@ -297,12 +310,12 @@ impl Wallet {
 
     /// A new payment that expires at once probably got its expiry from a slow clock. The client has corrected for that,
     /// so the payment is signed once more.
-    async fn send(&mut self, draft: Draft, issuer: Option<&SecretKey>) -> Result<Payment, WalletError> {
-        match self.sign_and_send(draft.clone(), issuer).await {
+    async fn send(&mut self, draft: Draft, cosigner: Option<&SecretKey>) -> Result<Payment, WalletError> {
+        match self.sign_and_send(draft.clone(), cosigner).await {
             Err(WalletError::Expired(_) | WalletError::Lost(_))
                 if draft.inputs.iter().all(|input| self.coins().contains(input)) =>
             {
-                self.sign_and_send(draft, issuer).await
+                self.sign_and_send(draft, cosigner).await
             }
             outcome => outcome,
         }
@@ -311,7 +324,7 @@ impl Wallet {
     async fn sign_and_send(
         &mut self,
         draft: Draft,
-        issuer: Option<&SecretKey>,
+        cosigner: Option<&SecretKey>,
     ) -> Result<Payment, WalletError> {
         let draft = draft.expiring(self.client.expiry().await?);
         let invoice_key = |event: &WalletEvent| match event {
@@ -321,7 +334,7 @@ impl Wallet {
             _ => None,
         };
         let invoice_keys: Vec<_> = self.holdings.history.iter().filter_map(invoice_key).collect();
-        let keys: Vec<_> = issuer.into_iter().chain([&self.key]).chain(&invoice_keys).collect();
+        let keys: Vec<_> = cosigner.into_iter().chain([&self.key]).chain(&invoice_keys).collect();
         let signed = draft.seal()?.sign(&self.ledger, &keys)?;
         self.in_doubt = Some(signed.clone());
         self.save()?;

@@ -2,14 +2,16 @@
 //! feed can show that the record is complete.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::time::{Instant, timeout_at};
 use tollgate_payment::{Input, SignedPayment};
 
+use super::invoices::receipt_of;
 use super::{Wallet, WalletError, WalletEvent};
+use crate::CoinState;
 use crate::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
-use crate::{CatchUp, CoinState};
 
 /// Whether a wallet knows all the coins of its key.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,23 +27,9 @@ impl Wallet {
     ///
     /// If the search is incomplete, and the record is empty or has proved to be out of date, this fails.
     pub async fn search(&mut self) -> Result<Search, WalletError> {
-        let mut outcome = self.read_feed().await?;
-        if let Search::Incomplete(FeedError::RolledBack(_)) = outcome {
-            // A restore may have lost a payment of ours, and then its inputs are unspent again.
-            self.holdings.cursor.clear();
-            self.holdings.unconfirmed.extend(self.holdings.history.iter().filter_map(|event| match event {
-                WalletEvent::Received { coin, .. } => Some(*coin),
-                WalletEvent::Sent { .. } => None,
-            }));
-            outcome = self.read_feed().await?;
-        }
-        let known: HashSet<Input> = self.coins().iter().copied().collect();
+        let outcome = self.catch_up(self.client.timeouts.deadline).await?;
         self.check_coins().await?;
-        let holdings = &mut self.holdings;
-        holdings
-            .found
-            .extend(holdings.coins.iter().filter(|coin| !known.contains(coin)).map(|coin| coin.coin));
-        holdings.is_stale &= outcome != Search::Complete;
+        self.holdings.is_stale &= outcome != Search::Complete;
         self.save()?;
         match outcome {
             Search::Incomplete(why) if self.holdings.is_stale || self.history().is_empty() => {
@@ -61,11 +49,14 @@ impl Wallet {
         let holdings = &mut self.holdings;
         let (counted, all) = (holdings.coins.len(), [&holdings.coins[..], &holdings.unconfirmed].concat());
         let states = try_join_all(all.iter().map(|coin| self.client.coin(*coin))).await?;
-        let mut unspent = Vec::new();
+        let (known, mut unspent) = (HashSet::<Input>::from_iter(holdings.coins.iter().copied()), Vec::new());
         (holdings.coins, holdings.unconfirmed) = Default::default();
         for (position, (coin, state)) in all.into_iter().zip(states).enumerate() {
             match state {
-                CoinState::Unspent(_) => unspent.push(coin),
+                CoinState::Unspent(_) => {
+                    holdings.found.extend((!known.contains(&coin)).then_some(coin.coin));
+                    unspent.push(coin);
+                }
                 CoinState::SpentOrMissing => {
                     let is_our_doing = self
                         .in_doubt
@@ -83,10 +74,25 @@ impl Wallet {
         Ok(())
     }
 
+    pub(super) async fn catch_up(&mut self, limit: Duration) -> Result<Search, WalletError> {
+        let outcome = self.read_feed(limit).await?;
+        let Search::Incomplete(FeedError::RolledBack(_)) = outcome else { return Ok(outcome) };
+        // A restore may have lost a payment of ours, and then its inputs are unspent again.
+        self.holdings.cursor.clear();
+        self.holdings.unconfirmed.extend(self.holdings.history.iter().filter_map(|event| match event {
+            WalletEvent::Received { coin, .. } => Some(*coin),
+            WalletEvent::Sent { .. } => None,
+        }));
+        self.read_feed(limit).await
+    }
+
     /// Notes the key's coins that the feed shows made and not spent, and moves the cursor past them.
-    async fn read_feed(&mut self) -> Result<Search, WalletError> {
-        let deadline = Instant::now() + self.client.timeouts.deadline;
-        let mut catch_up = CatchUp::to_present(&self.client).await?;
+    async fn read_feed(&mut self, limit: Duration) -> Result<Search, WalletError> {
+        let deadline = Instant::now() + limit;
+        let present = match self.client.with_deadline(limit).present().await {
+            Ok(present) => present,
+            Err(error) => return Ok(Search::Incomplete(FeedError::Unavailable(error.to_string()))),
+        };
         // A wallet that has never searched has no cursor.
         let cursor = FeedCursor::from_bytes(&self.holdings.cursor).unwrap_or_default();
         let (epoch, owner, mut spent) = (cursor.epoch(), self.owner(), HashSet::new());
@@ -97,10 +103,10 @@ impl Wallet {
             if epoch.is_some() && feed.cursor().epoch() != epoch {
                 break Search::Incomplete(FeedError::RolledBack("the ledger has been restored".into()));
             }
-            if feed.complete_until() >= catch_up.until() {
+            if present.is_reached_by(feed.cursor()) {
                 break Search::Complete;
             }
-            let payments = timeout_at(deadline, catch_up.next(&mut feed)).await.unwrap_or_else(|_| {
+            let payments = timeout_at(deadline, feed.next()).await.unwrap_or_else(|_| {
                 let why = feed.trouble().unwrap_or("time ran out; the next search goes on from here");
                 Err(FeedError::Unavailable(why.into()))
             });
@@ -110,6 +116,7 @@ impl Wallet {
             };
             for payment in payments {
                 let payment = SignedPayment::decode(payment.signed)?.into_payment();
+                self.holdings.receipts.extend(receipt_of(owner, &payment));
                 spent.extend(payment.inputs());
                 made.extend(payment.coins().filter(|coin| coin.owner == owner));
             }

@@ -200,6 +200,12 @@ impl Service for StubNode {
         }))
     }
 
+    fn watermark(&self, _: Caller, _: PaymentId) -> BoxFuture<'_, Option<tollgate_api::Watermark>> {
+        let timestamp_us = u64::from(Expiry::after(Duration::from_secs(1)).0) * 1_000_000;
+        let epoch = self.ledger_state.lock().epoch;
+        Box::pin(async move { Some(tollgate_api::Watermark { epoch, last_prefix: u32::MAX, timestamp_us }) })
+    }
+
     fn record(self: Arc<Self>, _: ClientId, id: PaymentId) -> BoxFuture<'static, Option<PaymentRecord>> {
         let signed =
             self.ledger_state.lock().records.iter().find(|it| it.id() == id).map(|it| it.bytes().clone());

@@ -1,0 +1,62 @@
+//! How far the feed must be read to have every payment that is already acked. The shards say so themselves. No clock
+//! could, since ledger time is behind after an outage, and an idle shard moves its watermark only every 5 s.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_feed::{FeedCursor, IdRange};
+use tollgate_payment::{Expiry, PaymentId};
+use tollgate_proto::v1::Watermark;
+
+use crate::{Client, Error};
+
+const CALLS_AT_ONCE: usize = 64;
+
+/// Each shard's first prefix and watermark, as of [`Client::present`].
+#[derive(Debug, Clone)]
+pub struct Present(Vec<(u32, Watermark)>);
+
+impl Present {
+    pub fn is_reached_by(&self, cursor: &FeedCursor) -> bool {
+        self.0.iter().all(|&(first, Watermark { epoch, last_prefix: last, timestamp_us })| {
+            cursor.epoch() >= Some(epoch) && cursor.complete_in(IdRange { first, last }) >= timestamp_us
+        })
+    }
+
+    /// Has idle shards log their time now, if it is past `expiry`. A shard does that when it is asked about such an ID.
+    pub async fn hurry_past(&self, client: &Client, expiry: Expiry) {
+        let ids = Vec::from_iter(self.0.iter().map(|&(first, _)| id_at(first).with_expiry(expiry)));
+        stream::iter(ids).for_each_concurrent(CALLS_AT_ONCE, async |id| _ = client.status(id).await).await;
+    }
+}
+
+impl Client {
+    /// A cursor that has reached this has passed every payment that was accepted before the call.
+    pub async fn present(&self) -> Result<Present, Error> {
+        let leaders =
+            self.persist(|at| async move { Ok(self.connection(at).await?.leaders().await?) }).await?;
+        // The node's list of shards may be old. It only says which calls can be made at once.
+        let firsts = Vec::from_iter(leaders.iter().map(|it| it.first_prefix).filter(|&first| first > 0));
+        let lasts = firsts.iter().map(|first| first - 1).chain([u32::MAX]);
+        let ranges = [0].iter().chain(&firsts).zip(lasts).map(|(&first, last)| IdRange { first, last });
+        let calls = Vec::from_iter(ranges.map(|range| self.watermarks(range)));
+        stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).try_concat().await.map(Present)
+    }
+
+    async fn watermarks(&self, range: IdRange) -> Result<Vec<(u32, Watermark)>, Error> {
+        let (mut first, mut watermarks) = (range.first, Vec::new());
+        loop {
+            let ask = |at| async move { Ok(self.connection(at).await?.watermark(id_at(first)).await?) };
+            let watermark = self.persist(ask).await?;
+            watermarks.push((first, watermark));
+            if watermark.last_prefix >= range.last {
+                return Ok(watermarks);
+            }
+            first = watermark.last_prefix + 1;
+        }
+    }
+}
+
+fn id_at(prefix: u32) -> PaymentId {
+    let mut id = PaymentId([0; 32]);
+    id.0[..4].copy_from_slice(&prefix.to_be_bytes());
+    id
+}
