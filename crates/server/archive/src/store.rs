@@ -218,7 +218,9 @@ impl Store {
         F: Future<Output = Result<T>>,
     {
         let outcome = read().await;
-        let is_suspect = matches!(outcome, Err(Error::Unreadable { .. })) && names::is_permanent(name);
+        // An overloaded store can fool this, so it is only for files that can be replaced without loss.
+        let is_replaceable = names::is_permanent(name) || names::is_scrub(name);
+        let is_suspect = matches!(outcome, Err(Error::Unreadable { .. })) && is_replaceable;
         if !is_suspect || self.folders(folder_of(name)).await.is_err() {
             return outcome;
         }

@@ -373,13 +373,13 @@ mod tests {
 
     #[test]
     fn most_of_the_panel_outlives_any_zone_however_uneven_the_zones_are() {
-        let archiver = |(number, zone): (u32, char)| {
+        let node = |(number, zone): (u32, char)| {
             let (name, peer_address, api_address, role) = Default::default();
             let profile = NodeProfile { name, zone: zone.into(), peer_address, api_address, role };
             NodeRecord { id: NodeId(number), profile, lifecycle: NodeLifecycle::Active }
         };
         let zones_of_panel = |zones: &str| {
-            let nodes = Vec::from_iter((1..).zip(zones.chars()).map(archiver));
+            let nodes = Vec::from_iter((1..).zip(zones.chars()).map(node));
             String::from_iter(panel(&nodes).iter().map(|it| it.profile.zone.as_str()))
         };
         assert_eq!(

@@ -113,6 +113,15 @@ async fn the_scrub_names_a_file_that_no_store_can_read_and_restores_it_once_one_
 }
 
 #[tokio::test]
+async fn a_scrub_whose_own_record_cannot_be_read_begins_again() {
+    let (servers, node, name) = with_a_segment().await;
+    servers[0].rotten.lock().extend([name.clone(), names::scrub(0, Some(0))]);
+    let folder = node.scrub_folders(&[IdRange::ALL]).await.unwrap()[1];
+    let mut scrub = node.resume_scrub(folder, 1).await.unwrap();
+    assert_eq!(scrub.step(&node, 1, 1_000).await.unwrap().restored, [name]);
+}
+
+#[tokio::test]
 async fn an_outage_is_not_taken_for_damage() {
     let (servers, node, name) = with_a_segment().await;
     servers[0].is_down.store(true, Relaxed);

@@ -59,6 +59,7 @@ impl Harness {
         for (group, mark, holder) in &held {
             let marks = held.iter().filter(|it| it.0 == *group).map(|it| &it.1);
             let newest = marks.max_by_key(|it| it.number()).unwrap_or(mark);
+            anyhow::ensure!(newest.roster.seats.len() >= 3, "the roster of {group} has too few seats");
             // A witness that has left the roster keeps its last mark.
             let matters = mark == newest || newest.roster.seats.iter().any(|it| it.incarnation == *holder);
             for seat in mark.roster.seats.iter().filter(|_| matters) {
