@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `a_key_alone_or_an_old_backup_finds_its_coins_or_says_that_it_cannot`.
-- **Cost:** `balance` takes 0.6 to 1.3 s and not 0.05 s. A first search of a ledger of a million payments took 1.7 s, or 2.6 s for a key with 100,000 coins. (Three nodes on a busy machine, so these are rough.) The nodes read every payment for it, so on a large ledger a search does not end, and an index is needed.
+- **Cost:** See [the times](#times). The nodes read every new payment for a search, so on a ledger that is busier than `feed_rate` allows, a search does not end. That needs an index by owner.
 
 ## The cause
 
@@ -17,7 +17,22 @@ We considered searching only when the record is missing or a coin has gone. A ba
 
 ## Reaching the present
 
-An idle shard moves its watermark every 5 s, which would have been the wait. But a shard logs its time at once when asked about an ID that has just expired, so `CatchUp` asks each lagging shard about an invented one.
-The present is the median of three nodes' clocks, since a slow clock on the wallet's machine would end the search too early.
+An idle shard moves its watermark every 5 s, which would have been the wait. We first read up to the end of the current second by the nodes' clocks, and prompted idle shards to log their time.
+That waited for the second to end, then for a prompt, and then for a poll. By reading, it would also have waited after every outage until ledger time had caught up, as would `import`.
+
+Now each shard gives its watermark in a linearizable read. The feed has reached that already, so nothing waits and no clock is trusted.
 
 Coins of keys from `for_invoice` cannot be found without their names. A wallet with no history says so.
+
+## Times
+
+Whole runs of `tollgate wallet balance` against `tollgate up`, in milliseconds. The machine was busy, so they are rough.
+
+| | 657d967a, which does not search | by clocks | by watermarks |
+| --- | --- | --- | --- |
+| a ledger of one payment, five runs | 31 to 77 | 393 to 1,288 | 56 to 92 |
+| the first run after a million payments of others | 35 | 1,458 | 1,470 |
+| the next four | 18 to 43 | 393 to 806 | 34 to 48 |
+| with only the key, three runs | | | 1,465 to 1,489 |
+
+A million mints are about 156 MB, which three nodes may read in 0.8 s at the default `feed_rate`. `receive --invoice` took 64 to 81 ms with its receipt. Three imports of one row took 175, 2,276 and 105 ms; we did not find the cause of the slow one.
