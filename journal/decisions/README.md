@@ -27,6 +27,7 @@
 - [A node that knows better than its operator](doubts.md)
 - [Limits that no route can escape](every-route.md)
 - [Expiry in the clients](expiry-in-clients.md)
+- [Exports, and audits by watermark](exports.md)
 - [What really limits Fabric-X, and why it does not limit us](fabric-x.md)
 - [The slowest payment when a machine fails](failover.md)
 - [Signatures without IFMA](fallback-verifier.md)
@@ -45,6 +46,7 @@
 - [Clients that mean harm](hostile-clients.md)
 - [Hot coins, chains and overload](hot-coins.md)
 - [Independent checks of the second version](independent-checks.md)
+- [An invoice is a reference](invoices.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)
 - [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)
@@ -60,18 +62,22 @@
 - [Moves and repairs that do not weaken a shard](moves-and-repairs.md)
 - [Three more twin bugs, and the end of inheritance](naming-starts.md)
 - [Whose certificate is it?](node-certificates.md)
+- [Splitting the node into parts](node-parts.md)
 - [Offers: three hops in place of four](offers.md)
 - [Six nodes on one machine](one-machine.md)
+- [Forming, watching and changing witnesses](operating-witnesses.md)
 - [The console, and following our own deployment guide](operations.md)
 - [CPU outside the lanes](outside-the-lanes.md)
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
 - [What the public API costs](public-api.md)
 - [Rejoining, and the holes in it](rejoining.md)
+- [Testing that a release's data opens](released-data.md)
 - [Reorganising the code without changing what it does](reorganisation.md)
 - [Saying when a restart is safe](restartable.md)
 - [A node that recovers from retries by itself](retry-storms.md)
 - [A map that remembers a term from before a restore](reused-terms.md)
+- [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [One turn of a lane for each round of packets](rounds.md)
 - [When a replica may say that it is current](saying-current.md)
 - [Scattered expiries](scattered-expiries.md)
@@ -86,9 +92,15 @@
 - [Holding payments until they are archived](spool.md)
 - [Keeping doomed payments from starving a valid one](starvation.md)
 - [A retry that was refused for a minute](starved-retries.md)
+- [Spreading uploads over time](steady-uploads.md)
+- [Our use of object stores, against their limits](store-limits.md)
+- [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
 - [A node's threads](threads.md)
 - [Making a slow payment explain itself](traces.md)
 - [Two starts of one node](twins.md)
 - [A shard that waits for a snapshot gets it at full speed](urgent-snapshots.md)
 - [Rivals that never finished on slow disks](withdrawn-claims.md)
+- [Checking witnesses: four models, and the simulator](witness-model.md)
+- [The witness process, and the nodes' client of it](witness-process.md)
+- [Witnesses: holding the commit](witnesses.md)

@@ -17,6 +17,7 @@
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
+- [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
@@ -47,16 +48,20 @@
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
 - [The holders of a move that had been given up came back and served](given-up-history-serves.md)
 - [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
+- [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [A leader without the archive kept choosing a successor whose disk hung](handover-to-a-hung-disk.md)
 - [A handover early in a replay undid acked payments](handover-undoes-acked-payments.md)
 - [Needless handovers stopped shards during an outage of the archive](handovers-in-an-outage.md)
 - [Handovers stopped a shard while the archive could be read but not written](handovers-on-a-full-archive.md)
 - [A token acted after it had expired, if its request's body was held back](held-body.md)
 - [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](holder-of-64-lost-leaders.md)
+- [Clients used up a node's open files](host-limits.md)
+- [IPv6 hosts gave bad URLs, and a failed `init` could not be repeated](hosts-and-a-failed-init.md)
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](hung-mount.md)
 - [`import` minted rows twice if the file changed or was reordered](import-mints-twice.md)
+- [`import` refused files as spreadsheets save them](import-refuses-ordinary-files.md)
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
@@ -67,6 +72,7 @@
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](late-commit-passes-the-fence.md)
 - [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](late-vouch.md)
+- [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
@@ -81,6 +87,7 @@
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
+- [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
@@ -97,6 +104,7 @@
 - [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
+- [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
 - [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
 - [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
@@ -125,6 +133,7 @@
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
 - [A machine that was reverted with its memory hid the loss of its marks](reverted-machine-refills-its-marks.md)
 - [A machine that was reverted with its memory voted as if it had forgotten nothing](reverted-memory.md)
+- [One validator that went back with its memory could spend a coin twice](reverted-validator.md)
 - [The route of a revived shard kept the true one from serving again](revived-route-outlasts-its-shard.md)
 - [Former members that had revived a shard went on after the network had healed](revived-shard-never-stops.md)
 - [A revived shard that had made more moves than the true one went on serving](revived-shard-wins.md)
@@ -138,6 +147,7 @@
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
 - [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
+- [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)
 - [Requests to an object store could use up a node's threads while no name server answered](silent-name-server.md)
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
@@ -152,6 +162,7 @@
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)
+- [A node whose log was not read hung, and said that it was ready](stalled-log.md)
 - [A working archive counted as out, as it did just after a start](start-counts-as-an-outage.md)
 - [A move never ended among starved nodes](starved-move.md)
 - [On a busy core, the public port read only about twenty batches a second](starved-public-port.md)
@@ -175,11 +186,15 @@
 - [Under the systemd unit, nothing was archived to a shared directory](unit-umask.md)
 - [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
+- [A file that a store could list but not read was never repaired](unreadable-file.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
+- [A variable could send both stores to one server](variable-overrides-endpoint.md)
 - [A view with 64 leaders that the directory had lost unnoticed could spread](view-with-64-lost-leaders.md)
 - [A node that knew of a move which the directory had lost never followed the directory again](view-with-a-lost-move.md)
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
+- [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
+- [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)

@@ -41,6 +41,7 @@
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
+- [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [Clients that share a proxy's connection are evicted together](shared-proxy-connection.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
@@ -54,4 +55,3 @@
 - [A shard that lacks a voter answers nothing while a store is down](voter-and-store-down.md)
 - [A vouch for one loss of marks excused the next](vouch-outlives-its-loss.md)
 - [A vouched clone forks the directory, and both sides confirm changes](vouched-clone-forks-the-directory.md)
-- [One simulated run answers `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)
