@@ -33,7 +33,7 @@ impl<'a> RestoreClaims<'a> {
     }
 
     pub async fn withdraw(&self, own: &str) -> Result<()> {
-        self.store.delete(&self.folder, &[self.name(own)]).await
+        self.store.delete(&self.folder, &[format!("{own}.json")]).await
     }
 
     fn name(&self, claim: &str) -> String {
@@ -76,7 +76,8 @@ impl Archive {
     /// Lets a reader of this store alone see that a stream is complete up to `cut`.
     pub async fn close_stream(&self, end: StreamCursor, cut: u64) -> Result<()> {
         match self.idle_mark_in(end.epoch, end.shard()).await {
-            Ok(Some(mark)) if mark.watermark >= cut => Ok(()),
+            // A later mark counts only with the segments before it, which a copy may lack.
+            Ok(Some(mark)) if mark.watermark >= cut && mark.at.position <= end.position => Ok(()),
             Ok(_) | Err(Error::Damaged { .. }) => {
                 let mark = frame::encode(self.ledger(), &IdleMark { at: end, watermark: cut });
                 self.store.replace(&names::idle_mark(end.epoch, end.shard()), mark.into()).await

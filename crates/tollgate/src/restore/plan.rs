@@ -65,7 +65,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
 
     let mut testimony = if args.drill { Testimony::default() } else { hear(&args, &old, false).await? };
-    if args.retire && !testimony.are_retired() {
+    let can_succeed = args.old_cluster_is_stopped || testimony.check_quorums().is_ok();
+    if args.retire && can_succeed && !testimony.are_retired() {
         eprintln!("Checking that the archive can be restored, before anything is retired.");
         let plan = make(OldCluster::LeftRunning, &testimony).await?;
         plan.check_coins(&old, &args.files.scratch).await?;

@@ -118,7 +118,17 @@ impl<'a> Founding<'a> {
         // The old stores get the epoch too, so that no other restore can begin from them, and the old witnesses retire.
         let old = self.old.stores.iter().filter(|_| !self.plan.is_drill());
         let all = Vec::from_iter(old.chain(new));
-        self.claim(&all, claim).await?;
+        let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
+        let own = &format!("{}-{claim}", self.plan.hash());
+        if self.is_plan_stale() && !self.has_begun(&all).await? {
+            // An earlier run's claim would bar the next plan.
+            try_join_all(claims.iter().map(|it| it.withdraw(own))).await?;
+            bail!(
+                "the archive has gained payments since the plan was made, and they would be lost. Make sure that no \
+                 old node runs, and plan again"
+            );
+        }
+        self.claim(&claims, own).await?;
         let progress = step("Giving each store the files that it lacks", "files");
         for store in &all {
             if self.plan.is_drill() {
@@ -163,17 +173,33 @@ impl<'a> Founding<'a> {
         }
     }
 
+    fn is_plan_stale(&self) -> bool {
+        let planned = self.plan.streams.iter().map(|it| (it.range, it.serial));
+        !self.plan.is_drill()
+            && planned.ne(self.old_ends.iter().map(|it| (it.cursor.range, it.cursor.serial)))
+    }
+
+    /// From then on there is no way back, and no other plan can be used.
+    async fn has_begun(&self, stores: &[&Store]) -> Result<bool> {
+        for store in stores {
+            match self.open(store, self.epoch.number).await {
+                Ok(_) => return Ok(true),
+                Err(Error::Missing { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(false)
+    }
+
     /// Of two restores that race, at least one sees the other's claim after it has made its own.
-    async fn claim(&self, stores: &[&Store], own: &str) -> Result<()> {
-        let claims = Vec::from_iter(stores.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
-        let own = &format!("{}-{own}", self.plan.hash());
+    async fn claim(&self, claims: &[RestoreClaims<'_>], own: &str) -> Result<()> {
         let find_rival = async || {
             let rivals = try_join_all(claims.iter().map(|it| it.rival(own))).await;
             rivals.map(|rivals| rivals.into_iter().flatten().next())
         };
         let mut rival = find_rival().await?;
         if rival.is_none() {
-            for claim in &claims {
+            for claim in claims {
                 claim.make(own, self.plan.to_json().into()).await?;
             }
             rival = find_rival().await?;

@@ -90,9 +90,11 @@ impl Plan {
         let complete = old.source.lowest_watermark().await?;
         let cut = choose_cut(old, complete, choice.until)?;
 
-        let (mut count, mut latest) = (0, cut);
+        let (mut count, mut latest, mut longest) = (0, cut, 0);
         let is_candidate = |it: &tollgate_archive::Accepted| {
             (count, latest) = (count + 1, latest.max(it.timestamp));
+            let lifetime = u64::from(it.id.expiry().0).saturating_sub(Timestamp(it.timestamp).seconds());
+            longest = lifetime.max(longest);
             choice.until.is_none()
         };
         let (survivors, ends) = old.survivors(cut, is_candidate).await?;
@@ -143,8 +145,10 @@ impl Plan {
             plan.dropped = closure::orphans(&survivors, &lost);
         }
         (plan.carried, plan.lost_parents) = ((survivors.len() - plan.dropped.len()) as u64, lost);
-        let lifetime =
-            choice.max_lifetime.max(Duration::from_secs(lifetime)).saturating_add(MOST_CLOCK_DOUBT);
+        let lifetime = choice
+            .max_lifetime
+            .max(Duration::from_secs(lifetime.max(longest)))
+            .saturating_add(MOST_CLOCK_DOUBT);
         plan.holes = plan.find_holes(&marks, choice.until.is_some(), lifetime);
         Ok(plan)
     }
@@ -157,12 +161,17 @@ impl Plan {
             let has_dropped = with_orphans.contains(&range) || (drops_all_survivors && self.survivors > 0);
             // No payment is accepted after its expiry.
             let first_expiry = second(Timestamp(if has_dropped { self.cut } else { watermark }).seconds());
+            let now = Timestamp(self.time).seconds();
             let last_expiry = match missing {
-                Some(_) => marks_in(marks, range).map(|it| it.bounds.expiry).max(),
-                None => Some(second(Timestamp(self.time).seconds().saturating_add(lifetime.as_secs()))),
+                Some(_) => {
+                    let own = marks_in(marks, range).map(|it| it.bounds.expiry).max();
+                    // A new shard that has no mark yet may still have had payments while it was part of another.
+                    let marked = own.or(marks.iter().map(|it| it.bounds.expiry).max());
+                    // A mark leaves out the expiries below its shard's horizon, which have all passed.
+                    marked.unwrap_or_default().max(second(now))
+                }
+                None => second(now.saturating_add(lifetime.as_secs())),
             };
-            // A new shard that has no mark yet may still have had payments while it was part of another.
-            let last_expiry = last_expiry.or(marks.iter().map(|it| it.bounds.expiry).max())?;
             (has_dropped || missing != Some(0)).then_some(Hole { range, first_expiry, last_expiry })
         };
         self.streams.iter().filter_map(hole).collect()

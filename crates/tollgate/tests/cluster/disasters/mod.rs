@@ -1,6 +1,7 @@
 //! `tollgate restore`, as an operator uses it.
 
 mod losses;
+mod mishaps;
 mod old_archives;
 mod under_load;
 
