@@ -29,14 +29,18 @@ impl StoreArgs {
         locations.context("name the archive with --archive, --config or --admin-dir")
     }
 
-    /// The keys of `node.toml` that name the same stores from any folder.
-    pub fn settings(&self) -> Result<Table> {
+    /// What the stores are called from any folder.
+    pub fn names(&self) -> Result<Vec<String>> {
         let name = |store: &ArchiveLocation| match store.is_directory() {
             true => anyhow::Ok(std::path::absolute(store.to_string())?.display().to_string()),
             false => Ok(store.to_string()),
         };
-        let (config, names) =
-            (self.config()?, self.locations()?.iter().map(name).collect::<Result<Vec<_>>>()?);
+        self.locations()?.iter().map(name).collect()
+    }
+
+    /// The keys of `node.toml` that name the same stores from any folder.
+    pub fn settings(&self) -> Result<Table> {
+        let (config, names) = (self.config()?, self.names()?);
         Ok(Table::try_from(serde_json::json!({
             "archive": names[0],
             "archive_mirrors": names[1..],

@@ -1,6 +1,6 @@
 //! A witness, without its disk and its sockets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::GroupId;
@@ -12,6 +12,8 @@ use crate::{Mark, MarkReply, MarkRequest, Standing, WitnessStart};
 pub enum Record {
     Mark(GroupId, Mark),
     Retired,
+    /// The stores from which a restore has been planned.
+    Restore(BTreeSet<String>),
 }
 
 /// Keeps the mark with the highest number of each group, for ever.
@@ -23,14 +25,15 @@ pub struct Witness {
     start: WitnessStart,
     standing: Standing,
     marks: BTreeMap<GroupId, Mark>,
+    restores: BTreeSet<BTreeSet<String>>,
     unsynced: Vec<Record>,
 }
 
 impl Witness {
     /// The `stored` records must be synced, since the last process may have died between its write and its sync.
     pub fn start(start: WitnessStart, stored: impl IntoIterator<Item = Record>) -> Self {
-        let mut witness =
-            Self { start, standing: Standing::Unchecked, marks: BTreeMap::new(), unsynced: Vec::new() };
+        let (marks, restores, unsynced) = Default::default();
+        let mut witness = Self { start, standing: Standing::Unchecked, marks, restores, unsynced };
         stored.into_iter().for_each(|record| witness.take(record));
         witness.unsynced.clear();
         witness
@@ -59,6 +62,16 @@ impl Witness {
         self.take(Record::Retired);
     }
 
+    /// Two restores see each other's claims only in a store that both use. So this notes a restore's stores only if it shares
+    /// one with every earlier restore, and otherwise returns the stores of one with which it does not.
+    pub fn admit_restore(&mut self, stores: BTreeSet<String>) -> Option<BTreeSet<String>> {
+        let rival = self.restores.iter().find(|earlier| earlier.is_disjoint(&stores)).cloned();
+        if rival.is_none() {
+            self.take(Record::Restore(stores));
+        }
+        rival
+    }
+
     /// The records made since the last call, to be added to those on the disk.
     pub fn take_unsynced(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.unsynced)
@@ -67,7 +80,8 @@ impl Witness {
     /// Its whole state, which may replace all earlier records.
     pub fn records(&self) -> impl Iterator<Item = Record> {
         let marks = self.marks().map(|(group, mark)| Record::Mark(group, mark.clone()));
-        marks.chain((self.standing == Standing::Retired).then_some(Record::Retired))
+        let restores = self.restores.iter().cloned().map(Record::Restore);
+        marks.chain(restores).chain((self.standing == Standing::Retired).then_some(Record::Retired))
     }
 
     pub fn marks(&self) -> impl ExactSizeIterator<Item = (GroupId, &Mark)> {
@@ -88,7 +102,8 @@ impl Witness {
                 self.marks.insert(*group, mark.clone());
             }
             Record::Retired if self.standing != Standing::Retired => self.standing = Standing::Retired,
-            Record::Mark(..) | Record::Retired => return,
+            Record::Restore(stores) if self.restores.insert(stores.clone()) => {}
+            Record::Mark(..) | Record::Retired | Record::Restore(_) => return,
         }
         self.unsynced.push(record);
     }

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use tollgate_topology::{GroupId, IdRange, Incarnation, LogHash, NodeId, Position};
 use tollgate_witness_rules::*;
 
@@ -88,4 +90,27 @@ fn the_stored_form_of_a_record_stays_the_same() {
         "01"
     );
     assert_eq!(borsh::to_vec(&[Record::Mark(GROUP, mark), Record::Retired]).unwrap(), stored);
+}
+
+/// Three restores each use some of three stores, and ask two of three witnesses, which restart in between.
+#[test]
+fn any_two_restores_that_majorities_admit_share_a_store() {
+    let start = WitnessStart { id: WitnessId(0), disk: DiskId(0), incarnation: Incarnation(0) };
+    let mut most_admitted = 0;
+    for choice in 0..21usize.pow(3) {
+        let mut witnesses = [(); 3].map(|()| Witness::start(start, []));
+        let mut admitted: Vec<BTreeSet<String>> = Vec::new();
+        for pick in [choice % 21, choice / 21 % 21, choice / 441] {
+            let (bits, silent) = (pick / 3 + 1, pick % 3);
+            let stores =
+                BTreeSet::from_iter((0..3).filter(|n| bits >> n & 1 == 1).map(|n: u32| n.to_string()));
+            if (0..3).filter(|n| *n != silent).all(|n| witnesses[n].admit_restore(stores.clone()).is_none()) {
+                assert!(admitted.iter().all(|earlier| !earlier.is_disjoint(&stores)));
+                admitted.push(stores);
+            }
+            witnesses = witnesses.map(|it| Witness::start(start, it.records()));
+        }
+        most_admitted = admitted.len().max(most_admitted);
+    }
+    assert_eq!(most_admitted, 3);
 }

@@ -211,6 +211,7 @@ impl Line {
                     (caller.deliver)(reply);
                 }
                 Reply::Status(status) | Reply::AllMarks(status, _) => _ = self.news.send_replace(Ok(status)),
+                Reply::RivalRestore(_) => {}
             }
             Ok(())
         };

@@ -131,6 +131,7 @@ impl Desk {
         match request {
             Request::Marks(request) => Reply::Marks(self.witness.answer(request)),
             Request::Status => Reply::Status(self.status()),
+            Request::AdmitRestore(stores) => Reply::RivalRestore(self.witness.admit_restore(stores)),
             Request::AllMarks { retires } => {
                 if retires {
                     tracing::warn!("an operator has retired this witness for good");

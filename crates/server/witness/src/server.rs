@@ -107,7 +107,7 @@ async fn serve(
 async fn read(reader: ChannelReader, queue: DeskQueue) -> io::Error {
     let channel = reader.channel.clone();
     let take = |request| {
-        if matches!(request, Request::AllMarks { .. }) {
+        if matches!(request, Request::AllMarks { .. } | Request::AdmitRestore(_)) {
             channel
                 .peer
                 .check_role(Role::Operator)

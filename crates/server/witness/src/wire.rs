@@ -1,6 +1,6 @@
 //! What passes between a witness and its callers.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,8 @@ pub(crate) enum Request {
     AllMarks {
         retires: bool,
     },
+    /// For an operator only, who plans a restore from these stores.
+    AdmitRestore(BTreeSet<String>),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,6 +34,7 @@ pub(crate) enum Reply {
     Marks(MarkReply),
     Status(WitnessStatus),
     AllMarks(WitnessStatus, Vec<(GroupId, Mark)>),
+    RivalRestore(Option<BTreeSet<String>>),
 }
 
 /// What a witness says of itself. Counts run from the start of its process.

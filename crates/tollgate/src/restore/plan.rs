@@ -89,6 +89,10 @@ pub async fn run(args: Args) -> Result<()> {
         ),
     };
     let file = PlanFile { stores: args.stores.settings()?, plan: make(old_cluster, &testimony).await? };
+    if !testimony.is_empty() {
+        let (authority, cluster) = old_cluster_of(&args, &old)?;
+        testimony.announce(&authority, cluster, &args.stores.names()?.into_iter().collect()).await?;
+    }
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };
@@ -109,8 +113,12 @@ async fn hear(args: &Args, old: &OldEpoch, retires: bool) -> Result<Testimony> {
     if addresses.is_empty() {
         return Ok(Testimony::default());
     }
-    let authority =
-        Authority::load(admin).context("only the old cluster's --admin-dir can reach its witnesses")?;
-    let cluster = ClusterId { ledger: old.ledger(), epoch: old.number() };
+    let (authority, cluster) = old_cluster_of(args, old)?;
     Ok(Testimony::gather(&authority, cluster, &addresses, retires).await)
+}
+
+fn old_cluster_of(args: &Args, old: &OldEpoch) -> Result<(Authority, ClusterId)> {
+    let authority = Authority::load(&args.stores.admin_dir)
+        .context("only the old cluster's --admin-dir can reach its witnesses")?;
+    Ok((authority, ClusterId { ledger: old.ledger(), epoch: old.number() }))
 }

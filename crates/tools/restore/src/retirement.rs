@@ -3,13 +3,13 @@
 //! A group commits nothing more once a quorum of its own roster has retired, and that quorum has a mark of all that it
 //! has committed. Any two witnesses would not do, since one may have an old disk and the other may have lagged.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use tollgate_pki::Authority;
 use tollgate_topology::{GroupId, IdRange, Incarnation};
-use tollgate_witness::{ClusterId, read_marks, retire};
+use tollgate_witness::{ClusterId, admit_restore, read_marks, retire};
 use tollgate_witness_rules::{Bounds, DiskId, Mark, Roster, Standing, WitnessStart};
 
 use crate::ranges::cover_all;
@@ -23,6 +23,7 @@ pub struct Testimony {
 }
 
 struct Reply {
+    address: String,
     disk: DiskId,
     incarnation: Incarnation,
     is_retired: bool,
@@ -52,6 +53,7 @@ impl Testimony {
         for (address, answer) in addresses.iter().zip(join_all(addresses.iter().map(ask)).await) {
             match answer {
                 Ok((status, marks)) => testimony.replies.push(Reply {
+                    address: address.clone(),
                     disk: status.disk,
                     incarnation: status.incarnation,
                     is_retired: status.standing == Standing::Retired,
@@ -61,6 +63,34 @@ impl Testimony {
             }
         }
         testimony
+    }
+
+    /// Tells each witness that has answered of a plan from these `stores`. It fails if one knows of a plan that has none of
+    /// them, since each could then found a cluster without seeing the other's claim.
+    pub async fn announce(
+        &self,
+        authority: &Authority,
+        cluster: ClusterId,
+        stores: &BTreeSet<String>,
+    ) -> Result<()> {
+        for Reply { address, .. } in &self.replies {
+            let rival = admit_restore(authority, cluster, address, stores.clone()).await;
+            if let Some(rival) =
+                rival.with_context(|| format!("the witness at {address} no longer answers"))?
+            {
+                bail!(
+                    "another restore has been planned from {}, and may have founded a cluster. Name one of its stores \
+                     too. If they are lost, and no such cluster runs or ever will, stop the old nodes and witnesses and give \
+                     --old-cluster-is-stopped",
+                    Vec::from_iter(rival).join(" and ")
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.replies.is_empty()
     }
 
     /// Fails unless the old cluster can commit nothing more, and these marks cover all that it has.
@@ -165,6 +195,7 @@ mod tests {
 
     fn retired(replies: &[(u64, &Mark)]) -> Testimony {
         let reply = |&(n, mark): &(u64, &Mark)| Reply {
+            address: n.to_string(),
             disk: DiskId(n),
             incarnation: Incarnation(n),
             is_retired: true,

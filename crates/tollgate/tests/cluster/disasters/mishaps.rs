@@ -112,3 +112,22 @@ async fn restores_that_have_raced_and_withdrawn_leave_no_claim() {
     }
     assert_eq!(claims.rival("third").await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_store_that_a_restore_has_left_out_founds_no_second_cluster() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    old.local.kill_all();
+    let from_both = Plan::make(old.local.dir(), "--retire");
+    Plan::make(old.local.dir(), "--retire --archive archive")
+        .found(spec(1), &["--archive-is-replicated"])
+        .unwrap();
+
+    assert_says(from_both.refusal(&[]), "epoch 1");
+    (0..3).for_each(|number| old.local.witness_mut(number).restart().unwrap());
+    let refusal = async || {
+        let refusal = try_plan(old.local.dir(), "--retire --archive archive-mirror").unwrap_err();
+        Some(refusal).filter(|it| !it.contains("No answer from the witness"))
+    };
+    assert_says(eventually("the witnesses", refusal).await, "another restore has been planned");
+}
