@@ -156,7 +156,7 @@ async fn books_at_watermark(args: &Args, began: u64) -> Result<Books> {
     let source = Source::open(stores::open(&args.stores.locations()?)?, None).await?;
     let ledger = Client::new(args.connect.endpoints()?)?.ledger().await?.id;
     ensure!(
-        source.ledger() == ledger,
+        source.signing_ledger(u64::MAX) == ledger,
         "it is that of ledger {}, but the cluster's is {ledger}",
         source.ledger()
     );
@@ -173,7 +173,9 @@ async fn books_at_watermark(args: &Args, began: u64) -> Result<Books> {
 async fn of_archive(args: &Args) -> Result<()> {
     let locations = args.stores.locations()?;
     let source = Source::open(stores::open(&locations)?, None).await?;
-    let issuer = args.issuer.map_or_else(|| saved_issuer(&args.stores.admin_dir, source.ledger()), Ok)?;
+    let issuer = args
+        .issuer
+        .map_or_else(|| saved_issuer(&args.stores.admin_dir, source.signing_ledger(u64::MAX)), Ok)?;
     let mut problems = Vec::new();
     for location in &locations {
         let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Expiry, Input, PaymentId};
+use tollgate_payment::{Expiry, Input, LedgerId, PaymentId};
 use tollgate_topology::IdRange;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Opening {
     pub cover: Vec<Input>,
     /// The issuer's signature of the plan, in hex, if there is a cover.
     pub cover_signature: Option<String>,
+    /// If this is a drill, the ledger for which payments after `time` are signed.
+    pub drill: Option<LedgerId>,
     /// One for each root.
     pub shards: Vec<OpeningShard>,
 }

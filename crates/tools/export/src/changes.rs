@@ -111,6 +111,7 @@ impl Sorter {
                     first_unfinished.get_or_insert(start);
                 }
                 payments.retain(|it| after < it.timestamp && it.timestamp <= to);
+                let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
                 let (rows, sums) = compute(move || rows_of(payments, ledger)).await?;
                 totals += sums;
                 // If the receiver has gone, its error ends the share.

@@ -69,6 +69,12 @@ impl Source {
         self.stores.ledger()
     }
 
+    /// The ledger for which a payment with this timestamp is signed. A drill has one of its own.
+    pub fn signing_ledger(&self, timestamp: u64) -> LedgerId {
+        let mut openings = self.lineage.iter().filter_map(|(epoch, _)| epoch.opening.as_ref());
+        openings.rfind(|it| it.time < timestamp).and_then(|it| it.drill).unwrap_or(self.ledger())
+    }
+
     pub fn epoch(&self) -> &Epoch {
         &self.lineage.last().expect("there is an epoch").0
     }

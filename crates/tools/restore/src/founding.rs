@@ -1,6 +1,8 @@
 //! Beginning the epoch that a plan describes. All is read and checked before anything is written.
 
+use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -25,6 +27,11 @@ impl Plan {
         self.old_cluster == OldCluster::LeftRunning
     }
 
+    fn drill_ledger(&self) -> Option<LedgerId> {
+        let random = *self.digest().first_chunk().expect("a digest is longer");
+        self.is_drill().then(|| LedgerId::new(UNIX_EPOCH + Duration::from_micros(self.time), random))
+    }
+
     /// Turns the genesis of a new ledger into that of the restored cluster.
     pub fn shape(&self, old: &OldEpoch, genesis: &mut Genesis) {
         if self.carried > 0 {
@@ -33,8 +40,7 @@ impl Plan {
                 genesis.shards.len(),
             ));
         }
-        let drill = self.is_drill().then(|| LedgerId::new(std::time::SystemTime::now(), rand::random()));
-        genesis.restored = Some(Restored { losses: self.losses(old), drill });
+        genesis.restored = Some(Restored { losses: self.losses(old), drill: self.drill_ledger() });
         (genesis.epoch, genesis.seal_period_s) = (self.epoch + 1, old.period_seconds());
     }
 
@@ -99,6 +105,7 @@ impl<'a> Founding<'a> {
             losses: plan.losses(old),
             cover: plan.cover().to_vec(),
             cover_signature: signer.map(|key| hex::encode(key.sign(&plan.ledger.id, &plan.digest()))),
+            drill: plan.drill_ledger(),
             shards,
         };
         let predecessor =
@@ -114,10 +121,10 @@ impl<'a> Founding<'a> {
         for (name, store) in stores {
             self.check_store(store).await.with_context(|| format!("cannot use {name}"))?;
         }
-        let new = stores.iter().map(|(_, store)| store);
+        let new = stores.iter().map(|(name, store)| (name, store));
         // The old stores get the epoch too, so that no other restore can begin from them, and the old witnesses retire.
-        let old = self.old.stores.iter().filter(|_| !self.plan.is_drill());
-        let all = Vec::from_iter(old.chain(new));
+        let old = self.old.names.iter().zip(&self.old.stores).filter(|_| !self.plan.is_drill());
+        let all = Vec::from_iter(BTreeMap::from_iter(old.chain(new)).into_values());
         let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
         let own = &format!("{}-{claim}", self.plan.hash());
         if self.is_plan_stale() && !self.has_begun(&all).await? {

@@ -15,6 +15,7 @@ use crate::progress::step;
 use crate::ranges::cover_all;
 
 pub struct OldEpoch {
+    pub(crate) names: Vec<String>,
     pub(crate) stores: Vec<Store>,
     pub(crate) archives: Vec<Archive>,
     pub(crate) source: Source,
@@ -46,7 +47,7 @@ impl OldEpoch {
             );
             archives.push(archive);
         }
-        Ok(Self { stores, archives, source })
+        Ok(Self { names, stores, archives, source })
     }
 
     pub fn ledger(&self) -> LedgerId {

@@ -131,3 +131,18 @@ async fn a_store_that_a_restore_has_left_out_founds_no_second_cluster() {
     };
     assert_says(eventually("the witnesses", refusal).await, "another restore has been planned");
 }
+
+#[tokio::test]
+async fn a_drills_own_payments_pass_its_audit() {
+    let old = TestCluster::start_as(spec(1)).await;
+    let coins = old.coins(1).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    let drill = Plan::make(old.local.dir(), "--drill").found(spec(1), &[]).unwrap();
+    let drill = start(drill, &old.issuer, &old.alice).await;
+    drill.assert_spendable(&coins).await;
+    wait_until_archived(&drill.local.archive_dirs()).await;
+    let audit = drill.local.command().args(["audit", "--offline"]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+    assert_says(String::from_utf8_lossy(&audit.stdout), "payments  2");
+    old.assert_spendable(&coins).await;
+}
