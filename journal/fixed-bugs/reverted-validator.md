@@ -28,8 +28,8 @@ A call's number has 24 bits for its place in a table, and 40 that must differ fr
 | 20 of a counter, and 20 of the clock | The script failed, since it asks at the very instant of the snapshot, as a coarse clock would. |
 | 20 of a counter, and 20 of the clock mixed with the request's ID | Chosen. |
 
-So a reply that is in flight across a revert still has about one chance in a million, if its counter and its place match too. A ticket can likewise be drawn twice, which matters only if a rival for the same coin draws it in the same microsecond.
-Replies that name their request by its hash would end the first, for more bytes on the wire.
+So a reply that is in flight across a revert still has about one chance in a million, if its counter and its place match too. A ticket could likewise be drawn twice, so it [now depends on its payment](../decisions/breaking-witnesses.md).
+Replies that name their request by its hash would end that chance, for more bytes on the wire.
 
 ## What the Abort cost, and how we won it back
 

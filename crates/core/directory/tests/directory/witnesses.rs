@@ -60,6 +60,14 @@ fn each_founding_node_needs_one_trio_and_the_trios_serve_as_many() {
 }
 
 #[test]
+fn another_trio_stands_in_after_a_spare_of_the_same_zone() {
+    let stand_ins = witnessed(6, 3, 7).witnesses.stand_ins();
+    let of =
+        |number: usize| Vec::from_iter(stand_ins.values().nth(number - 1).unwrap().iter().map(|it| it.id.0));
+    assert_eq!([of(1), of(2)], [[7, 4, 5, 6], [5, 7, 4, 6]]);
+}
+
+#[test]
 fn five_replicas_get_five_witnesses() {
     assert!(witnessed(6, 5, 6).rosters().values().all(|roster| roster.seats.len() == 5));
 }

@@ -94,9 +94,16 @@ impl Cluster {
     }
 
     pub fn start_witness(&mut self, name: Name, stored: Vec<Record>) {
+        self.start_witness_on(name, DiskId(0), stored);
+    }
+
+    pub fn empty_witness(&mut self, name: Name) {
+        self.start_witness_on(name, DiskId(self.last_start), Vec::new());
+    }
+
+    fn start_witness_on(&mut self, name: Name, disk: DiskId, stored: Vec<Record>) {
         self.last_start += 1;
-        let start =
-            WitnessStart { id: witness(name), disk: DiskId(0), incarnation: Incarnation(self.last_start) };
+        let start = WitnessStart { id: witness(name), disk, incarnation: Incarnation(self.last_start) };
         let mut witness = Witness::start(start, stored);
         witness.take_archived([]);
         self.witnesses.insert(name, witness);

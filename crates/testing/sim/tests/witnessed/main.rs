@@ -5,6 +5,7 @@ mod changes;
 mod cluster;
 mod fences;
 mod hashes;
+mod open_bugs;
 mod process;
 mod quorums;
 mod seals;

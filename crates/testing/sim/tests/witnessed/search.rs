@@ -244,6 +244,7 @@ impl Search {
         if self.forgetful == Forgetful::Nobody && self.founders > 1 {
             self.cluster.processes.remove(&self.weak_node);
         }
+        // A muster needs a second holder.
         let abandons =
             self.forgetful == Forgetful::OneNode && self.founders > 1 && self.random.random_ratio(1, 4);
         if abandons {
