@@ -6,7 +6,7 @@ A reviewer who had written none of it looked for an order of faults, inside [the
 ## How
 
 We read the rules of a witness, the replica's part and its hooks, recovery, the witness's process and file, channels, the planner of trios, the commands and `status --restartable`. Spares, `witness abandon`,
-the fix for [reverted validators](../fixed-bugs/reverted-validator.md), revocations in shards and a restore's retirement were read as they were written. A suspicion counted only once a script failed.
+the fix for [reverted validators](../fixed-bugs/reverted-validator.md), revocations and reserved keys in shards, and a restore's retirement were read as they were written. A suspicion counted only once a script failed.
 
 We then widened the random search with disks that hang, damaged replicas, spares and groups of one replica. It also demands now that *every* running member catches up. A group that commits with one replica
 stuck looks healthy until it loses another. Nothing here was run on real processes.
@@ -59,3 +59,4 @@ Every fault above lay in something that the model leaves out: ticks, the memory 
 | A copy in the archive misleads | Taking a higher mark from it is like getting a late request. |
 | The wrong caller | Only an operator's certificate reads all marks or retires, and a node checks each witness's name. Any certificate of the cluster may send marks, even a removed node's, since a witness has no view. |
 | A revoked token pays | A shard's leader refuses it from its applied state, which a split copies. A reverted leader that lacks that cannot commit. |
+| A reserved key takes two values | Only applied entries answer, a split hands the key on, and ledger time never falls. |

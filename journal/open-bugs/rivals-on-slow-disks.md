@@ -3,7 +3,7 @@
 - **Outcome:** Tried and failed.
 - **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too` in the simulator, both expected to fail.
 - **Cost:** None.
-- **Still open:** If every disk takes 400 ms or more to sync, or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. Syncs of 300 ms are enough if rounds in the archive take nearly half a second, even with every node up. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much. No answer is wrong.
+- **Still open:** If every node's disk takes 400 ms or more to sync (250 ms if the witnesses' disks are as slow), or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. Syncs of 300 ms are enough if rounds in the archive take nearly half a second, even with every node up. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much. No answer is wrong.
 
 ## How it showed
 
@@ -22,6 +22,15 @@ In one run of the checker's schedule `overload` on 66a9a25f, one of 218,000 paym
 
 An ordinary payment then took 1.1 s at the median, so the contest took about as long as three in a row. That is the cause below, but it would not have passed the limit alone: the longest contest that any node reported in that run was 6.7 s.
 The simulator's two tests show only the long contests.
+
+## With witnesses
+
+A commit is now two syncs in a row, so slow witnesses make this worse than at 657d967a. These are the outside checker's runs, with the longest time for which rivals kept a coin.
+
+| a sync takes | at 657d967a | with witnesses as slow | with quick witnesses |
+| --- | --- | --- | --- |
+| 250 ms | under 10 s | 16.3 s | not run |
+| 400 ms | 12.0 s | 20.4 s | 10.5 s |
 
 ## The cause
 
