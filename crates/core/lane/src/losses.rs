@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use tollgate_archive_rules::Losses;
 use tollgate_payment::ClientResponse::{self, Coin, Status, Submit};
-use tollgate_payment::{ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, Verdict};
+use tollgate_payment::{
+    ClientRequest, CoinStatus, Expiry, Payment, PaymentId, PaymentStatus, RejectReason, Rejection, Verdict,
+};
 use tollgate_topology::ClientId;
 
 pub(crate) struct LossScreen {
@@ -23,6 +25,8 @@ struct Watched {
     payment: PaymentId,
     /// What was said of the coin, while its parent's status is asked for.
     coin: Option<CoinStatus>,
+    /// The submission's input whose parent is barred, while its own status is asked for.
+    barred_input: Option<u16>,
 }
 
 impl LossScreen {
@@ -30,25 +34,31 @@ impl LossScreen {
         Self { last_expiry: losses.last_expiry(), losses, watched: BTreeMap::new() }
     }
 
-    /// Call it with every request. One that gets a response here must go no further.
+    /// Call it with every request. It returns the request for the validator, or else the response.
     pub fn admit(
         &mut self,
         tag: u64,
         client: ClientId,
-        request: &ClientRequest<Payment>,
-    ) -> Result<(), ClientResponse> {
-        let payment = match request {
-            ClientRequest::Submit(payment) => payment.id(),
-            ClientRequest::Status(payment) => *payment,
-            ClientRequest::Coin(input) => input.coin.payment,
+        request: ClientRequest<Payment>,
+    ) -> Result<ClientRequest<Payment>, ClientResponse> {
+        let (payment, barred_input) = match &request {
+            ClientRequest::Submit(payment) => (payment.id(), self.barred_input(payment)),
+            ClientRequest::Status(payment) => (*payment, None),
+            ClientRequest::Coin(input) => (input.coin.payment, None),
         };
-        if Some(payment.expiry()) <= self.last_expiry {
+        if Some(payment.expiry()) <= self.last_expiry || barred_input.is_some() {
             if !request.is_look_up() && self.losses.barred.contains(&payment) {
                 return Err(Submit(Verdict::MAYBE_LOST));
             }
-            self.watched.insert(tag, Watched { client, payment, coin: None });
+            self.watched.insert(tag, Watched { client, payment, coin: None, barred_input });
         }
-        Ok(())
+        // Shards would wait for that parent. Its child was either kept by the restore, or can never be accepted.
+        Ok(if barred_input.is_some() { ClientRequest::Status(payment) } else { request })
+    }
+
+    fn barred_input(&self, payment: &Payment) -> Option<u16> {
+        let barred = Some(&self.losses.barred).filter(|it| !it.is_empty())?;
+        (0..payment.input_count()).find(|&index| barred.contains(&payment.input(index).coin.payment))
     }
 
     /// Rewords the responses. It holds some back, and returns the statuses to be asked for under their tags.
@@ -58,7 +68,8 @@ impl LossScreen {
             return parents;
         }
         responses.retain_mut(|(tag, response)| {
-            let Some(watched @ Watched { client, payment, coin }) = self.watched.remove(tag) else {
+            let Some(watched @ Watched { client, payment, coin, barred_input }) = self.watched.remove(tag)
+            else {
                 return true;
             };
             let is_in_hole = || self.losses.may_include(&payment);
@@ -69,6 +80,14 @@ impl LossScreen {
                     return false;
                 }
                 (Submit(Verdict::EXPIRED), _) if is_in_hole() => Submit(Verdict::MAYBE_LOST),
+                (Status(status), _) if barred_input.is_some() => Submit(match status {
+                    PaymentStatus::Accepted => Verdict::Accepted,
+                    PaymentStatus::Unavailable(retry) => Verdict::Retry(retry),
+                    _ => Verdict::Rejected(Rejection {
+                        reason: RejectReason::SpentOrMissing,
+                        input: barred_input,
+                    }),
+                }),
                 (Status(status), None) => Status(self.status(&payment, status)),
                 (Status(status), Some(coin)) => Coin(match self.status(&payment, status) {
                     PaymentStatus::MaybeLost { for_good } => CoinStatus::MaybeLost { for_good },
@@ -111,7 +130,7 @@ mod tests {
     fn told(request: ClientRequest<Payment>, responses: &[ClientResponse]) -> ClientResponse {
         let holes = vec![Hole { range: IdRange::ALL, first_expiry: Expiry(10), last_expiry: Expiry(20) }];
         let mut screen = LossScreen::new(Losses { holes, barred: [mint(15).id()].into() });
-        let mut sent = Vec::from_iter(screen.admit(7, ClientId(1), &request).err().map(|it| (7, it)));
+        let mut sent = Vec::from_iter(screen.admit(7, ClientId(1), request).err().map(|it| (7, it)));
         for &response in responses {
             assert_eq!(sent, []);
             sent.push((7, response));

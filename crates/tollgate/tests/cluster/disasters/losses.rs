@@ -99,6 +99,8 @@ async fn a_cover_keeps_the_orphan_and_bars_its_parent() {
         CoinState::MaybeLost { for_good: true }
     );
     assert!(matches!(new.via(0).payment(orphan.id()).await.unwrap(), FoundPayment::Accepted { .. }));
+    new.via(0).submit(orphan).await.unwrap();
+    new.assert_spent(&[parent.payment().spend(0), parent.payment().spend(1)]).await;
     new.assert_spendable(&[orphan.payment().spend(0)]).await;
     assert_eq!(new.audit().await.unspent, 120);
     let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
