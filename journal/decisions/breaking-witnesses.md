@@ -30,9 +30,11 @@ The last costs up to three bytes for each Claim and Commit in the log, by calcul
 
 Our first cure for the clock only raised the follower's term. The leader never heard of that, since its messages were still dropped unanswered.
 
+A reserved key could have any expiry, so a client could use up its keys for good. Without tokens, that stopped every import. A key now has the limit of a payment.
+
 Two findings of the outside checker were fixed along with these. A second witness in each zone forms a trio, and so no spare stood in; members of other trios now do. And slow witnesses raised the alarm for restarted ones.
 
-Every fault above lay in something that the model leaves out: ticks, the memory of who answers, and filters that exist only to save time. The widened search passes seeds 20,000 to 36,000, which include two that had failed.
+The faults of replication all lay in something that the model leaves out: ticks, the memory of who answers, and filters that exist only to save time. The widened search passes seeds 20,000 to 36,000, which include two that had failed.
 
 ## What stays open
 

@@ -421,7 +421,8 @@ impl Proposer {
     /// for the length of the queue.
     fn refusal<H: History>(&self, state: &ShardState<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
         // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
-        if payment_of(write).is_some_and(|payment| self.timekeeper.is_too_far_ahead(&payment)) {
+        let expiring = if let Write::Reserve { key, .. } = write { Some(*key) } else { payment_of(write) };
+        if expiring.is_some_and(|id| self.timekeeper.is_too_far_ahead(&id)) {
             reached("time: an expiry was too far ahead");
             return Some(RetryReason::ExpiryTooFar);
         }
