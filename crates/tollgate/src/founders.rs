@@ -24,7 +24,7 @@ const SEEDS: usize = 9;
 
 pub struct Founders {
     nodes: Vec<Founder>,
-    witnesses: Option<Vec<Founder>>,
+    witnesses: Vec<Founder>,
 }
 
 struct Founder {
@@ -35,14 +35,11 @@ struct Founder {
 
 impl Founders {
     /// Each entry has keys of `node.toml`, which override the `shared` ones, and perhaps a `name`.
-    pub fn new(shared: &Table, nodes: &[Table], witnesses: Option<&[Table]>) -> Result<Self> {
+    pub fn new(shared: &Table, nodes: &[Table], witnesses: &[Table]) -> Result<Self> {
         let read = |kind, entries: &[Table]| -> Result<Vec<Founder>> {
             entries.iter().map(|own| Founder::new(kind, shared, own)).collect()
         };
-        let founders = Self {
-            nodes: read("node", nodes)?,
-            witnesses: witnesses.map(|it| read("witness", it)).transpose()?,
-        };
+        let founders = Self { nodes: read("node", nodes)?, witnesses: read("witness", witnesses)? };
         check_spelling("names", founders.all().map(|it| &*it.name))?;
         check_spelling("zones", founders.all().map(|it| &*it.config.zone))?;
         let (local, remote): (Vec<_>, Vec<_>) =
@@ -72,10 +69,9 @@ impl Founders {
     ) -> Result<Genesis> {
         let profiles = self.nodes.iter().map(|node| node.config.profile(&node.name)).collect();
         let genesis = Genesis::lay_out(ledger, tag_key, profiles, replication, credentials, settings)?;
-        let Some(witnesses) = &self.witnesses else { return Ok(genesis) };
         let advice = advise_witnesses(&genesis);
         let witnesses =
-            witnesses.iter().map(|it| (witness_profile(&it.name, &it.config), DiskId(rand::random())));
+            self.witnesses.iter().map(|it| (witness_profile(&it.name, &it.config), DiskId(rand::random())));
         genesis.with_witnesses(witnesses.collect()).map_err(|error| anyhow!("{error}. {advice}"))
     }
 
@@ -94,7 +90,7 @@ impl Founders {
             DataDir(write(&node)?).stamp(&join_info)?;
         }
         let cluster = ClusterId { ledger: genesis.ledger.id, epoch: genesis.epoch };
-        for (mut witness, disk) in self.witnesses.into_iter().flatten().zip(&genesis.witness_disks) {
+        for (mut witness, disk) in self.witnesses.into_iter().zip(&genesis.witness_disks) {
             witness.config.witness = Some(cluster);
             witness.settings.insert("witness".into(), Value::try_from(cluster)?);
             tollgate_witness::create_disk(&write(&witness)?, cluster, &witness.name, disk.0)?;
@@ -103,7 +99,7 @@ impl Founders {
     }
 
     fn all(&self) -> impl Iterator<Item = &Founder> {
-        self.nodes.iter().chain(self.witnesses.iter().flatten())
+        self.nodes.iter().chain(&self.witnesses)
     }
 }
 
@@ -148,7 +144,7 @@ pub fn seeds(genesis: &Genesis, but: Option<&str>) -> Value {
 }
 
 /// Shows the witnesses that would suit these nodes, as `cluster.toml` lists them.
-pub fn advise_witnesses(genesis: &Genesis) -> String {
+fn advise_witnesses(genesis: &Genesis) -> String {
     let hosts = genesis.nodes.iter().map(|node| &node.profile).filter(|it| it.role.hosts_shards());
     let zones = BTreeSet::from_iter(hosts.map(|it| &*it.zone));
     let entry = |(number, zone): (usize, &&str)| {
@@ -161,6 +157,7 @@ pub fn advise_witnesses(genesis: &Genesis) -> String {
         (1..=Roster::size_for(genesis.replication)).zip(zones.iter().cycle()).map(entry).collect();
     format!(
         "Give --witness NAME=HOST/ZONE for each, or put this at the top of cluster.toml, with your own hosts:\n\n\
-         witnesses = [\n{entries}]"
+         witnesses = [\n{entries}]\n\n\
+         To move a cluster that has no witnesses to this build, see docs/upgrade-and-restore.md."
     )
 }

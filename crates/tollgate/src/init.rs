@@ -11,7 +11,7 @@ use toml::Table;
 
 use crate::block_on;
 use crate::folders::write_text;
-use crate::founders::{ADMIN, advise_witnesses};
+use crate::founders::ADMIN;
 use crate::new_cluster::{ClusterArgs, NewCluster};
 
 /// Holds the ledger's ID until `init` has succeeded. A store that has the ID keeps it for good, so a repeat needs the same.
@@ -79,19 +79,12 @@ pub fn run(args: Args) -> Result<()> {
     cluster.stores.iter().try_for_each(|store| block_on(store.found(&cluster.genesis)))?;
 
     let explanation = cluster.explain(out)?;
-    let advice = cluster.genesis.witnesses.all.is_empty().then(|| advise_witnesses(&cluster.genesis));
     cluster.write(out)?;
     if args.issuer.is_none() {
         write_private(&admin.join("issuer.key"), &format!("{}\n", hex::encode(issuer_seed)))?;
     }
     fs::remove_file(&unfinished).and_then(|()| tollgate_durable::sync_name(&unfinished))?;
     println!("Formed {explanation}");
-    if let Some(advice) = advice {
-        eprintln!(
-            "\nThis cluster has no witnesses, so every answer waits for the archive, and some faults can let a coin be \
-             spent twice. It cannot gain any later. Before you use it, form another in a new archive. {advice}"
-        );
-    }
     Ok(())
 }
 

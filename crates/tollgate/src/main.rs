@@ -51,7 +51,6 @@ enum Command {
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
-    Vouch(operate::VouchArgs),
     Import(tollgate_bulk::import::Args),
     Bench(Box<tollgate_bench::bench::Args>),
     /// Print a script that completes these commands in your shell
@@ -88,7 +87,6 @@ fn run(command: Command) -> Result<()> {
         Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
-        Command::Vouch(args) => block_on(operate::vouch(args)),
         Command::Import(args) => block_on(tollgate_bulk::import::run(args)),
         Command::Bench(args) => block_on(tollgate_bench::bench::run(*args)),
         Command::Completions { shell } => {

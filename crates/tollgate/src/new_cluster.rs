@@ -62,7 +62,7 @@ struct ClusterPlan {
     replicas: Option<u8>,
     cluster: Settings,
     nodes: Vec<Table>,
-    witnesses: Option<Vec<Table>>,
+    witnesses: Vec<Table>,
     #[serde(flatten)]
     shared: Table,
 }
@@ -81,7 +81,7 @@ impl NewCluster {
     pub fn lay_out(args: &ClusterArgs, ledger: Ledger, usual_stores: Option<Table>) -> Result<Self> {
         let discards_payments = usual_stores.is_none();
         let plan = ClusterPlan::read(args, usual_stores)?;
-        let founders = Founders::new(&plan.shared, &plan.nodes, plan.witnesses.as_deref())?;
+        let founders = Founders::new(&plan.shared, &plan.nodes, &plan.witnesses)?;
         founders.check_vacant(&args.out)?;
         let tokens = [("admin", Scope::Admin, new_token()), ("client", Scope::Pay, new_token())];
         let credentials = tokens.iter().map(|(name, scope, token)| Credential::new(*name, [*scope], token));
@@ -173,9 +173,7 @@ impl ClusterPlan {
         };
         plan.replicas = args.replicas.or(plan.replicas);
         plan.nodes.extend(args.nodes.iter().map(|node| parse_node(node)));
-        for witness in &args.witnesses {
-            plan.witnesses.get_or_insert_default().push(parse_node(witness));
-        }
+        plan.witnesses.extend(args.witnesses.iter().map(|witness| parse_node(witness)));
         args.set.iter().for_each(|setting| merge(&mut plan.shared, setting.clone()));
         if args.allow_insecure_api {
             merge(&mut plan.shared, toml::toml! { secure = false allow_insecure_api = true });

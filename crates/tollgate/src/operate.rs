@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStatus, Settings, Vouch, VouchHere};
+use tollgate_admin::{Admin, ClusterStatus, Error, NodeState, NodeStatus, Settings};
 use tollgate_client::ConnectArgs;
 use tollgate_node::config::{merge, parse_setting};
 use tollgate_topology::NodeId;
@@ -13,16 +13,6 @@ use toml::Table;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A command stops watching once none of its endpoints has answered for this long.
 const WATCH_PATIENCE: Duration = Duration::from_secs(120);
-/// A vouch covers no process that started more than this long after the command.
-const LIST_STARTS_WITHIN: Duration = Duration::from_secs(15);
-
-const VOUCH_RISK: &str = "\
-A replica that restarts waits to hear from the others of its shard, because its disk may have gone back in
-time without showing it. Vouching lets it go on without those that stay silent. It covers only
-the processes that are running now: a node that starts again needs another vouch.
-
-If a disk that you vouch for was restored from a backup or a snapshot, or lost writes that it had synced,
-ACKNOWLEDGED PAYMENTS CAN BE LOST AND THEIR COINS SPENT AGAIN. Bring the missing node back instead, if you can.";
 
 /// The first of the endpoints that answers at all.
 pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
@@ -143,102 +133,17 @@ pub async fn undrain(args: NodeArgs) -> Result<()> {
 /// stands for every ID that the node has had. An ID removes one of its disks alone, and leaves the certificate to the rest.
 #[derive(clap::Args)]
 pub struct RemoveArgs {
-    /// Remove it even though these shards, which the refusal names, may be lost for good
-    #[arg(long, value_name = "SHARDS", value_delimiter = ',')]
-    accept_loss: Vec<String>,
     #[command(flatten)]
     target: NodeArgs,
 }
 
-pub async fn remove(
-    RemoveArgs { accept_loss, target: NodeArgs { node, connect: to } }: RemoveArgs,
-) -> Result<()> {
-    let removed = connect(&to).await?.remove_accepting_loss(&node, &accept_loss).await?;
+pub async fn remove(RemoveArgs { target: NodeArgs { node, connect: to } }: RemoveArgs) -> Result<()> {
+    let removed = connect(&to).await?.remove(&node).await?;
     match Vec::from_iter(removed.namesakes.iter().map(|id| format!("n{id}"))).join(", ") {
         others if others.is_empty() => println!("{node} is removed, and its certificate no longer works."),
         others => {
             println!("{node} is removed. Its certificate still works, since {others} has the same name.")
         }
-    }
-    Ok(())
-}
-
-/// Let a stalled shard continue, on your assurance that disks have not been rolled back
-#[derive(clap::Args)]
-#[command(after_long_help = VOUCH_RISK, group(clap::ArgGroup::new("whom").required(true)))]
-pub struct VouchArgs {
-    /// Vouch for this node's disk
-    #[arg(group = "whom")]
-    node: Option<String>,
-    /// Vouch for every running node's disk, as when nodes must restart while a zone is out
-    #[arg(long, group = "whom")]
-    all: bool,
-    /// Vouch for the disks of the nodes at --endpoints. It works even if no other node can reach them
-    #[arg(long, group = "whom")]
-    here: bool,
-    /// With --here, vouch only for these shards, named as in `status --shards`, or `directory`
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', conflicts_with_all = ["node", "all"])]
-    shards: Vec<String>,
-    /// For how long
-    #[arg(long = "for", value_name = "TIME", default_value = "5min", value_parser = humantime::parse_duration)]
-    duration: Duration,
-    /// I have read what this risks
-    #[arg(long)]
-    accept_risk: bool,
-    /// With --here, cover even replicas that the node knows or suspects to be behind. Only for a partner gone for good
-    #[arg(long, conflicts_with_all = ["node", "all"])]
-    accept_loss: bool,
-    #[command(flatten)]
-    connect: ConnectArgs,
-}
-
-pub async fn vouch(args: VouchArgs) -> Result<()> {
-    eprintln!("{VOUCH_RISK}\n");
-    ensure!(args.accept_risk, "nothing was done; to go ahead, add --accept-risk");
-    let seconds = args.duration.as_secs().try_into().context("--for is too long")?;
-    let (mut vouched, mut running) = (Vec::new(), 0);
-    if args.here {
-        // The variable usually lists the whole cluster, and says nothing of which disks the operator has checked.
-        let is_named = std::env::args_os().any(|arg| arg.as_encoded_bytes().starts_with(b"--endpoint"));
-        ensure!(
-            is_named || args.connect.endpoints.is_empty(),
-            "nothing was done; --here takes no nodes from TOLLGATE_ENDPOINTS, so name them with --endpoints"
-        );
-        let mut done = Vec::new();
-        for endpoint in args.connect.endpoints()? {
-            let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
-            let whole_disk = args.shards.is_empty().then_some(None);
-            for shard in args.shards.iter().cloned().map(Some).chain(whole_disk) {
-                let target = shard.as_ref().map_or(url.clone(), |shard| format!("{shard} at {url}"));
-                let vouch = VouchHere { shard, seconds, accept_loss: args.accept_loss };
-                admin.vouch_here(&vouch).await.with_context(|| match done.is_empty() {
-                    true => format!("stopped at {target}"),
-                    false => format!("vouched for {}, and stopped at {target}", done.join(", ")),
-                })?;
-                done.push(target);
-            }
-            vouched.push(url);
-        }
-    } else {
-        let began = Instant::now();
-        let admin = connect(&args.connect).await?;
-        let starts = admin.starts(args.node.as_deref()).await.context("nothing was vouched for")?;
-        ensure!(
-            began.elapsed() < LIST_STARTS_WITHIN,
-            "nothing was vouched for: it took so long to find the running processes that some may be newer than this \
-             command. Try again, with --endpoints of a node that answers"
-        );
-        running = starts.len();
-        vouched = admin.vouch(&Vouch { starts, seconds }).await?;
-    }
-    let duration = humantime::format_duration(args.duration);
-    println!("Vouched for {}: for {duration}, or until the process ends.", vouched.join(", "));
-    if running > vouched.len() {
-        println!(
-            "That leaves out {} of the {running} running nodes. Such a node has replicas in doubt or did not answer, and may have \
-             taken the vouch for its other replicas all the same. A restart ends that.",
-            running - vouched.len()
-        );
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ pub fn note(admin: &Path, witness: &WitnessProfile) -> Result<()> {
     write_text(&admin.join(FILE), &toml::to_string(&addresses)?)
 }
 
-/// By name. A cluster without witnesses has no such file.
+/// By name.
 pub fn read(admin: &Path) -> Result<std::collections::BTreeMap<String, String>> {
     let path = admin.join(FILE);
     let table = fs::exists(&path)?.then(|| read_table(&path)).transpose()?.unwrap_or_default();

@@ -10,7 +10,6 @@
 
 mod agent;
 mod alarms;
-pub mod before_witnesses;
 mod cluster;
 mod command;
 mod decide;

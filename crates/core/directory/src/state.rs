@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, NodeId};
 
 use crate::{
-    CommandError, Genesis, View, before_witnesses,
+    CommandError, Genesis, View,
     directory::encode,
     message::RequestId,
     provenance::{LostViews, Revision},
@@ -23,8 +23,6 @@ const MAX_FACTS_PER_UPDATE: usize = 1024;
 const FULL_UPDATE_BYTES: usize = 1 << 20;
 /// More changes than a directory can have lost. A node that is down may have seen more of them than any that reports.
 const VERSIONS_SKIPPED: u64 = 1 << 24;
-/// What a captured state begins with. One from before witnesses begins with its view's version, which is never so high.
-const FORMAT: [u8; 8] = [1, 0, 0, 0, 0xff, 0xff, 0xff, 0xff];
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryEntry {
@@ -63,14 +61,11 @@ impl DirectoryState {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        encode(&(FORMAT, self))
+        encode(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> std::io::Result<Self> {
-        match bytes.strip_prefix(&FORMAT) {
-            Some(state) => borsh::from_slice(state),
-            None => borsh::from_slice(&before_witnesses::state(bytes)?),
-        }
+        borsh::from_slice(bytes)
     }
 
     pub fn apply(&mut self, author: Incarnation, entry: DirectoryEntry) {

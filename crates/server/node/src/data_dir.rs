@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_directory::{JoinInfo, NodeProfile, View, before_witnesses};
+use tollgate_directory::{JoinInfo, NodeProfile, View};
 use tollgate_process::die;
 use tollgate_storage::{
     Failure, FailureKind, Storage, has_been_opened,
@@ -15,9 +15,7 @@ use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place};
 
-const VERSION: u32 = 12;
-/// It differs only in that its identity and its view name no witnesses.
-const VERSION_BEFORE_WITNESSES: u32 = 11;
+const VERSION: u32 = 13;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
@@ -70,7 +68,7 @@ impl DataDir {
 
     fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
-        match read(|version| self.pair(PLACE).load(version), <[u8]>::to_vec)? {
+        match decode::<Place>(self.pair(PLACE).load(VERSION))? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
             None if has_been_opened(&self.0)? => Err(damaged("the place file is missing")),
             _ => Ok(Found::Own(Box::new(join_info), self.open(config)?)),
@@ -87,7 +85,7 @@ impl DataDir {
     /// fails after joining gets the same ID again.
     pub(crate) fn join_token(&self, profile: &NodeProfile) -> Result<u64, Failure> {
         let path = self.0.join(JOIN_TOKEN);
-        let saved = match load::<(NodeProfile, u64)>(&path, <[u8]>::to_vec) {
+        let saved = match load::<(NodeProfile, u64)>(&path) {
             Err(failure) if failure.kind == FailureKind::Corrupt => None,
             saved => saved?,
         };
@@ -107,7 +105,7 @@ impl DataDir {
         }
         let lock = self.lock()?;
         for name in [IDENTITY, PLACE] {
-            in_its_version(|version| self.pair(name).mend(version))?;
+            self.pair(name).mend(VERSION)?;
         }
         drop(lock);
         Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))
@@ -181,19 +179,17 @@ impl DataDir {
     /// `None` if the directory has never been assigned to a node.
     pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let (identity, used) = (self.pair(IDENTITY), has_been_opened(&self.0)?);
-        let bytes =
-            |version| if used { identity.load(version) } else { small_file::load(&identity.main, version) };
-        let saved = read(bytes, before_witnesses::genesis)?;
+        let saved =
+            decode(if used { identity.load(VERSION) } else { small_file::load(&identity.main, VERSION) })?;
         let Some((node, genesis)) = saved else {
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
-        let view = match load(&self.0.join(VIEW), before_witnesses::view) {
+        let view = match load(&self.0.join(VIEW)) {
             Ok(Some(view)) => view,
             Err(failure) if failure.kind != FailureKind::Corrupt => return Err(failure),
             _ => {
                 tracing::warn!("the saved view of the cluster is damaged or missing. Using its spare");
-                load(&self.0.join(SPARE_VIEW), before_witnesses::view)?
-                    .ok_or_else(|| damaged("the view file is missing"))?
+                load(&self.0.join(SPARE_VIEW))?.ok_or_else(|| damaged("the view file is missing"))?
             }
         };
         Ok(Some(JoinInfo { node, genesis, view }))
@@ -217,32 +213,19 @@ fn save(path: &Path, value: &impl BorshSerialize) -> Result<(), Failure> {
     small_file::save(path, VERSION, &borsh::to_vec(value)?)
 }
 
-/// Turns the contents of a file from before witnesses into today's.
-type Upgrade = fn(&[u8]) -> Vec<u8>;
-
-fn load<T: BorshDeserialize>(path: &Path, upgrade: Upgrade) -> Result<Option<T>, Failure> {
-    read(|version| small_file::load(path, version), upgrade)
+fn load<T: BorshDeserialize>(path: &Path) -> Result<Option<T>, Failure> {
+    decode(small_file::load(path, VERSION))
 }
 
-fn read<T: BorshDeserialize>(
-    load: impl Fn(u32) -> Result<Option<Vec<u8>>, Failure>,
-    upgrade: Upgrade,
-) -> Result<Option<T>, Failure> {
-    let (version, saved) = in_its_version(load)?;
-    let saved = saved.map(|bytes| if version == VERSION { bytes } else { upgrade(&bytes) });
-    Ok(saved.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
-}
-
-/// Acts on a file of either version, and says which it has.
-fn in_its_version<T>(act: impl Fn(u32) -> Result<T, Failure>) -> Result<(u32, T), Failure> {
-    let attempt = |version| act(version).map(|outcome| (version, outcome));
-    let is_other = |failure: &Failure| failure.kind == FailureKind::Version;
-    match attempt(VERSION) {
-        Err(newest) if is_other(&newest) => {
-            attempt(VERSION_BEFORE_WITNESSES).map_err(|older| if is_other(&older) { newest } else { older })
+fn decode<T: BorshDeserialize>(loaded: Result<Option<Vec<u8>>, Failure>) -> Result<Option<T>, Failure> {
+    let bytes = loaded.map_err(|mut failure| {
+        if failure.kind == FailureKind::Version {
+            failure.message +=
+                ". Nothing was changed. docs/upgrade-and-restore.md says how to move a cluster to this build";
         }
-        outcome => outcome,
-    }
+        failure
+    })?;
+    Ok(bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
 }
 
 fn remove_durably(path: &Path) -> std::io::Result<()> {

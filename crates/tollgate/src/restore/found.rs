@@ -15,7 +15,7 @@ use tollgate_restore::{Founding, OldEpoch};
 
 use super::{Files, PlanFile, open_all};
 use crate::folders::write_text;
-use crate::founders::{ADMIN, advise_witnesses};
+use crate::founders::ADMIN;
 use crate::new_cluster::{ClusterArgs, NewCluster};
 
 /// Holds the name under which this restore claims its epoch, until it has succeeded.
@@ -69,11 +69,6 @@ pub async fn run(args: Args) -> Result<()> {
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;
     let genesis = &mut cluster.genesis;
-    ensure!(
-        !genesis.witnesses.all.is_empty(),
-        "a restored cluster needs witnesses. {}",
-        advise_witnesses(genesis)
-    );
     let issuer = args.issuer_key.as_deref().map(read_key).transpose()?;
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());

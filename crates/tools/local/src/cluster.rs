@@ -33,7 +33,6 @@ pub struct LocalCluster {
 struct SavedCluster {
     spec: Spec,
     nodes: usize,
-    #[serde(default)]
     witnesses: usize,
 }
 
@@ -87,7 +86,9 @@ impl LocalCluster {
     /// The cluster that was created in `dir`, if one was. Starts nothing.
     pub fn open(dir: &Path) -> Result<Option<Self>> {
         let Ok(saved) = fs::read(dir.join(SAVED)) else { return Ok(None) };
-        let saved = serde_json::from_slice(&saved).with_context(|| format!("cannot read {SAVED}"))?;
+        let saved = serde_json::from_slice(&saved).with_context(|| {
+            format!("cannot read {SAVED}. If another build wrote it, see docs/upgrade-and-restore.md")
+        })?;
         Self::describe(dir, saved).map(Some)
     }
 
@@ -292,9 +293,7 @@ impl LocalCluster {
         });
         let Spec { replicas, secure, shards, .. } = self.spec;
         let mut plan = json!({ "replicas": replicas, "secure": secure, "nodes": Vec::from_iter(nodes) });
-        if !self.witnesses.is_empty() {
-            plan["witnesses"] = self.witnesses.iter().map(describe_in_plan).collect();
-        }
+        plan["witnesses"] = self.witnesses.iter().map(describe_in_plan).collect();
         if let Some(shards) = shards {
             plan["cluster"] = json!({ "replicas_per_node": (shards * replicas).div_ceil(self.spec.nodes) });
         }

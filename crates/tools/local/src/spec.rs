@@ -13,7 +13,6 @@ pub struct Spec {
     /// Further nodes, numbered after those, that only validate.
     pub validators: usize,
     /// Witness `n` lies in zone `n % zones`. Five replicas need five, and others three.
-    #[serde(default)]
     pub witnesses: usize,
     pub zones: usize,
     pub replicas: usize,

@@ -1,6 +1,5 @@
 //! The directory, its agents and its planner, on a model cluster.
 
-mod before_witnesses;
 mod commands;
 mod credentials;
 mod founding;

@@ -110,7 +110,7 @@ pub(super) struct LocalArgs {
     #[arg(long, default_value_t = 6)]
     pub nodes: usize,
     /// Witnesses, each a process. Every three form a trio
-    #[arg(long, default_value_t = 3)]
+    #[arg(long, default_value_t = 3, value_parser = clap::builder::RangedU64ValueParser::<usize>::new().range(3..))]
     pub witnesses: usize,
     /// Shards to start with [default: as `tollgate init` chooses]
     #[arg(long)]
