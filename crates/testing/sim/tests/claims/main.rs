@@ -2,6 +2,7 @@
 //!
 //! There are three slots. Coin A lies in the first and coin B in the second.
 
+mod batches;
 mod model;
 mod offers;
 mod shard;
@@ -81,7 +82,8 @@ fn case(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) -> 
     }
 
     let has_expiry = submissions[0].0.expiry() == SOON;
-    ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers, reverts: false }
+    let (reverts, batched, sent_ticket) = (false, 0, std::convert::identity);
+    ModelCase { shards, coins, submissions, spare_tickets, has_expiry, offers, reverts, batched, sent_ticket }
 }
 
 fn search(case: ModelCase) {

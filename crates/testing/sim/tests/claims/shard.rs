@@ -8,6 +8,8 @@ use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{Expiry, LedgerId, PaymentId};
 use tollgate_topology::IdRange;
 
+pub const TAG_KEY: TagKey = TagKey([7; 16]);
+
 #[derive(Clone, Default)]
 pub struct ModelHistory(Rc<RefCell<BTreeMap<PaymentId, (u64, u16)>>>);
 
@@ -67,7 +69,7 @@ impl ModelShard {
 
     fn open(&self) -> (ShardState<ModelHistory>, ModelHistory) {
         let rows = ModelHistory(Rc::new(self.history.clone().into()));
-        let mut shard_state = ShardState::new(self.range, TagKey([7; 16]), rows.clone());
+        let mut shard_state = ShardState::new(self.range, TAG_KEY, rows.clone());
         self.pieces.iter().for_each(|piece| shard_state.restore_piece(piece));
         (shard_state, rows)
     }

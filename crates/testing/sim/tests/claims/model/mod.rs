@@ -12,6 +12,8 @@
 //! covers every way in which clocks can be wrong. The horizon of its home may then pass it too, as soon as every shard
 //! has finished with it, and very late requests arrive after that.
 
+pub mod batches;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -38,6 +40,10 @@ pub struct ModelCase {
     pub offers: bool,
     /// Whether the first validator may once go back in time with its memory.
     pub reverts: bool,
+    /// How many of the first submissions begin in a [batch](batches), and not with an attempt.
+    pub batched: usize,
+    /// What the shards see of a ticket. Only the shortcuts of batches change it.
+    pub sent_ticket: fn(Ticket) -> Ticket,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -63,7 +69,7 @@ enum ModelValidator {
     /// An attempt in progress, with the calls that it waits for.
     Attempting(Attempt, Vec<(CallKind, Arc<[u8]>)>),
     Answered(Verdict),
-    /// The validator has answered `retry`, or has run out of tickets.
+    /// The validator has answered `retry`, has run out of tickets, or has the payment in a batch.
     Gone,
 }
 
@@ -100,6 +106,7 @@ struct ModelContext<'a> {
     joins_slots: bool,
     offers: bool,
     tickets_drawn: &'a mut u64,
+    sent_ticket: fn(Ticket) -> Ticket,
     effects: Vec<Effect>,
 }
 
@@ -121,7 +128,15 @@ impl AttemptContext for ModelContext<'_> {
         self.offers
     }
 
-    fn emit(&mut self, effect: Effect) {
+    fn emit(&mut self, mut effect: Effect) {
+        if let Effect::Tell(write) | Effect::Ask { op: Op::Write(write) | Op::Offer(write), .. } = &mut effect
+            && let Write::Claim { ticket, .. }
+            | Write::Commit { ticket, .. }
+            | Write::Abort { ticket, .. }
+            | Write::Release { ticket, .. } = write
+        {
+            *ticket = (self.sent_ticket)(*ticket);
+        }
         self.effects.push(effect);
     }
 }
@@ -232,6 +247,7 @@ impl ModelCase {
             joins_slots: self.submissions[validator].1,
             offers: self.offers,
             tickets_drawn,
+            sent_ticket: self.sent_ticket,
             effects: Vec::new(),
         }
     }
@@ -342,16 +358,16 @@ impl Model for ModelCase {
         let shards = self.shards.iter().cloned().map(Arc::new).collect();
         let mut state = ModelState {
             shards,
-            validators: Vec::new(),
+            validators: vec![ModelValidator::Gone; self.batched],
             snapshot: None,
             has_reverted: false,
             sent: BTreeSet::new(),
             grants: BTreeSet::new(),
-            tickets_drawn: 0,
+            tickets_drawn: self.batched as u64,
             was_expired: false,
             sealed_status: None,
         };
-        for (validator, (payment, _)) in self.submissions.iter().enumerate() {
+        for (validator, (payment, _)) in self.submissions.iter().enumerate().skip(self.batched) {
             let mut world = self.context(validator, &mut state.tickets_drawn);
             let attempt = Attempt::begin(payment.clone(), &mut world);
             let effects = world.effects;
