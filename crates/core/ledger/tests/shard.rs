@@ -8,10 +8,6 @@ mod contest;
 mod copies;
 #[path = "shard/full.rs"]
 mod full;
-#[path = "shard/held.rs"]
-mod held;
-#[path = "shard/replay.rs"]
-mod replay;
 #[path = "shard/revoked.rs"]
 mod revoked;
 #[path = "shard/spool.rs"]
@@ -19,8 +15,6 @@ mod spool;
 mod support;
 #[path = "shard/time.rs"]
 mod time;
-#[path = "shard/undo.rs"]
-mod undo;
 #[path = "shard/work.rs"]
 mod work;
 

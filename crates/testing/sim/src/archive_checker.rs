@@ -58,10 +58,6 @@ impl ArchiveChecker {
         self.timestamps.contains_key(payment)
     }
 
-    pub fn watermark(&self, shard: u32) -> u64 {
-        self.streams.get(&shard).map_or(0, |stream| stream.watermark)
-    }
-
     fn stream(&mut self, at: &StreamCursor) -> &mut CheckedStream {
         self.streams.entry(at.shard()).or_insert(CheckedStream {
             origin: *at,

@@ -113,12 +113,6 @@ impl World {
         wrong.map_or(TRUE_STORES, |(mounts, _)| *mounts)
     }
 
-    /// One machine mounts copies of both stores.
-    pub fn mount_copy_of_archive(&mut self, server: usize, until: Time) {
-        let mounts = TRUE_STORES.map(|of| self.archive.stores.add_copy(of));
-        self.archive.stores.wrong_mounts.insert(server, (mounts, until));
-    }
-
     /// The victim, and perhaps some or all of the other machines, mount copies.
     pub fn mount_copies_of_archive(&mut self, victim: usize, until: Time) {
         let share = self.rng.pick(&[0.0, 0.5, 1.0]);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tollgate_lane::{Phase, ReplicaStats};
 use tollgate_multiraft::ReplicaStatus;
-use tollgate_topology::{GroupId, IdRange, NodeId};
+use tollgate_topology::{GroupId, IdRange};
 
 use crate::event_queue::Time;
 use crate::raft_checker::GroupRecord;
@@ -81,30 +81,10 @@ impl World {
             .filter(|(id, _)| *id != GroupId::DIRECTORY)
     }
 
-    /// A voter counts as away if its node is gone, or if its rejoin waits for such a node and its disk cannot be
-    /// vouched for yet. Any other wait, such as for an election or for a vouch to take effect, counts towards the 10 s.
+    /// A voter counts as away only if its node is gone. Any wait of the others counts towards the 10 s.
     fn has_a_majority(&self, id: GroupId, group: &GroupRecord) -> bool {
-        let is_gone = |node| self.server_of(node).is_none();
-        let waits_for_the_dead = |node| {
-            matches!(self.status_on(node, id).map(|it| it.phase), Some(Phase::Rejoining { waiting_for })
-                if waiting_for.iter().copied().any(is_gone))
-        };
-        let is_away =
-            |node| is_gone(node) || (!self.raft_checker.is_current(node) && waits_for_the_dead(node));
-        group.membership.has_quorum(|node| !is_away(node))
+        group.membership.has_quorum(|node| self.server_of(node).is_some())
             || self.replicas().any(|(_, it)| it.status.group == id && it.status.phase == Phase::Leading)
-    }
-
-    /// Returns the status of the node's replica of the shard, or else of the source shard that has yet to split it off
-    /// there.
-    pub fn status_on(&self, node: NodeId, id: GroupId) -> Option<ReplicaStatus> {
-        let server = self.server_of(node)?;
-        let here = || self.statuses_on(server);
-        let is_ancestor = |status: &ReplicaStatus| {
-            let covers = status.route.as_ref().is_some_and(|route| route.range.contains_prefix(id.first()));
-            covers && status.group != GroupId::DIRECTORY
-        };
-        here().find(|status| status.group == id).or_else(|| here().find(is_ancestor))
     }
 
     pub fn no_claims(&self) -> Condition {

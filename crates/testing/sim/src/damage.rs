@@ -1,7 +1,6 @@
 //! Damage to a disk: a replica that storage drops, and a log whose end is unreadable.
 //!
-//! `tollgate-storage` can tell a torn write from a lost one. The simulated disk also leaves that in doubt, since it is the
-//! quickest way to a disk that its node doubts.
+//! `tollgate-storage` can tell a torn write from a lost one. The simulated disk also loses a synced write unnoticed.
 
 use tollgate_probe::reached;
 use tollgate_topology::GroupId;
@@ -11,13 +10,12 @@ use crate::world::World;
 impl World {
     /// Makes the end of a server's log unreadable. The server must have just crashed.
     pub fn damage_log(&mut self, server: usize) {
-        let (node, drive) =
-            (self.servers[server].node.expect("the server has joined"), self.servers[server].drive.clone());
+        let node = self.servers[server].node.expect("the server has joined");
         let is_proved = self.rng.chance(0.2);
-        if self.rng.chance(0.25) || !self.raft_checker.try_to_lose_data(node) {
-            reached("fault: an unsynced write torn");
-            drive.borrow_mut().tear();
-        } else if is_proved {
+        if !self.raft_checker.try_to_lose_data(node) {
+            return;
+        }
+        if is_proved {
             reached("fault: a log proved damaged");
             self.lose_disk(server, false);
         } else {
@@ -44,8 +42,6 @@ impl World {
     /// Loses the last synced write, in a way that the node cannot tell from a torn, unsynced write.
     pub fn lose_synced_write(&mut self, server: usize) {
         reached("fault: a synced write taken for torn");
-        let drive = &mut *self.servers[server].drive.borrow_mut();
-        drive.lose_last_write();
-        drive.tear();
+        self.servers[server].drive.borrow_mut().lose_last_write();
     }
 }

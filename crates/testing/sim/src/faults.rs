@@ -57,8 +57,6 @@ pub enum Fault {
     FullMemory,
     /// Uploads fail, although some are stored.
     ArchiveOutage,
-    /// Rounds reach only one of the two stores.
-    StoreOutage,
     /// The same, while the node is nearly out of disk.
     FullDisk,
     /// The node, and perhaps others, find copies of the archive's stores at their paths.
@@ -106,7 +104,6 @@ impl Fault {
         Self::SlowDisk,
         Self::FullMemory,
         Self::ArchiveOutage,
-        Self::StoreOutage,
         Self::FullDisk,
         Self::CopiedArchive,
         Self::LostArchivedFiles,
@@ -258,7 +255,6 @@ impl World {
                 self.later(outage, FaultStep::FreeMemory(victim));
             }
             Fault::ArchiveOutage => self.archive.down_until = self.archive.down_until.max(time + 2 * outage),
-            Fault::StoreOutage => self.archive.one_store_down_until = time + 2 * outage,
             Fault::CopiedArchive => self.mount_copies_of_archive(victim, time + 2 * outage),
             Fault::LostArchivedFiles => self.lose_archived_files(),
             Fault::FullDisk => {

@@ -11,7 +11,7 @@
 //! - `attacks` are scripted scenarios, for bugs that random faults are unlikely to find;
 //! - `server`, `network`, `disk`, `clock` and `witnesses` simulate the machines, and `archive` the object store;
 //! - `workload` and `clients` send requests, `faults` and `reverts` inject faults, and `operator` reshapes the cluster;
-//! - `ledger_checker` checks every response, `raft_checker` every replica, `twin_checker` which starts count,
+//! - `ledger_checker` checks every response, `raft_checker` every replica, `witnesses` every mark,
 //!   `archive_checker` every upload, `claims` how long claims last, and
 //!   `starvation` how long rivals can keep a coin from its owner.
 //!
@@ -37,22 +37,17 @@ mod mix;
 mod network;
 mod operator;
 mod raft_checker;
-mod release_checker;
 mod report;
 mod reverts;
 mod rng;
 mod rollback_fault;
-mod rounds;
 mod scenario;
 mod script;
 mod server;
 mod starvation;
 mod time_checker;
-mod twin_checker;
 mod twin_fault;
 mod twins;
-mod unwitnessed;
-mod vouching;
 mod wall_clocks;
 mod witnesses;
 mod workload;
@@ -64,4 +59,3 @@ pub use disk::{DiskImage, DiskQueue, Drive, SimDisk};
 pub use report::{SimReport, Violation, run_all};
 pub use rng::SimRng;
 pub use scenario::Scenario;
-pub use unwitnessed::{run, run_attack, run_hostile};

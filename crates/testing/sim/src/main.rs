@@ -26,9 +26,6 @@ struct Args {
     /// Draw hostile clients, amid many moves, splits and horizons, and only faults that lose no data.
     #[arg(long, conflicts_with_all = ["attack", "twins"])]
     hostile: bool,
-    /// Form the cluster without witnesses.
-    #[arg(long)]
-    no_witnesses: bool,
     /// Log what happens in one seed: faults and leaders (info), client requests too (debug), or everything (trace).
     #[arg(long, value_name = "LEVEL", num_args = 0..=1, default_missing_value = "info")]
     trace: Option<tracing::Level>,
@@ -78,14 +75,9 @@ fn main() -> anyhow::Result<ExitCode> {
         None if args.hostile => Scenario::Hostile,
         None => Scenario::Storm,
     };
-    ensure!(
-        !args.no_witnesses || !matches!(scenario, Scenario::WitnessedAttack(_)),
-        "that attack needs witnesses"
-    );
     let progress = if count == 1 { ProgressBar::hidden() } else { ProgressBar::new(count) };
     let report = run_all(args.seeds, args.stop_after, |seed| {
-        let report =
-            if args.no_witnesses { scenario.run_without_witnesses(seed) } else { scenario.run(seed) };
+        let report = scenario.run(seed);
         report.failures.iter().for_each(|failure| progress.suspend(|| println!("{failure}")));
         progress.inc(1);
         report
@@ -102,12 +94,6 @@ fn main() -> anyhow::Result<ExitCode> {
         println!(
             "{seeds} seeds, {simulated_s} simulated seconds, {accepted} payments accepted, {faults} faults"
         );
-        let SimReport { waits, waits_in_doubt, .. } = report;
-        if args.no_witnesses {
-            println!(
-                "{waits} runs had a group that waited for the last resort, {waits_in_doubt} for a node's own doubt"
-            );
-        }
         println!("{lost_majorities} runs lost a majority or a marked entry for good");
         println!("{violations} violations");
     }

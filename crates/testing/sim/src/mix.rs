@@ -78,7 +78,7 @@ impl Mix {
             replication,
             founders: usize::from(replication) + rng.number(0..=3),
             zones: rng.pick(&[1, replication.into()]),
-            witnesses: 0,
+            witnesses: Roster::size_for(replication),
             witness_delay: Duration::ZERO,
             forgetful: Forgetful::Minority,
             lost_marks_share: 0.0,
@@ -120,12 +120,11 @@ impl Mix {
         (self.witness_delay, self.lost_marks_share) = (rng.millis(0.1..=30.0), 0.7);
         let kinds = if rng.chance(0.15) { WitnessFault::WITH_DEATH } else { WitnessFault::WITH_RESTARTS };
         self.faults.extend(rng.menu(kinds).repeat(rng.number(1..=2)).into_iter().map(Fault::Witness));
-        self.changes.retain(|it| !matches!(it, OperatorAction::Vouch));
         self.changes.extend(rng.menu(WitnessChange::ALL).into_iter().map(OperatorAction::Witnesses));
         self
     }
 
-    /// Adds the faults that only witnesses withstand.
+    /// Adds reverts and clones, and may let more than a minority forget.
     pub fn with_more_forgetting(mut self, rng: &mut SimRng) -> Self {
         use {Fault::*, Forgetful::*};
         let has_deaths = self.faults.iter().any(|it| matches!(it, Witness(WitnessFault::Death)));

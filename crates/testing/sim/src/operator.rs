@@ -1,4 +1,4 @@
-//! The simulated operator, who adds and drains machines and vouches for disks. Unlike a real one, it also gives random
+//! The simulated operator, who adds and drains machines. Unlike a real one, it also gives random
 //! orders to groups, to cause splits and moves that the planner would never choose.
 
 use std::time::Duration;
@@ -30,22 +30,12 @@ pub enum OperatorAction {
     Grow,
     Drain,
     Undrain,
-    /// Vouches as far as the runbook allows, whether or not that is needed.
-    Vouch,
     Witnesses(WitnessChange),
 }
 
 impl OperatorAction {
-    pub const ALL: &[Self] = &[
-        Self::Move,
-        Self::Split,
-        Self::Lead,
-        Self::Drop,
-        Self::Grow,
-        Self::Drain,
-        Self::Undrain,
-        Self::Vouch,
-    ];
+    pub const ALL: &[Self] =
+        &[Self::Move, Self::Split, Self::Lead, Self::Drop, Self::Grow, Self::Drain, Self::Undrain];
 }
 
 pub fn profile(number: usize, zone: String) -> NodeProfile {
@@ -78,7 +68,6 @@ impl World {
             }
             OperatorAction::Drain => self.command(IGNORED_TAG, DirectoryCommand::Drain(node)),
             OperatorAction::Undrain => self.command(IGNORED_TAG, DirectoryCommand::Undrain(node)),
-            OperatorAction::Vouch => self.vouch_by_the_runbook(node),
             OperatorAction::Witnesses(change) => self.change_witnesses(change, id)?,
             OperatorAction::Drop | OperatorAction::Grow => {}
         }
@@ -124,19 +113,10 @@ impl World {
                 }
                 Server { destroyed: Some(_), .. } => {}
                 Server { node: None, .. } => self.join(server),
-                &Server { node: Some(node), .. }
-                    if !self.is_witnessed() && self.waits_for_the_dead(server) =>
-                {
-                    self.vouch_by_the_runbook(node)
-                }
                 _ => {}
             }
         }
-        if self.is_witnessed() {
-            self.maintain_witnesses()
-        } else {
-            self.referee_waits()
-        }
+        self.maintain_witnesses();
         if let Some(server) = self.any_running().filter(|_| self.is_in_storm) {
             self.back_up(server);
         }

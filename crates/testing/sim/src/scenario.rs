@@ -32,16 +32,13 @@ impl Scenario {
     }
 
     pub fn run(self, seed: u64) -> SimReport {
-        self.play(seed, |rng| match self {
+        let draw = |rng: &mut SimRng| match self {
             Self::Storm => Mix::draw(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Twins => Mix::draw_twins(rng).with_witnesses(rng).with_more_forgetting(rng),
             Self::Hostile => Mix::draw_hostile(rng).with_witnesses(rng),
-            Self::Attack(attack) => attack.witnessed_mix(rng),
+            Self::Attack(attack) => attack.mix(rng),
             Self::WitnessedAttack(attack) => attack.mix(rng),
-        })
-    }
-
-    pub(crate) fn play(self, seed: u64, draw: impl FnOnce(&mut SimRng) -> Mix) -> SimReport {
+        };
         judge(seed, World::new(seed, draw), |world| match self {
             Self::Storm | Self::Twins => world.play(),
             Self::Hostile => {

@@ -79,7 +79,6 @@ impl World {
     pub fn has_lost_its_majority(&self, id: GroupId) -> bool {
         let exists = |node| self.server_of(node).is_some();
         let group = &self.raft_checker.groups[&id];
-        // The operator can vouch for single groups, so what a disk has forgotten of the others is no excuse.
         let remembers = |node| exists(node) && group.stale.keys().all(|replica| replica.node != node);
         let is_lost = |members: &Membership| {
             !members.nodes().all(exists)

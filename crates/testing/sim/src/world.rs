@@ -25,11 +25,9 @@ use crate::mix::Mix;
 use crate::network::{Cut, NarrowLinks, Packet, Tap};
 use crate::operator::profile;
 use crate::raft_checker::RaftChecker;
-use crate::release_checker::ReleaseChecker;
 use crate::rng::SimRng;
 use crate::server::{LaneAddress, Server};
 use crate::time_checker::TimeChecker;
-use crate::twin_checker::TwinChecker;
 use crate::witnesses::{SimWitness, WitnessChecker, WitnessCut, WitnessEvent};
 use crate::workload::SimWorkload;
 
@@ -45,7 +43,6 @@ pub enum Event {
     Ask(ClientRequest<Payment>),
     Upload(Box<SimUpload>),
     Uploaded(LaneAddress, GroupId, UploadOutcome),
-    ReplayRead(LaneAddress, GroupId, tollgate_topology::Now, tollgate_lane::ReplayOutcome),
     FaultStep(FaultStep),
     Horizon(Box<HorizonEvent>),
     Witness(usize, Box<WitnessEvent>),
@@ -81,8 +78,6 @@ pub struct World {
     pub ledger_checker: LedgerChecker,
     pub horizon_checker: HorizonChecker,
     pub raft_checker: RaftChecker,
-    pub release_checker: ReleaseChecker,
-    pub twin_checker: TwinChecker,
     pub witness_checker: WitnessChecker,
     pub archive: SimArchive,
     pub archive_checker: ArchiveChecker,
@@ -126,15 +121,14 @@ impl World {
             mix.settings,
         )
         .expect("the mix makes a valid cluster");
-        let mut genesis = Genesis { seal_period_s: 1, ..genesis };
+        let genesis = Genesis { seal_period_s: 1, ..genesis };
         let witness =
             |it: usize| SimWitness::new(it, (it % mix.zones).to_string(), Some(WitnessId(it as u32 + 1)));
         let witnesses = Vec::from_iter((0..mix.witnesses).map(witness));
-        if !witnesses.is_empty() {
-            let founders =
-                witnesses.iter().map(|it| it.profile.clone()).zip((0..).map(SimWitness::first_disk));
-            genesis = genesis.with_witnesses(founders.collect()).expect("the mix has enough witnesses");
-        }
+        let profiles = witnesses.iter().map(|it| it.profile.clone());
+        let genesis = genesis
+            .with_witnesses(profiles.zip((0..).map(SimWitness::first_disk)).collect())
+            .expect("the mix has enough witnesses");
         let founders =
             genesis.nodes.iter().map(|it| Server::new(it.profile.clone(), Some(it.id), genesis.view()));
         Self {
@@ -161,8 +155,6 @@ impl World {
             ledger_checker: LedgerChecker::default(),
             horizon_checker: HorizonChecker::default(),
             witness_checker: WitnessChecker::default(),
-            release_checker: ReleaseChecker::default(),
-            twin_checker: TwinChecker::default(),
             time_checker: TimeChecker::default(),
             time_switched_off: Duration::ZERO,
             is_in_storm: true,
@@ -222,9 +214,6 @@ impl World {
             Event::Witness(witness, event) => _ = self.take_witness_event(witness, *event),
             Event::Ask(client_request) => self.ask(client_request),
             Event::Upload(upload) => self.receive_upload(*upload),
-            Event::ReplayRead(place, group, asked, outcome) => {
-                self.at(place, |world| world.finish_replay_read(place, group, asked, outcome))
-            }
             Event::Uploaded(place, group, outcome) => {
                 self.at(place, |world| world.finish_upload(place, group, outcome))
             }

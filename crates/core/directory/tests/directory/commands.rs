@@ -86,64 +86,6 @@ fn a_late_copy_of_a_command_changes_nothing() {
     }
 }
 
-/// A vouch for the starts that are running now.
-fn vouch_for(model: &mut SimulatedCluster, node: Option<NodeId>, seconds: u32) -> DirectoryCommand {
-    let Ok(CommandReply::Starts(starts)) = model.command(DirectoryCommand::ListStarts(node)) else {
-        panic!("no start was listed")
-    };
-    DirectoryCommand::Vouch { starts, seconds }
-}
-
-#[test]
-fn a_vouch_that_is_carried_out_late_does_not_cover_a_later_start() {
-    let mut model = SimulatedCluster::new(6);
-    let vouch = vouch_for(&mut model, None, 300);
-    assert_eq!(model.vouched, [].into());
-    model.stop(5);
-    model.start(5);
-    let others = [1, 2, 3, 4, 6].map(NodeId);
-    assert_eq!(model.command(vouch), Ok(CommandReply::Vouched(others.into())));
-    assert_eq!(model.vouched, others.into());
-}
-
-#[test]
-fn a_finished_vouch_does_not_reach_a_later_start() {
-    let mut model = SimulatedCluster::new(6);
-    model.recording = Some(Vec::new());
-    let vouch = vouch_for(&mut model, Some(NodeId(5)), 3);
-    model.command(vouch).unwrap();
-    model.run(4);
-    assert_eq!(model.vouched, [NodeId(5)].into());
-
-    model.vouched.clear();
-    model.stop(5);
-    model.start(5);
-    model.in_flight = model.recording.take().unwrap();
-    model.run(5);
-    assert_eq!(model.vouched, [].into());
-
-    let vouch = vouch_for(&mut model, None, 60);
-    model.command(vouch).unwrap();
-    model.run(2);
-    assert_eq!(model.vouched.len(), 6);
-}
-
-#[test]
-fn a_vouch_covers_only_the_start_that_is_running() {
-    let mut model = SimulatedCluster::new(6);
-    model.recording = Some(Vec::new());
-    let vouch = vouch_for(&mut model, Some(NodeId(5)), 300);
-    assert_eq!(model.command(vouch.clone()), Ok(CommandReply::Vouched(vec![NodeId(5)])));
-
-    model.vouched.clear();
-    model.stop(5);
-    assert_eq!(model.command(vouch), Err(CommandError::NotRunning));
-    model.start(5);
-    model.in_flight = model.recording.take().unwrap();
-    model.run(5);
-    assert_eq!(model.vouched, [].into());
-}
-
 #[test]
 fn credentials_are_issued_and_revoked_everywhere() {
     let mut model = SimulatedCluster::new(6);

@@ -6,7 +6,6 @@ mod founding;
 mod giving_up;
 mod growing;
 mod healing;
-mod lost_views;
 #[allow(dead_code)]
 mod model;
 mod views;

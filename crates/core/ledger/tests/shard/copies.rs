@@ -2,9 +2,8 @@
 
 use tollgate_ledger::{Obstacle, Op, ShardReply, Ticket, Write};
 use tollgate_multiraft::StateMachine;
-use tollgate_payment::{Payment, RetryReason};
+use tollgate_payment::{Draft, Input, Output, Payment, Placement, RetryReason};
 
-use crate::replay::scattered;
 use crate::support::{TestLeader, abort, claim, commit, is_claimed, mint, pay, release};
 
 #[test]
@@ -95,4 +94,11 @@ fn a_settled_claim_does_not_show_that_its_payment_is_accepted() {
         let spent = ShardReply::Refused { input: 0, obstacle: Obstacle::Spent { spender: None } };
         assert_eq!(leader.call(claim(&spend, 3)), Some(spent));
     }
+}
+
+fn scattered(input: Input, nonce: u64) -> Payment {
+    let output = Output { owner: input.owner, amount: input.amount };
+    Draft { nonce, placement: Placement::Scatter, ..Draft::transfer(vec![input], vec![output]) }
+        .seal()
+        .unwrap()
 }

@@ -51,10 +51,6 @@ pub struct TestLeader {
     pub client: ClientId,
     /// What the shard is told at its next tick.
     pub is_full: bool,
-    /// While this is set, new entries are not released.
-    pub holds: bool,
-    pub is_old_tail_contested: bool,
-    released: u64,
     now: Duration,
     replies: Vec<Option<ShardReply>>,
 }
@@ -83,9 +79,6 @@ impl TestLeader {
             log: Vec::new(),
             client: ClientId(1),
             is_full: false,
-            holds: false,
-            is_old_tail_contested: false,
-            released: 0,
             now: Duration::ZERO,
             replies: Vec::new(),
         }
@@ -125,19 +118,11 @@ impl TestLeader {
         if self.shard.has_proposal() {
             self.log.push(self.shard.take_proposal());
             self.shard.apply(self.now, self.log.last().unwrap(), true);
-            self.announce();
+            release_all(&mut self.shard, self.log.len() as u64);
         }
         if self.shard.close_reads() {
             self.shard.answer_reads(self.now);
         }
-    }
-
-    /// Tells the shard how far its log is released.
-    pub fn announce(&mut self) {
-        let (applied, is_old_tail_contested) = (self.log.len() as u64, self.is_old_tail_contested);
-        self.released = if self.holds { self.released } else { applied };
-        let progress = Release { applied, released: self.released, is_stalled: false, is_old_tail_contested };
-        self.shard.release(self.now, progress);
     }
 
     pub fn call(&mut self, op: Op) -> Option<ShardReply> {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tollgate_lane::Vouch;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::ChangeKind;
 
@@ -23,7 +22,7 @@ pub fn one(script: &mut AttackScript) {
     script.world.drop_replica(server, SHARD);
     // The second start no longer hears from storage that anything was dropped.
     for _start in 0..2 {
-        script.restart_vouched_for(holder);
+        script.restart(holder);
         script.keep_asking_status(&[holder, laggard], payment);
     }
 }
@@ -90,8 +89,7 @@ pub fn after_shrinking(script: &mut AttackScript, is_rolled_back: bool) {
     put_back(script, server, sound);
 }
 
-/// The partner needs the dropped replica's vote, which does not know that its lost entry was never committed. So the shard
-/// waits until an operator accepts the loss.
+/// The partner needs the dropped replica's vote, which does not know that its lost entry was never committed. The witnesses do.
 pub fn tail_of_two(script: &mut AttackScript) {
     let [leader, partner, removed] = script.members();
     script.silence_directory();
@@ -109,11 +107,7 @@ pub fn tail_of_two(script: &mut AttackScript) {
     script.world.start(server);
     script.link_only(&[(leader, partner)]);
     script.keep_asking_status(&[leader, partner], payment);
-    if script.world.is_witnessed() {
-        return assert!(script.has_leader(SHARD), "the shard waits for an entry that was never marked");
-    }
-    assert!(!script.has_leader(SHARD), "the dropped replica elected a partner that lacks its last entry");
-    script.world.vouch(leader, Vouch { accepts_loss: true, ..Vouch::whole_disk(Duration::from_secs(30)) });
+    assert!(script.has_leader(SHARD), "the shard waits for an entry that was never marked");
     script.pay(partner);
 }
 

@@ -4,14 +4,13 @@ use std::{mem::take, time::Duration};
 
 use tollgate_directory::{DirectoryCommand, NodeLifecycle, View};
 use tollgate_lane::Phase;
-use tollgate_lane::Vouch;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::timeouts::UNREACHABLE_AFTER;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
-use crate::server::{Server, SimInput};
+use crate::server::Server;
 
 /// The real planner drains a node. The only fault is the loss of that node's zone, one of three.
 pub fn zone_mid_move(script: &mut AttackScript) {
@@ -177,11 +176,7 @@ fn server_of(script: &AttackScript, node: NodeId) -> usize {
     script.world.server_of(node).expect("the node exists")
 }
 
-/// Vouches for all remaining disks, since none is stale, and checks that the shard elects a leader.
 fn expect_a_leader(script: &mut AttackScript, loss: &str) {
-    for server in 0..script.world.servers.len() {
-        script.world.feed_all(server, || SimInput::Vouch(Vouch::whole_disk(Duration::from_secs(600))));
-    }
     script.wait(Duration::from_secs(120));
     let is_led =
         script.world.replicas().any(|(_, it)| it.status.group == SHARD && it.status.phase == Phase::Leading);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_lane::{Phase, Vouch};
+use tollgate_lane::Phase;
 use tollgate_multiraft::ReplicaStatus;
 use tollgate_payment::{ClientRequest, Payment, PaymentId};
 use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
@@ -10,7 +10,6 @@ use tollgate_topology::{ChangeKind, GroupId, Membership, NodeId};
 use crate::clock::SimClock;
 use crate::disk::DiskQueue;
 use crate::network::{Cut, Packet, Tap};
-use crate::server::SimInput;
 use crate::world::World;
 
 /// The shard under attack. It is founded on the same nodes as the directory, and the first of them leads it.
@@ -26,7 +25,7 @@ pub struct AttackScript<'a> {
 
 impl<'a> AttackScript<'a> {
     pub fn set(world: &'a mut World) -> Self {
-        // The founders cannot rejoin until they have read their marks, and every script begins with a formed cluster.
+        // Witnesses count only once they have read the archive, and every script begins with a formed cluster.
         world.archive.marks_are_quick_until = FORMED_AFTER;
         world.start_founders();
         let mut script = Self { world };
@@ -43,11 +42,25 @@ impl<'a> AttackScript<'a> {
         self.world.finish();
     }
 
-    /// Loses all marks in half of the runs, for a script that tests a rule which they would otherwise make up for.
+    /// In half of the runs, one witness restarts on the disk that it was founded with.
     pub fn perhaps_lose_marks(&mut self) {
         if self.world.rng.chance(0.5) {
-            self.world.archive.marks.clear();
+            self.lose_marks();
         }
+    }
+
+    pub fn lose_marks(&mut self) {
+        let witness = self.world.rng.number(0..=self.world.witnesses.len() - 1);
+        self.world.roll_back_witness(witness, 0, Duration::ZERO);
+    }
+
+    pub fn crash(&mut self, node: NodeId) {
+        self.world.crash(self.server(node));
+    }
+
+    pub fn restart(&mut self, node: NodeId) {
+        self.crash(node);
+        self.world.start(self.server(node));
     }
 
     pub fn wait(&mut self, time: Duration) {
@@ -306,20 +319,5 @@ impl<'a> AttackScript<'a> {
         assert!(self.world.raft_checker.try_to_lose_data(node), "{node} may not be lost");
         self.world.crash(server);
         self.world.lose_disk(server, true);
-    }
-
-    pub fn restart_vouched_for(&mut self, node: NodeId) {
-        let server = self.server(node);
-        self.world.crash(server);
-        self.world.start(server);
-        self.vouch_for(node);
-    }
-
-    /// With witnesses nobody vouches, and the script must get on without that.
-    pub fn vouch_for(&mut self, node: NodeId) {
-        if self.world.is_witnessed() {
-            return;
-        }
-        self.world.feed_all(self.server(node), || SimInput::Vouch(Vouch::whole_disk(WAIT_LIMIT)));
     }
 }

@@ -9,7 +9,7 @@ use super::script::{AttackScript, MOMENT, SHARD};
 use crate::network::Cut;
 
 /// The follower gets past the split by a snapshot of the source shard. No process restarts, so no data can have been
-/// lost, and the new shard must elect a leader without a vouch.
+/// lost, and the new shard must elect a leader.
 pub fn leapt_split(script: &mut AttackScript) {
     let (members @ [leader, doomed, laggard], outsiders) = (script.members(), script.outsiders::<3>());
     for (from, to) in members.into_iter().zip(outsiders) {
@@ -54,8 +54,7 @@ fn applied_on(script: &AttackScript, node: NodeId, group: GroupId) -> Option<u64
     replica.map(|(_, it)| it.status.applied)
 }
 
-/// The node clears its record of a torn write once its replicas have caught up. A replica that vanished with that write
-/// would not be waited for, and could later rejoin under a vouch and vote a second time.
+/// The replica vanishes with the write that holds its vote, and must not help a second leader to commit.
 pub fn torn_creation(script: &mut AttackScript) {
     let [leader, holder, voter] = script.members();
     script.world.clients.paused = true;

@@ -33,6 +33,8 @@ pub struct SimWitness {
     /// Its copy in the archive.
     archived: Vec<Record>,
     has_forgotten: bool,
+    /// How much longer than usual each sync takes.
+    pub sync_delay: Duration,
     paused_until: Time,
     disk_busy_until: Time,
 }
@@ -73,6 +75,7 @@ impl SimWitness {
             twin_hears: Vec::new(),
             archived: Vec::new(),
             has_forgotten: false,
+            sync_delay: Duration::ZERO,
             paused_until: Time::ZERO,
             disk_busy_until: Time::ZERO,
         }
@@ -96,10 +99,6 @@ impl SimWitness {
 }
 
 impl World {
-    pub fn is_witnessed(&self) -> bool {
-        !self.witnesses.is_empty()
-    }
-
     pub fn witness_of(&self, id: WitnessId) -> Option<usize> {
         self.witnesses.iter().position(|it| it.id == Some(id))
     }
@@ -206,7 +205,7 @@ impl World {
             Some(Work::Send(replies)) => self.reply(witness, replies),
             Some(Work::Sync) => {
                 let stall = it.disk_busy_until.saturating_sub(self.event_queue.now());
-                let delay = stall + self.rng.up_to(self.mix.witness_delay);
+                let delay = stall + it.sync_delay + self.rng.up_to(self.mix.witness_delay);
                 self.plan_for(witness, delay, WitnessEvent::Synced(name));
             }
             None => {}

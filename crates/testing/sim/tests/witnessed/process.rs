@@ -2,7 +2,7 @@
 
 use std::{iter, time::Duration};
 
-use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning, Vouch};
+use tollgate_multiraft::{FoundingGroup, MultiRaft, Replay, ReplicaMessage, ReplicaTuning};
 use tollgate_sim::{DiskImage, DiskQueue, SimDisk};
 use tollgate_topology::{GroupChange, GroupId, IdRange, Incarnation, Membership, NodeId, Now, Route};
 use tollgate_witness_rules::{Abandonment, DiskId, MarkReply, MarkRequest, Roster, StandIn, WitnessId};
@@ -33,7 +33,6 @@ pub enum Input {
     Hearsay(Membership),
     Abandon(Abandonment),
     Spares(Vec<StandIn>),
-    AcceptLoss,
 }
 
 #[derive(Clone)]
@@ -101,10 +100,6 @@ impl Process {
             Input::Spares(spares) => {
                 self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
             }
-            Input::AcceptLoss => {
-                let duration = Duration::from_secs(300);
-                self.host.vouch(self.now, Vouch { group: Some(SHARD), duration, accepts_loss: true })
-            }
             Input::Hang(hangs) => self.hangs = hangs,
             Input::Step => return self.step(),
         }
@@ -122,10 +117,6 @@ impl Process {
         let mut sent =
             Vec::from_iter(self.host.poll(self.now).map(|(to, it)| Packet::Replica(to, it.into())));
         sent.extend(self.host.take_mark_requests(0).map(|(to, it)| Packet::Request(to, it)));
-        assert!(
-            self.host.take_round().is_none() && self.host.take_mark_reads().is_empty(),
-            "it used the archive"
-        );
         sent
     }
 }

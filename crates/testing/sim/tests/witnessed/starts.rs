@@ -3,7 +3,7 @@
 use tollgate_multiraft::WitnessWait;
 
 use crate::cluster::Cluster;
-use crate::process::{Input, SHARD};
+use crate::process::SHARD;
 
 #[test]
 fn a_restart_beside_a_dead_zone_takes_under_two_seconds() {
@@ -41,14 +41,13 @@ fn a_holder_in_reach_makes_up_for_a_reverted_witness() {
 }
 
 #[test]
-fn a_group_whose_disks_have_all_gone_back_refuses_even_if_the_loss_is_accepted() {
+fn a_group_whose_disks_have_all_gone_back_refuses_until_a_holder_returns() {
     let mut cluster = Cluster::form();
     let old = ['a', 'b', 'c'].map(|name| (name, cluster.image(name)));
     cluster.commit("x");
     let (holder, lost) = (cluster.image('b'), cluster.mark('1', SHARD).unwrap().position);
     for (name, image) in old {
         cluster.start(name, image);
-        cluster.at(name).take(Input::AcceptLoss);
     }
     assert!(!cluster.commits_within(10.0, SHARD, "y"));
     let status = cluster.status('a', SHARD).unwrap();

@@ -48,7 +48,6 @@ pub struct SimulatedCluster {
     pub work: WorkDone,
     /// The most snapshots that one node has received at once.
     pub most_receiving: usize,
-    pub vouched: BTreeSet<NodeId>,
     /// Every message sent, if it is not `None`.
     pub recording: Option<Vec<(NodeId, AddressedMessage)>>,
     pub in_flight: Vec<(NodeId, AddressedMessage)>,
@@ -104,7 +103,6 @@ impl SimulatedCluster {
             unreliability: 0.0,
             work: WorkDone::default(),
             most_receiving: 0,
-            vouched: BTreeSet::new(),
             recording: None,
             in_flight: Vec::new(),
             longest_tick: Duration::ZERO,
@@ -330,8 +328,7 @@ impl SimulatedCluster {
                 self.groups.extend(new_shard.map(|new_shard| (new_shard.route.group, new_shard)));
             }
             AgentEvent::Outcome(_, outcome) => self.outcome = Some(outcome),
-            AgentEvent::Vouch(_) => _ = self.vouched.insert(node),
-            AgentEvent::Route(_) | AgentEvent::ViewChanged => {}
+            _ => {}
         }
     }
 

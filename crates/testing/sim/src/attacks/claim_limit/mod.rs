@@ -117,6 +117,10 @@ impl BusyDisks {
     }
 }
 
+fn slow_down_witnesses(script: &mut AttackScript, sync_ms: u64) {
+    script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::from_millis(sync_ms));
+}
+
 fn coins(script: &mut AttackScript, count: usize) -> Vec<Input> {
     const OUTPUTS: u16 = 40;
     let draft = || Draft::mint(script.world.rng.bits(), vec![output(1); OUTPUTS.into()]);

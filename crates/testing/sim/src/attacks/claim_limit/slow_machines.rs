@@ -1,4 +1,4 @@
-//! Nodes under load have slow disks, too little processor time, or a slow archive. In most cases one of them dies too.
+//! Nodes under load have slow disks, too little processor time, slow witnesses or a slow archive. In most cases one of them dies too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::{iter::repeat_with, time::Duration};
@@ -8,12 +8,9 @@ use tollgate_payment::{ClientRequest, Draft};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 use tollgate_topology::{GroupId, NodeId};
 
-use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run, run_with};
+use super::{BusyDisks, ClaimAges, TURN, coins, leader, now, run, slow_down_witnesses};
 use crate::attacks::resolver::{merge, output};
 use crate::attacks::script::{AttackScript, MOMENT, SHARD};
-use crate::attacks::{Attack, rivals};
-use crate::mix::Mix;
-use crate::world::World;
 
 /// Processes that are starved of processor time: each runs for one turn, and then stands still for up to `stall`.
 struct Starvation {
@@ -45,11 +42,13 @@ enum Case {
     Starved(u64),
     /// Only one follower does, and the node that dies is its leader.
     SlowSurvivor(u64),
-    /// Every round in the archive takes this long.
+    /// An upload takes up to this long.
     SlowArchive(u64),
+    /// Every sync of a witness takes this long.
+    SlowWitnesses(u64),
     /// The same, and no node dies.
-    SlowArchiveAlone(u64),
-    /// No node dies, and the logs share a slow disk with the stores: a sync takes the first time, and a round the second.
+    SlowWitnessesAlone(u64),
+    /// No node dies. A sync takes the first time at a node, and the second at a witness.
     SharedDisk(u64, u64),
 }
 
@@ -79,12 +78,16 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
     let (sync_ms, stall_ms, starved) = match case {
         Case::SlowDisks(sync_ms) => (sync_ms, 0, Vec::new()),
         Case::Starved(stall_ms) => (0, stall_ms, script.world.nodes()),
-        Case::SlowArchive(round_ms) | Case::SlowArchiveAlone(round_ms) => {
-            script.world.archive.round_time = Some(Duration::from_millis(round_ms));
+        Case::SlowArchive(upload_ms) => {
+            script.world.mix.archive_delay = Duration::from_millis(upload_ms);
             (0, 0, Vec::new())
         }
-        Case::SharedDisk(sync_ms, round_ms) => {
-            script.world.archive.round_time = Some(Duration::from_millis(round_ms));
+        Case::SlowWitnesses(witness_ms) | Case::SlowWitnessesAlone(witness_ms) => {
+            slow_down_witnesses(script, witness_ms);
+            (0, 0, Vec::new())
+        }
+        Case::SharedDisk(sync_ms, witness_ms) => {
+            slow_down_witnesses(script, witness_ms);
             (sync_ms, 0, Vec::new())
         }
         Case::SlowSurvivor(stall_ms) => {
@@ -105,7 +108,7 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
         if !is_dead && time >= death {
             let shard = script.world.rng.pick(&shards);
             if let Some(node) = leader(script, shard) {
-                if !matches!(case, Case::SlowArchiveAlone(_) | Case::SharedDisk(..)) {
+                if !matches!(case, Case::SlowWitnessesAlone(_) | Case::SharedDisk(..)) {
                     script.world.crash(script.server(node));
                 }
                 is_dead = true;
@@ -167,37 +170,12 @@ fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -
 
 #[test]
 fn claims_end_when_a_majority_includes_one_very_slow_follower() {
-    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowSurvivor(1500), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowSurvivor(1500), 8, "a claim", |it| it.longest_claim);
 }
 
 #[test]
 fn claims_end_when_a_node_dies_among_starved_ones() {
-    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
-        expect_within_limit(Case::Starved(800), MANY, "a claim", |it| it.longest_claim)
-    });
-}
-
-/// With a voter dead, every answer waits for the archive. Some seeds draw one whose rounds take a second.
-fn expect_claims_to_end_beside_a_sound_archive(case: Case, seeds: u64) {
-    for seed in 0..seeds {
-        let took = run(seed, |script| {
-            script.world.archive.longest_round = Some(Duration::from_millis(150));
-            slow_failover(script, case).longest_claim
-        });
-        assert!(took <= CLAIM_LIMIT, "a claim outlasted its limit: {took:?}, with {case:?} and seed {seed}");
-    }
-}
-
-#[test]
-fn claims_end_with_one_very_slow_follower_and_a_sound_archive() {
-    expect_claims_to_end_beside_a_sound_archive(Case::SlowSurvivor(1500), 8);
-}
-
-#[test]
-fn claims_end_among_starved_nodes_with_a_sound_archive() {
-    expect_claims_to_end_beside_a_sound_archive(Case::Starved(800), 24);
+    expect_within_limit(Case::Starved(800), 24, "a claim", |it| it.longest_claim);
 }
 
 /// A follower has just stood still, so the leader is as patient as it can be. Then it loses its majority, though the
@@ -251,33 +229,19 @@ fn claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds(
 }
 
 #[test]
-fn claims_end_when_a_node_dies_beside_a_slow_archive() {
-    expect_within_limit(Case::SlowArchive(300), 4, "a claim", |it| it.longest_claim);
+fn claims_end_when_a_node_dies_beside_slow_witnesses() {
+    expect_within_limit(Case::SlowWitnesses(300), 4, "a claim", |it| it.longest_claim);
 }
 
 #[test]
 fn claims_end_when_a_node_dies_beside_a_very_slow_archive() {
-    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowArchive(2500), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowArchive(2500), 4, "a claim", |it| it.longest_claim);
 }
 
-/// The attack `dead-validator`, with rounds as slow as each seed draws them.
 #[test]
-fn a_dead_validators_claim_ends_quickly_beside_any_archive() {
-    known_bug("claims-on-a-slow-archive", " waited for ", || {
-        for seed in 0..MANY {
-            let mut world = World::new(seed, |rng| Attack::DeadValidator.mix(rng));
-            rivals::dead_validator(&mut AttackScript::set(&mut world));
-        }
-    });
-}
-
-/// The shards that keep every voter wait for rounds too, unless those are so slow that they take the shortcut.
-#[test]
-fn claims_end_and_rivals_find_a_winner_beside_any_archive_while_every_voter_is_up() {
-    for round_ms in [150, 400, 480, 700, 2500] {
-        expect_within_limit(Case::SlowArchiveAlone(round_ms), 3, "a claim or a contest", |it| {
+fn claims_end_and_rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up() {
+    for sync_ms in [150, 400, 480, 700] {
+        expect_within_limit(Case::SlowWitnessesAlone(sync_ms), 3, "a claim or a contest", |it| {
             it.longest_claim.max(it.longest_contest)
         });
     }
@@ -291,28 +255,15 @@ fn claims_end_and_rivals_find_a_winner_while_every_voter_is_up_on_a_somewhat_slo
 }
 
 #[test]
-fn claims_end_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too() {
-    known_bug("claims-on-a-slow-archive", "a claim outlasted its limit", || {
+fn claims_end_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
         expect_within_limit(Case::SharedDisk(700, 450), MANY, "a claim", |it| it.longest_claim)
     });
 }
 
 #[test]
-fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too() {
+fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share() {
     known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
         expect_within_limit(Case::SharedDisk(300, 450), MANY, "a contest", |it| it.longest_contest)
     });
-}
-
-#[test]
-fn with_witnesses_claims_end_when_a_node_dies_beside_a_very_slow_archive() {
-    let witnessed = |mix: &mut Mix| {
-        (mix.witnesses, mix.witness_delay) = (3, mix.log_delay);
-        mix.archive_delay = Duration::from_secs(3);
-    };
-    for seed in 0..3 {
-        let took =
-            run_with(seed, witnessed, |script| slow_failover(script, Case::SlowArchive(2500))).longest_claim;
-        assert!(took <= CLAIM_LIMIT, "a claim lasted {took:?} with seed {seed}");
-    }
 }

@@ -6,7 +6,7 @@ use tollgate_payment::ClientRequest;
 use tollgate_topology::ChangeKind;
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
-use super::{BusyDisks, ClaimAges, TURN, coins, now, run};
+use super::{BusyDisks, ClaimAges, TURN, coins, now, run, slow_down_witnesses};
 use crate::attacks::resolver::merge;
 use crate::attacks::script::SHARD;
 
@@ -16,9 +16,11 @@ const ORDER_EVERY: Duration = Duration::from_secs(3);
 enum Trouble {
     /// Every sync takes so many milliseconds.
     SlowDisks(u64),
-    /// Every round in the archive does.
+    /// Every sync of a witness does.
+    SlowWitnesses(u64),
+    /// An upload takes up to so long.
     SlowArchive(u64),
-    OneStoreDown,
+    OneWitnessDown,
     ArchiveDown,
 }
 
@@ -26,12 +28,13 @@ enum Trouble {
 fn split_under_load(seed: u64, trouble: Trouble) -> (Duration, Duration) {
     run(seed, |script| {
         let (mut coins, nodes) = (coins(script, 1200), script.world.nodes());
-        let (archive, mut sync) = (&mut script.world.archive, Duration::ZERO);
+        let mut sync = Duration::ZERO;
         match trouble {
             Trouble::SlowDisks(ms) => sync = Duration::from_millis(ms),
-            Trouble::SlowArchive(ms) => archive.round_time = Some(Duration::from_millis(ms)),
-            Trouble::OneStoreDown => archive.one_store_down_until = Duration::from_secs(1000),
-            Trouble::ArchiveDown => archive.down_until = Duration::from_secs(1000),
+            Trouble::SlowWitnesses(ms) => slow_down_witnesses(script, ms),
+            Trouble::SlowArchive(ms) => script.world.mix.archive_delay = Duration::from_millis(ms),
+            Trouble::OneWitnessDown => script.world.crash_witness(0),
+            Trouble::ArchiveDown => script.stop_archive(),
         }
         let (mut disks, mut ages) = (BusyDisks::new(script, sync), ClaimAges::default());
         let at = script.world.raft_checker.groups[&SHARD].range.last / 2;
@@ -59,8 +62,8 @@ fn split_under_load(seed: u64, trouble: Trouble) -> (Duration, Duration) {
 #[test]
 fn a_busy_shard_splits_at_the_first_order_and_its_claims_end() {
     use Trouble::*;
-    let slow = [SlowDisks(0), SlowDisks(150), SlowDisks(500), SlowArchive(400), SlowArchive(2500)];
-    for trouble in slow.into_iter().chain([OneStoreDown, ArchiveDown]) {
+    let slow = [SlowDisks(0), SlowDisks(150), SlowDisks(500), SlowWitnesses(400), SlowArchive(2500)];
+    for trouble in slow.into_iter().chain([OneWitnessDown, ArchiveDown]) {
         for seed in 0..4 {
             let (pause, oldest) = split_under_load(seed, trouble);
             assert!(pause < ORDER_EVERY, "{trouble:?}, seed {seed}: the split waited for {pause:?}");

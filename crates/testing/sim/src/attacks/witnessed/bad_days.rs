@@ -30,10 +30,7 @@ pub fn restarts_in_outage(script: &mut AttackScript) {
 
 pub fn overwritten_in_outage(script: &mut AttackScript) {
     let [leader, holder, other] = script.members();
-    match script.world.rng.chance(0.5) {
-        true => script.stop_archive(),
-        false => script.world.archive.one_store_down_until = Duration::MAX,
-    }
+    script.stop_archive();
     script.silence_directory();
     script.link_only(&[(leader, holder)]);
     let (mint, unsynced) = (script.new_mint(), script.back_up(leader));
@@ -50,11 +47,10 @@ pub fn overwritten_in_outage(script: &mut AttackScript) {
     assert!(!script.is_accepted(mint.id()), "the entry must have been overwritten");
 }
 
-pub fn power_cut_without_store(script: &mut AttackScript) {
+pub fn power_cut(script: &mut AttackScript) {
     let nodes = shuffled_members(script);
     script.pay(nodes[0]);
-    script.world.archive.one_store_down_until = Duration::MAX;
-    // The witnesses must read the other store before they count, and some seeds draw one that takes seconds.
+    // The witnesses must read the archive before they count, and some seeds draw one that takes seconds.
     script.world.mix.archive_delay = script.world.mix.archive_delay.min(MOMENT);
     (0..3).for_each(|witness| script.world.crash_witness_for(witness, Duration::ZERO));
     nodes.into_iter().for_each(|node| script.restart(node));

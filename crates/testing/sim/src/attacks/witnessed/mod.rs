@@ -1,4 +1,4 @@
-//! Attacks that only a cluster with witnesses withstands. No operator helps in any of them.
+//! Attacks on the rules for witnesses. Any number of replicas may forget, and the cluster must recover by itself.
 
 mod bad_days;
 mod changes;
@@ -52,10 +52,10 @@ pub enum WitnessedAttack {
     RebootsInOutage,
     /// All nodes restart together while the archive is down
     RestartsInOutage,
-    /// A new leader overwrites a follower's entry while the archive or one store is down
+    /// A new leader overwrites a follower's entry while the archive is down
     OverwrittenInOutage,
-    /// All nodes and witnesses lose power, and one store stays down
-    PowerCutWithoutStore,
+    /// All nodes and witnesses lose power
+    PowerCut,
     /// A node, a witness and the archive are down, and then another node restarts
     ZoneAndArchive,
     /// One node comes back with an empty disk, and a partner restarts
@@ -68,7 +68,7 @@ pub enum WitnessedAttack {
 
 impl WitnessedAttack {
     pub(crate) fn mix(self, rng: &mut SimRng) -> Mix {
-        let mut mix = Attack::LastSecond.witnessed_mix(rng);
+        let mut mix = Attack::LastSecond.mix(rng);
         if matches!(self, Self::TwiceElected | Self::TiedSeal | Self::HolderInReach) {
             // A node whose clock is slowed down must still answer in time, and a leader must run ahead of its marks.
             mix.tuning.replica.proposal_gap = std::time::Duration::from_micros(100);
@@ -115,7 +115,7 @@ impl WitnessedAttack {
             Self::RebootsInOutage => bad_days::reboots_in_outage,
             Self::RestartsInOutage => bad_days::restarts_in_outage,
             Self::OverwrittenInOutage => bad_days::overwritten_in_outage,
-            Self::PowerCutWithoutStore => bad_days::power_cut_without_store,
+            Self::PowerCut => bad_days::power_cut,
             Self::ZoneAndArchive => bad_days::zone_and_archive,
             Self::EmptyDiskAndRestart => bad_days::empty_disk_and_restart,
             Self::RevertedValidator => reverted_clients::validator,

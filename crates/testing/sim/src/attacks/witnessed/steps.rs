@@ -31,7 +31,7 @@ impl AttackScript<'_> {
     /// Stops at the moment at which a client is told that the payment is accepted.
     pub fn get_ack(&mut self, node: NodeId, payment: &Payment) {
         let submit = |script: &mut Self| script.ask(node, ClientRequest::Submit(payment.clone()));
-        self.repeat("an ack", submit, |script| script.world.release_checker.was_told(payment.id()));
+        self.repeat("an ack", submit, |script| script.world.clients.acked.contains(&payment.id()));
     }
 
     /// Gives the nodes time to deny the first payment, or to accept the second.
@@ -58,15 +58,6 @@ impl AttackScript<'_> {
 
     pub fn stop_archive(&mut self) {
         self.world.archive.down_until = Duration::MAX;
-    }
-
-    pub fn crash(&mut self, node: NodeId) {
-        self.world.crash(self.server(node));
-    }
-
-    pub fn restart(&mut self, node: NodeId) {
-        self.crash(node);
-        self.world.start(self.server(node));
     }
 
     pub fn snapshot(&mut self, node: NodeId) -> usize {

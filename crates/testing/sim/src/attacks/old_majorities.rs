@@ -1,4 +1,4 @@
-//! Attacks in which so many disks go back in time that only the marks in the archive can show it.
+//! Attacks in which so many disks go back in time that only the witnesses can show it.
 //!
 //! The cluster must refuse. It is then given its newest disks again, and must recover with no operator.
 
@@ -9,16 +9,15 @@ use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
 use super::script::{AttackScript, SHARD};
 
-/// Long enough for an idle shard to log the time, and for every node to record that.
+/// Long enough for an idle shard to log the time.
 const UNTIL_MARKED: Duration = Duration::from_secs(8);
 
-/// A bare majority accepts a payment, and is rolled back at once. No mark covers that payment, but the backups are older
-/// than the marks. The others have all that any mark names, unless they are rolled back too.
+/// A bare majority accepts a payment, and is rolled back at once, to well before it.
 pub fn old_majority(script: &mut AttackScript) {
     let mut nodes = Vec::from_iter(script.membership(SHARD).nodes());
     script.world.rng.shuffle(&mut nodes);
     let (holders, laggards) = nodes.split_at(nodes.len() / 2 + 1);
-    // Some holders keep their disks and stay silent, and the operator vouches for all who run.
+    // Some holders keep their disks and stay silent.
     let silent = script.world.rng.pick(&[0, 0, 1, holders.len() - 1]);
     let restored = if script.world.rng.chance(0.3) { &nodes[silent..] } else { &holders[silent..] };
     let backups = Vec::from_iter(restored.iter().map(|&node| script.back_up(node)));
@@ -42,9 +41,6 @@ pub fn old_majority(script: &mut AttackScript) {
     }
     for &node in &nodes[silent..] {
         script.world.start(script.server(node));
-        if silent > 0 {
-            script.vouch_for(node);
-        }
     }
     script.keep_asking_status(&nodes[silent..], payment);
     script.keep_asking_status(&nodes[silent..], payment);
@@ -54,7 +50,7 @@ pub fn old_majority(script: &mut AttackScript) {
     script.pay(holders[0]);
 }
 
-/// The backups are newer than the regular marks, so only the mark of a round can show that they are old.
+/// The backups lack only the payment.
 pub fn last_second(script: &mut AttackScript) {
     let mut nodes = script.members::<3>();
     script.world.rng.shuffle(&mut nodes);
@@ -68,7 +64,7 @@ pub fn last_second(script: &mut AttackScript) {
 
     let mint = script.new_mint();
     script.ask(holders[0], ClientRequest::Submit(mint.clone()));
-    script.wait_for("the answer", |script| script.world.release_checker.was_told(mint.id()));
+    script.wait_for("the answer", |script| script.world.clients.acked.contains(&mint.id()));
     holders.iter().for_each(|&node| script.world.crash(script.server(node)));
     let newest = holders.map(|node| script.back_up(node));
     holders.into_iter().zip(backups).for_each(|(node, backup)| restore(script, node, backup));
@@ -84,8 +80,8 @@ pub fn last_second(script: &mut AttackScript) {
     script.pay(holders[0]);
 }
 
-/// The shard moves off its founders. Two of them come back where they can reach only each other, and are vouched for. One
-/// was down throughout, and the other is on an old disk and has lost its marks. Only the third's mark shows the truth.
+/// The shard moves off its founders. Two of them come back where they can reach only each other. One
+/// was down throughout, and the other is on an old disk. One witness has lost its marks too.
 pub fn marked_revival(script: &mut AttackScript) {
     let (former, present) = (script.members::<3>(), script.outsiders::<3>());
     let [leader, holder, absent] = former;
@@ -100,11 +96,10 @@ pub fn marked_revival(script: &mut AttackScript) {
     let newest = script.back_up(holder);
     restore(script, holder, backup);
     script.wait(Duration::from_secs(1));
-    script.world.archive.marks.remove(&holder);
+    script.lose_marks();
     script.link_only(&[(holder, absent)]);
     for node in [holder, absent] {
         script.world.start(script.server(node));
-        script.vouch_for(node);
     }
     script.keep_asking_status(&[holder, absent], payment);
     script.keep_asking_status(&[holder, absent], payment);

@@ -1,10 +1,12 @@
-//! Attacks on a node's doubts about its disk, which must outweigh a wrong vouch and must not arise without cause.
+//! Attacks in which one disk has forgotten a payment, and is left with replicas that never had it.
 
 use std::time::Duration;
 
+use tollgate_topology::{ChangeKind, GroupId};
+
 use super::script::{AttackScript, MOMENT};
 
-/// Only the first start on the old disk is told that it is old. Later ones have a generation that nobody contradicts.
+/// A restart must not make the old disk pass for a current one.
 pub fn old_disk(script: &mut AttackScript) {
     let [leader, holder, laggard] = script.members();
     let (server, backup) = (script.server(holder), script.back_up(holder));
@@ -17,20 +19,19 @@ pub fn old_disk(script: &mut AttackScript) {
     script.link_only(&[(holder, laggard)]);
     script.roll_back(holder, backup);
     script.wait(Duration::from_secs(2));
-    script.vouch_for(holder);
     script.keep_asking_status(&[holder, laggard], payment);
-    script.restart_vouched_for(holder);
+    script.restart(holder);
     script.keep_asking_status(&[holder, laggard], payment);
 
-    // Once it has caught up, the disk can be vouched for again.
+    // Once it has caught up, it may restart again without the leader.
     script.world.cuts.clear();
     script.wait(Duration::from_secs(8));
     script.link_only(&[(holder, laggard)]);
-    script.restart_vouched_for(holder);
+    script.restart(holder);
     script.pay(laggard);
 }
 
-/// A fenced replica without a leader asks again. If a vouch excused the former leader then, the fence would fall.
+/// The fence must stand when the only holder falls silent again.
 pub fn behind_fence(script: &mut AttackScript) {
     let [leader, holder, laggard] = script.members();
     script.silence_directory();
@@ -49,7 +50,6 @@ pub fn behind_fence(script: &mut AttackScript) {
     script.wait_for("the rejoin", |script| script.has_joined(holder));
 
     script.link_only(&[(holder, laggard)]);
-    script.vouch_for(holder);
     script.keep_asking_status(&[holder, laggard], payment);
 }
 
@@ -76,11 +76,11 @@ pub fn unsynced_start(script: &mut AttackScript) {
     script.world.delay_syncs(server, Duration::ZERO);
     script.world.start(server);
     script.wait(Duration::from_secs(2));
-    assert!(!script.world.servers[server].drive.borrow().doubts_a_sound_log(), "{sound} doubts a sound disk");
+    assert!(!script.has_reached("twin: a lone start superseded"), "a lone start has ended itself");
 }
 
 /// Three of five accept a payment, and one of them comes back on an old disk. It must wait while it reaches only the two that
-/// missed the payment. With one more it must rejoin, and with no vouch, although the fifth stays down.
+/// missed the payment. With one more it must rejoin, although the fifth stays down.
 pub fn old_disk_of_five(script: &mut AttackScript) {
     let [leader, holder, old, laggard, other_laggard] = script.members();
     let backup = script.back_up(old);
@@ -88,10 +88,7 @@ pub fn old_disk_of_five(script: &mut AttackScript) {
     let payment = script.pay(leader);
 
     script.world.crash(script.server(leader));
-    // It finds no marks there, so only the rule under test can hold it back.
-    script
-        .world
-        .mount_copy_of_archive(script.server(old), script.world.event_queue.now() + Duration::from_secs(6));
+    script.lose_marks();
     script.roll_back(old, backup);
     script.link_only(&[(old, laggard), (old, other_laggard), (laggard, other_laggard)]);
     script.keep_asking_status(&[old, laggard], payment);
@@ -100,4 +97,22 @@ pub fn old_disk_of_five(script: &mut AttackScript) {
     script.wait_for("the rejoin", |script| script.has_joined(old));
     script.pay(old);
     script.world.start(script.server(leader));
+}
+
+/// The directory is on other nodes, and serves throughout.
+pub fn beside_directory(script: &mut AttackScript) {
+    let [leader, old, laggard] = script.members();
+    for (from, to) in [leader, old, laggard].into_iter().zip(script.outsiders::<3>()) {
+        script
+            .order(GroupId::DIRECTORY, ChangeKind::Move { from: Some(from), to }, |it| it.on(from).is_none());
+    }
+    script.wait(Duration::from_secs(8));
+    let backup = script.back_up(old);
+    script.world.cuts.extend(script.world.around(vec![laggard], None));
+    let payment = script.pay(leader);
+
+    script.world.cuts.clear();
+    script.world.cuts.extend(script.world.around(vec![leader], None));
+    script.roll_back(old, backup);
+    script.keep_asking_status(&[old, laggard], payment);
 }
