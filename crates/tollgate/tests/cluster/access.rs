@@ -104,7 +104,7 @@ async fn each_protocol_refuses_a_missing_wrong_expired_or_revoked_token() {
     ] {
         let admin = Admin::new(door(&cluster, token)).unwrap();
         assert_eq!(code(admin.status().await), expected);
-        assert_eq!(code(admin.vouch_here(&Default::default()).await), expected);
+        assert_eq!(code(admin.credentials().await), expected);
         assert_eq!(code(admin.metrics().await), expected);
         assert!(admin.is_ready().await);
         let client = Client::new([door(&cluster, token)]).unwrap();

@@ -172,32 +172,6 @@ async fn an_alarm_lasts_while_files_are_overdue_to_be_read_back() {
 }
 
 #[tokio::test]
-async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
-    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
-    let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
-    let shard = cluster.shards().await.remove(0);
-    cluster.coin_on(&shard, &new_key()).await;
-    cluster.wait_until_archived().await;
-
-    cluster.mount(&[0, 1, 2], &copies).await;
-    cluster.coin_on(&shard, &new_key()).await;
-    let is_refused = async || {
-        let leader = cluster.shards().await[0].leader?.0 as usize - 1;
-        let alarms = cluster.admin(leader).own_alarms().await.ok()?;
-        alarms.iter().any(|alarm| alarm.message.contains("is an old copy")).then_some(())
-    };
-    eventually("the shard's leader to refuse the copies", is_refused).await;
-    eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
-        .await;
-
-    cluster.mount(&[0, 1, 2], &stores).await;
-    cluster.wait_until_archived().await;
-    for store in &stores {
-        assert_eq!(cluster.payments_in(store).await, Some(2));
-    }
-}
-
-#[tokio::test]
 async fn a_shard_whose_last_segment_every_store_has_lost_archives_again_once_the_loss_is_accepted() {
     let cluster = TestCluster::start_as(spec(&[])).await;
     let shard = cluster.shards().await.remove(0);
@@ -364,7 +338,7 @@ async fn a_complete_copy_answers_for_old_payments_if_the_other_store_is_lost_bef
 
 #[tokio::test]
 async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
-    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
     cluster.wait_until_stores_are_known().await;
     // A new leader with no confirmed store may answer nothing, so the payment is made first, and kept in the spool.
@@ -406,7 +380,7 @@ async fn a_node_that_restarts_while_most_of_the_panel_is_dead_uses_the_archive()
 /// Some file systems number their files anew at each mount.
 #[tokio::test]
 async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
-    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
     let shard = cluster.shards().await.remove(0);
     cluster.wait_until_stores_are_known().await;
     cluster.local.node_mut(2).kill();
@@ -434,21 +408,4 @@ async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
         })
         .await;
     }
-}
-
-/// The nodes see just what they would if an operator had moved the archive.
-#[tokio::test]
-async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
-    let mut cluster = TestCluster::unwitnessed_as(spec(&[])).await;
-    let shard = cluster.shards().await.remove(0);
-    cluster.local.stop().await;
-    let copies = cluster.copy_stores();
-    cluster.mount(&[0, 1, 2], &copies).await;
-    cluster.coin_on(&shard, &new_key()).await;
-    known_bug_async("complete-copies", "the record is only in the copies", async {
-        cluster.wait_until_archived().await;
-        let kept = cluster.payments_in(&cluster.local.archive_dir()).await;
-        assert_eq!(kept, Some(1), "the record is only in the copies");
-    })
-    .await;
 }

@@ -1,4 +1,4 @@
-//! `bench` and `vouch`, as a user runs them.
+//! `bench` and `audit`, as a user runs them.
 
 use std::fs;
 use std::process::Command;
@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use serde_json::Value;
 use tollgate_local::Spec;
 
-use crate::support::{EXPIRY, TestCluster, eventually};
+use crate::support::{EXPIRY, TestCluster};
 
 const FORTY_OWNERS: &str = "--coins 800 --rate 200 --seconds 2 --warm-up 1 --json";
 
@@ -101,29 +101,6 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
     assert_eq!(fs::read_to_string(cluster.local.dir().join("README.md")).unwrap(), "precious");
     assert!(cluster.local.dir().join("report/latency-against-load-retail-3-nodes.svg").exists());
     cluster.audit().await;
-}
-
-#[tokio::test]
-async fn a_vouch_for_one_shard_lets_only_that_one_rejoin() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    let shard = cluster.shards().await.remove(0);
-    cluster.local.node_mut(2).kill();
-    let earlier = fs::read_to_string(cluster.local.node(0).log_path()).unwrap().len();
-    cluster.local.node_mut(0).restart().unwrap();
-
-    let endpoint = cluster.local.node(0).endpoint();
-    let vouch = |shards: &str| {
-        let args = format!("vouch --here --shards {shards} --accept-risk --endpoints {endpoint}");
-        tollgate(&cluster, &args).output().unwrap().status.success()
-    };
-    eventually("the vouch to be taken", async || vouch(&shard.group.to_string()).then_some(())).await;
-    assert!(!vouch("nonsense"));
-
-    cluster.coin_on(&shard, &cluster.alice).await;
-    let log = fs::read_to_string(cluster.local.node(0).log_path()).unwrap();
-    let current =
-        Vec::from_iter(log[earlier..].lines().filter(|line| line.contains("this replica is current")));
-    assert!(matches!(current[..], [line] if line.contains(&shard.group.to_string())), "{current:?}");
 }
 
 #[tokio::test]

@@ -2,13 +2,10 @@
 
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
-use tollgate_admin::{Error, VouchHere};
 use tollgate_local::Spec;
 use tollgate_payment::Input;
 
 use crate::support::{TestCluster, eventually};
-
-const VOUCH: VouchHere = VouchHere { shard: None, seconds: 600, accept_loss: false };
 
 /// The node's checkpoints, with the directory's last.
 async fn checkpoints(cluster: &TestCluster, node: usize) -> Vec<PathBuf> {
@@ -90,28 +87,6 @@ async fn every_node_may_lose_its_small_files_at_once_and_then_their_spares() {
     cluster.assert_spendable(&unspent).await;
 }
 
-#[tokio::test]
-async fn a_dropped_replica_takes_no_vouch_until_it_has_caught_up() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    let (coins, files) = (coins(&cluster).await, checkpoints(&cluster, 1).await);
-    cluster.local.node_mut(2).kill();
-    for coin in &coins {
-        cluster.via(0).submit(&cluster.spend(&[*coin])).await.unwrap();
-    }
-    cluster.local.kill_all();
-    flip(&files[0]);
-
-    [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
-    let refusal = eventually("an answer", async || match cluster.admin(1).vouch_here(&VOUCH).await {
-        Ok(()) => panic!("the vouch was taken"),
-        Err(Error::Refused { code, .. }) => Some(code),
-        Err(_) => None,
-    });
-    assert_eq!(refusal.await, "disk_in_doubt");
-    cluster.local.start().await.unwrap();
-    cluster.assert_spent(&coins).await;
-}
-
 /// Were it to start again from the shard's first state, it would accept every mint a second time.
 #[tokio::test]
 async fn the_only_replica_of_a_shard_does_not_come_back_empty() {
@@ -130,50 +105,4 @@ async fn the_only_replica_of_a_shard_does_not_come_back_empty() {
         let since_start = log.rsplit("starting name").next().unwrap();
         assert!(!since_start.contains("leading group=00000000"), "{since_start}");
     }
-}
-
-#[tokio::test]
-async fn a_vouch_that_fails_says_what_it_has_vouched_for() {
-    let mut cluster = TestCluster::unwitnessed_as(Spec::new(1)).await;
-    let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
-    let shards = cluster.shards().await;
-    let (damaged, sound) = (shards[0].group, shards[1].group);
-    cluster.local.kill_all();
-    flip(&files[0]);
-    cluster.local.node_mut(0).start().unwrap();
-
-    let url = &cluster.local.endpoints()[0];
-    let refusal = async |shards: &[&str]| {
-        let vouch = async || {
-            let mut command = cluster.local.command();
-            command.args(["vouch", "--here", "--accept-risk", "--endpoints", url]).args(shards);
-            let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
-            said.contains(&format!("They are: {damaged}")).then_some(said)
-        };
-        eventually("the refusal", vouch).await
-    };
-    let said = refusal(&[]).await;
-    assert!(said.contains("in force for 300 s for every replica that is not in doubt"), "{said}");
-    let said = refusal(&["--shards", &format!("{sound},{damaged}")]).await;
-    assert!(said.contains(&format!("vouched for {sound} at ")) && !said.contains("in force"), "{said}");
-}
-
-#[tokio::test]
-async fn a_vouch_for_all_says_that_a_node_which_it_leaves_out_may_have_taken_it() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    let (_, files) = (coins(&cluster).await, checkpoints(&cluster, 0).await);
-    cluster.local.kill_all();
-    flip(&files[0]);
-    (0..2).for_each(|node| cluster.local.node_mut(node).start().unwrap());
-    eventually("both nodes", async || cluster.admin(1).starts(None).await.ok().filter(|it| it.len() == 2))
-        .await;
-
-    let vouch = async || {
-        let mut command = cluster.local.command();
-        command.args(["vouch", "--all", "--accept-risk", "--endpoints", &cluster.local.endpoints()[1]]);
-        let said = String::from_utf8(command.output().unwrap().stdout).unwrap();
-        said.contains("1 of the 2 running nodes").then_some(said)
-    };
-    let said = eventually("a vouch that leaves the damaged node out", vouch).await;
-    assert!(said.contains("may have taken the vouch"), "{said}");
 }

@@ -9,11 +9,9 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 use tokio::time::timeout;
 use tollgate_admin::{CredentialInfo, Scope};
-use tollgate_archive::{Archive, ArchiveLimits, Depth, Epoch, EpochCut, Predecessor, Store};
 use tollgate_client::Endpoint;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, IdRange, OwnerFilter};
 use tollgate_local::Spec;
-use tollgate_node::DataDir;
 use tollgate_payment::{Draft, MAX_OUTPUTS, PaymentId, PublicKey, SecretKey};
 
 use crate::support::{PATIENCE, TestCluster, eventually, new_key, to};
@@ -95,11 +93,9 @@ async fn any_endpoint_serves_the_archive_and_then_the_spools_through_splits() {
     assert_exactly(&Vec::from_iter(ids), all());
 }
 
-/// A replica that lags gives a reader at the present some earlier payments. The audit shows only that every replica has applied
-/// them. The feed gives what is released, and a follower hears of that later.
+/// A replica that lags gives a reader at the present some earlier payments. The audit shows that every replica has applied them.
 async fn wait_until_no_replica_lags(cluster: &TestCluster) {
     cluster.audit().await;
-    cluster.wait_until_all_releases_are_logged().await;
 }
 
 /// A reader's clock that is ahead stands for a ledger time that is behind, as it is after an outage.
@@ -202,61 +198,6 @@ async fn a_token_sees_only_its_own_owners_and_only_until_it_is_revoked() {
     cluster.admin(0).revoke("shop").await.unwrap();
     let until_refused = async { while of_shop.next().await.is_ok() {} };
     timeout(PATIENCE, until_refused).await.expect("the open call ends");
-}
-
-/// The second epoch is begun by hand, with no coins, which is all of a restore that the feed can see.
-#[tokio::test]
-async fn a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond_it() {
-    let settings = vec![("archive_interval_s".into(), "1".into())];
-    let mut cluster = TestCluster::unwitnessed_as(Spec { settings, ..Spec::new(3) }).await;
-    let endpoints = cluster.endpoints.clone();
-    let reader = |cursor| FeedReader::new(endpoints.clone(), cursor, OwnerFilter::default()).unwrap();
-    let mut old_reader = reader(FeedCursor::default());
-    let first = mint_to(&cluster, &cluster.alice, 30).await;
-    read_to_now(&mut old_reader).await.unwrap();
-    let before_cut = old_reader.cursor().clone();
-    let second = mint_to(&cluster, &cluster.alice, 30).await;
-    read_to_now(&mut old_reader).await.unwrap();
-    let cut = old_reader.cursor().places().map(|place| place.watermark).max().unwrap();
-    while old_reader.complete_until() <= cut {
-        read_to_now(&mut old_reader).await.unwrap();
-    }
-    mint_to(&cluster, &cluster.alice, 30).await;
-
-    let store = Store::directory(&cluster.local.archive_dir()).unwrap();
-    let archive = Archive::open(store, cluster.ledger.id, 0, ArchiveLimits::default()).await.unwrap();
-    let lost_by = now_us();
-    let is_archived =
-        async || (archive.survey(Depth::Headers).await.ok()?.consistent_time() > lost_by).then_some(());
-    eventually("the archive to have every payment", is_archived).await;
-    cluster.local.kill_all();
-    let predecessor = Some(Predecessor { epoch: 0, cut: EpochCut::Time(cut), ids_from: 0 });
-    let second_epoch = Epoch { number: 1, predecessor, ..archive.epoch().clone() };
-    for store in cluster.local.archive_dirs().map(|path| Store::directory(&path).unwrap()) {
-        let archive = Archive::open(store, cluster.ledger.id, 0, ArchiveLimits::default()).await.unwrap();
-        archive.begin_epoch(&second_epoch).await.unwrap();
-    }
-    for node in cluster.local.nodes() {
-        let data = DataDir(node.data_dir());
-        let mut founding = data.load().unwrap().unwrap();
-        founding.genesis.epoch = 1;
-        founding.view = founding.genesis.view();
-        std::fs::remove_dir_all(&data.0).unwrap();
-        data.stamp(&founding).unwrap();
-    }
-    cluster.local.start().await.unwrap();
-    let third = mint_to(&cluster, &cluster.alice, 30).await;
-
-    let (mut whole, mut resumed) = (reader(FeedCursor::default()), reader(before_cut));
-    let (whole_read, resumed_read) = tokio::join!(read_to_now(&mut whole), read_to_now(&mut resumed));
-    assert_exactly(&whole_read.unwrap(), first.iter().chain(&second).chain(&third).copied());
-    assert_exactly(&resumed_read.unwrap(), second.union(&third).copied());
-    assert_eq!(resumed.cursor().epoch(), Some(1));
-    let refusal = read_to_now(&mut reader(old_reader.cursor().clone())).await;
-    assert!(
-        matches!(&refusal, Err(FeedError::RolledBack(why)) if why.contains(&cut.to_string())),
-        "{refusal:?}"
-    );
 }
 
 #[tokio::test]

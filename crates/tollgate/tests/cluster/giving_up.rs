@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
-use tollgate_admin::{AlarmKind, NodeState, Vouch};
+use tollgate_admin::{AlarmKind, NodeState};
 use tollgate_local::Spec;
 
 use crate::support::{TestCluster, eventually};
@@ -56,11 +56,6 @@ async fn a_name_means_the_node_that_runs_and_its_abandoned_id_can_be_removed() {
     fs::rename(&unmounted, &data).unwrap();
     cluster.local.node_mut(2).start().unwrap();
 
-    let vouch = async || {
-        let starts = cluster.admin(0).starts(Some("node-3")).await.ok()?;
-        cluster.admin(0).vouch(&Vouch { starts, seconds: 1 }).await.ok()
-    };
-    eventually("a vouch by name", vouch).await;
     let is_back = async || {
         let status = cluster.admin(0).status().await.ok()?;
         let is_active = status.nodes.iter().any(|it| it.id.0 == 3 && it.state == NodeState::Active);

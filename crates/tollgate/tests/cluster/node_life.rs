@@ -50,18 +50,6 @@ async fn a_node_with_an_empty_or_damaged_disk_joins_as_a_new_one() {
 }
 
 #[tokio::test]
-async fn without_a_directory_a_node_still_says_whom_it_waits_for() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    cluster.local.node_mut(2).kill();
-    cluster.local.node_mut(0).restart().unwrap();
-    let is_explained = async || {
-        let refusal = cluster.admin(0).status().await.err()?.to_string();
-        refusal.contains("node-1 has started, and waits to hear from node-3").then_some(())
-    };
-    eventually("an explanation", is_explained).await;
-}
-
-#[tokio::test]
 async fn a_restart_is_not_allowed_from_the_moment_that_a_replica_is_gone() {
     let mut cluster = TestCluster::start().await;
     let admin = cluster.admin(0);

@@ -4,29 +4,9 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 
-use tollgate_admin::AlarmKind;
 use tollgate_local::Spec;
 
 use crate::support::{TestCluster, eventually};
-
-#[tokio::test]
-async fn an_audit_fails_while_shards_are_stalled() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    // Coins that no claim has touched, so that the books of any state balance.
-    cluster.coins(12).await;
-    cluster.audit().await;
-    cluster.local.kill_all();
-    for node in [0, 1] {
-        cluster.local.node_mut(node).start().unwrap();
-        let is_stalled = async || {
-            let alarms = cluster.admin(node).own_alarms().await.ok()?;
-            alarms.iter().any(|it| it.kind == AlarmKind::RejoinStalled).then_some(())
-        };
-        eventually("a stalled rejoin", is_stalled).await;
-    }
-    let problems = cluster.admin(0).audit().await.unwrap().problems;
-    assert_eq!(problems.iter().filter(|it| it.contains("has no leader")).count(), 6, "{problems:?}");
-}
 
 #[tokio::test]
 async fn a_zone_that_holds_a_majority_may_not_be_restarted() {

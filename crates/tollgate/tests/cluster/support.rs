@@ -40,15 +40,6 @@ impl TestCluster {
         Self::start_as(Spec::new(3)).await
     }
 
-    /// For tests of what guards a cluster that has no witnesses: marks in the archive, rejoining, vouches and accepted losses.
-    pub async fn unwitnessed() -> Self {
-        Self::unwitnessed_as(Spec::new(3)).await
-    }
-
-    pub async fn unwitnessed_as(spec: Spec) -> Self {
-        Self::start_as(Spec { witnesses: 0, ..spec }).await
-    }
-
     pub async fn start_as(spec: Spec) -> Self {
         let binary = env!("CARGO_BIN_EXE_tollgate").into();
         let mut local =
@@ -153,26 +144,6 @@ impl TestCluster {
 
     pub async fn assert_spendable(&self, coins: &[Input]) {
         self.accept_all(&Vec::from_iter(coins.iter().map(|coin| self.spend(&[*coin])))).await;
-    }
-
-    /// A leader notes what it has released in the next entry that moves the ledger time.
-    pub async fn wait_until_releases_are_logged(&self, node: usize, shard: &ShardStatus) {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
-        let gauge = format!("tollgate_ledger_time_seconds{{shard=\"{}\"}} ", shard.group);
-        let has_moved_on = async || {
-            let metrics = self.admin(node).metrics().await.ok()?;
-            let time: u64 = metrics.lines().find_map(|line| line.strip_prefix(&gauge))?.parse().unwrap();
-            (time > now).then_some(())
-        };
-        eventually("the ledger time to move on", has_moved_on).await;
-    }
-
-    /// The same for every replica, in a cluster each of whose nodes has every shard.
-    pub async fn wait_until_all_releases_are_logged(&self) {
-        let shards = self.shards().await;
-        let replicas =
-            shards.iter().flat_map(|shard| (0..self.endpoints.len()).map(move |node| (node, shard)));
-        join_all(replicas.map(|(node, shard)| self.wait_until_releases_are_logged(node, shard))).await;
     }
 
     /// Audits the ledger, and panics unless the audit passes.

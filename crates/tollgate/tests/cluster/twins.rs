@@ -1,10 +1,9 @@
-//! Two starts of one node: a hung node that wakes after its stand-in, and a vouch that must not outlive its start.
+//! Two starts of one node: a copy of its disk, and a hung node that wakes after its stand-in.
 
 use std::{fs, process::Command, time::Duration};
 
-use serde_json::Value;
 use tempfile::TempDir;
-use tollgate_admin::{AlarmKind, NodeState, Vouch};
+use tollgate_admin::NodeState;
 use tollgate_client::Error;
 use tollgate_local::{LocalCluster, Spec};
 
@@ -40,14 +39,6 @@ fn move_disk(cluster: &LocalCluster, node: usize) {
     let node = cluster.node(node);
     let moved = Command::new(&node.binary).args(["node", "move-disk"]).arg(node.data_dir()).status();
     assert!(moved.unwrap().success());
-}
-
-async fn wait_for_a_stalled_rejoin(cluster: &TestCluster, node: usize) {
-    let is_stalled = async || {
-        let alarms = cluster.admin(node).own_alarms().await.ok()?;
-        alarms.iter().all(|it| it.kind == AlarmKind::RejoinStalled).then_some(alarms.first()?.kind)
-    };
-    eventually("a stalled rejoin", is_stalled).await;
 }
 
 #[tokio::test]
@@ -189,59 +180,4 @@ async fn a_hung_node_does_not_count_as_the_new_member_that_its_stand_in_has_beco
     [hung, laggard].into_iter().for_each(|node| cluster.local.node_mut(node).resume());
     let answer = cluster.via(laggard).with_deadline(2 * A_WHILE).submit(&second).await;
     assert!(matches!(answer, Err(Error::InDoubt(..))), "the second spend was answered with {answer:?}");
-}
-
-#[tokio::test]
-async fn a_vouch_needs_no_directory_and_ends_with_the_process() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    let coins = cluster.coins(12).await;
-    cluster.local.node_mut(2).kill();
-    cluster.local.node_mut(0).restart().unwrap();
-    wait_for_a_stalled_rejoin(&cluster, 0).await;
-
-    let are_listed = async || cluster.admin(1).starts(None).await.ok().filter(|it| it.len() == 2);
-    let everyone = Vouch { starts: eventually("the starts", are_listed).await, seconds: 300 };
-    let is_taken = async || cluster.admin(1).vouch(&everyone).await.ok().filter(|it| it.len() == 2);
-    assert_eq!(eventually("the vouch", is_taken).await, ["node-1", "node-2"]);
-    cluster.via(1).submit(&cluster.spend(&coins)).await.unwrap();
-
-    cluster.local.node_mut(0).restart().unwrap();
-    tokio::time::sleep(A_WHILE).await;
-    wait_for_a_stalled_rejoin(&cluster, 0).await;
-
-    // The same request, as if it had waited at a paused node until now.
-    let late = eventually("the late vouch", async || cluster.admin(1).vouch(&everyone).await.ok()).await;
-    assert_eq!(late, ["node-2"]);
-    wait_for_a_stalled_rejoin(&cluster, 0).await;
-}
-
-#[tokio::test]
-async fn a_vouch_here_takes_no_nodes_from_the_environment() {
-    let mut vouch = Command::new(env!("CARGO_BIN_EXE_tollgate"));
-    vouch.env("TOLLGATE_ENDPOINTS", "http://127.0.0.1:1,http://127.0.0.1:2");
-    let output = vouch.args(["vouch", "--here", "--accept-risk"]).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && said.contains("name them with --endpoints"), "{said}");
-}
-
-#[tokio::test]
-async fn status_says_what_each_node_waits_for_while_the_directory_is_stalled() {
-    let mut cluster = TestCluster::unwitnessed().await;
-    cluster.local.node_mut(2).kill();
-    cluster.local.node_mut(0).restart().unwrap();
-    let status = |args: &[&str]| {
-        let output = cluster.local.command().arg("status").args(args).output().unwrap();
-        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
-    };
-
-    let lines = [
-        "ALARM rejoin_stalled: node-1 has restarted, and cannot rejoin the directory and 6 shards until it hears from \
-         node-3.",
-        "ALARM no_leader: node-2 knows of no leader for the directory and 6 shards",
-        &format!("No answer from {}", cluster.endpoints[2].url()),
-    ];
-    let says_it_all = async || status(&[]).filter(|text| lines.iter().all(|line| text.contains(line)));
-    eventually("each node's alarms", says_it_all).await;
-    let json: Value = serde_json::from_str(&status(&["--json"]).unwrap()).unwrap();
-    assert_eq!(json["alarms"][0]["kind"], "rejoin_stalled");
 }

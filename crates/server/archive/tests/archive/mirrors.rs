@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tollgate_archive::*;
 use tollgate_known_bug::known_bug;
 use tollgate_payment::{Expiry, PaymentId};
-use tollgate_topology::{GroupId, IdRange, Incarnation, LogHash, Mark, Marks, NodeId, Position, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, NodeId};
 
 use crate::support::*;
 
@@ -336,31 +336,6 @@ async fn two_paths_to_one_directory_are_not_two_stores() {
         }
     }
     panic!("the directory counts twice");
-}
-
-#[tokio::test]
-async fn marks_never_fall_and_are_the_highest_of_the_stores_that_answer() {
-    let (sites, id, group) = (Sites::new().await, NodeId(1), GroupId::DIRECTORY);
-    let node = sites.node(1).await;
-    let at = |index| {
-        let (mut marks, replica) = (Marks::default(), ReplicaId { serial: 0, node: id });
-        let position = Position { term: 1, index };
-        marks.raise([(group, Mark { position, hash: LogHash(index), released: position, replica })]);
-        marks
-    };
-    assert_eq!(node.read_marks(id).await, Some(Marks::default()));
-    for (store, index) in [(0, 5), (1, 9), (1, 2)] {
-        node.stores()[store].raise_marks((id, Incarnation(1)), &at(index)).await.unwrap();
-    }
-    assert_eq!(node.read_marks(id).await, Some(at(9)));
-    assert!(node.compare(names::EPOCHS).await.unwrap().fault.is_none());
-
-    fs::remove_dir_all(&sites.0[1].root).unwrap();
-    let mut partial = at(5);
-    partial.lacks_a_store = true;
-    assert_eq!(node.read_marks(id).await, Some(partial));
-    fs::remove_dir_all(&sites.0[0].root).unwrap();
-    assert_eq!(node.read_marks(id).await, None);
 }
 
 #[tokio::test]

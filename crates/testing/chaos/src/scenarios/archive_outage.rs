@@ -1,8 +1,8 @@
 //! The archive goes away. Payments must go on, an alarm must rise, and nothing may be missing afterwards.
 //!
 //! Meanwhile the spools outgrow their memory, and nodes die and come back, so what waits for the archive passes through
-//! checkpoints and snapshots. A shard that lacks both a voter and a store must wait, so in `archive-outage` the store is
-//! back by then, and refuses only the payments. In `store-and-node` it is still gone.
+//! checkpoints and snapshots. In `archive-outage` the store is back by then, and refuses only the payments. In
+//! `store-and-node` it is still gone.
 
 use std::path::Path;
 
@@ -26,13 +26,10 @@ pub const SCENARIO: Scenario = Scenario {
 };
 
 pub const STORE_AND_NODE: Scenario = Scenario {
-    witnesses: 0,
     adjust: SCENARIO.adjust,
-    ..Scenario::new(
-        "store-and-node",
-        "Kill nodes while a store is gone, so that their shards must wait",
-        |it| Box::pin(play_without_a_store(it)),
-    )
+    ..Scenario::new("store-and-node", "Kill nodes while a store is gone", |it| {
+        Box::pin(play_without_a_store(it))
+    })
 };
 
 /// Enough wide mints, of 80 KiB each, to fill a page of some shard's spool however light the load is.
@@ -85,7 +82,7 @@ async fn play_without_a_store(harness: &mut Harness) -> Result<()> {
     wait_for_alarm(harness, false).await.map(drop)
 }
 
-/// The node's shards must accept nothing while it is dead, and must go on when it is back, with the store still gone.
+/// The node's shards must accept payments while it is dead, and know of them when it is back, with the store still gone.
 async fn kill_a_voter(harness: &mut Harness) -> Result<()> {
     let (client, status) = (harness.recording_client.clone(), harness.operator.status().await?);
     let voters = harness.any_of(&status.shards).voters;
@@ -95,12 +92,13 @@ async fn kill_a_voter(harness: &mut Harness) -> Result<()> {
     harness.kill(&numbers(&status, [victim]));
     let killed = harness.now();
     let mints = Vec::from_iter(hit.iter().map(|&range| mint_on(&client, range)));
-    let survivor = harness.any_node();
-    let early = at_once(&mints, |mint| client.ask(survivor, submit(mint))).await;
+    let early = at_once(&mints, |mint| client.ask_until_final(submit(mint))).await;
     harness.wait(DOWN_S - harness.seconds_since(killed)).await;
     harness.recover().await?;
-    harness.possible_outage(killed..harness.now(), &hit);
-    ensure!(early.iter().all(|it| it.is_open()), "without a voter and a store, the answers were {early:?}");
+    ensure!(
+        early.iter().all(|it| *it == RecordedReply::Accepted),
+        "without a voter and a store, the answers were {early:?}"
+    );
     let late = at_once(&mints, |mint| client.ask_until_final(submit(mint))).await;
     ensure!(
         late.iter().all(|it| *it == RecordedReply::Accepted),

@@ -99,7 +99,6 @@ pub struct Scenario {
     pub nodes: usize,
     /// Further nodes, which the scenario may start. Clients know their addresses from the first.
     pub spare_nodes: usize,
-    /// Zero for the scenarios that test what only a cluster without witnesses does.
     pub witnesses: usize,
     pub adjust: fn(&mut Spec),
     pub seconds: u64,

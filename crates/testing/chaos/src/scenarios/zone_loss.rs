@@ -1,7 +1,6 @@
-//! A whole zone dies. Later, while it is still gone, another node restarts and an operator vouches for it.
+//! A whole zone dies. Later, while it is still gone, another node restarts.
 
 use anyhow::{Context, Result, ensure};
-use tollgate_admin::VouchHere;
 
 use super::Scenario;
 use crate::harness::Harness;
@@ -9,12 +8,8 @@ use crate::operator::ranges_on;
 use crate::record::RecordedReply;
 use crate::recording_client::{at_once, submit};
 
-pub const SCENARIO: Scenario = Scenario {
-    witnesses: 0,
-    ..Scenario::new("zone-loss", "Kill a zone, then restart a node and vouch for it", |harness| {
-        Box::pin(play(harness))
-    })
-};
+pub const SCENARIO: Scenario =
+    Scenario::new("zone-loss", "Kill a zone, then restart another node", |harness| Box::pin(play(harness)));
 
 /// Longer than a claim may last.
 const WATCH_S: f64 = 12.0;
@@ -27,7 +22,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
         let seconds = watch_backlog(harness).await;
         harness.report.at_most("throughput_back_s", seconds, 3.0);
         demand_service(harness).await?;
-        restart_and_vouch(harness).await?;
+        restart_another(harness).await?;
         let seconds = harness.recover().await?;
         harness.report.worst("recovery_s", seconds);
         harness.wait(2.0).await;
@@ -61,23 +56,14 @@ pub(super) async fn demand_service(Harness { recording_client, .. }: &Harness) -
     Ok(())
 }
 
-/// The restarted node cannot ask the lost zone whether its disk is old, so its shards stall until an operator vouches
-/// for it.
-async fn restart_and_vouch(harness: &mut Harness) -> Result<()> {
+/// The restarted node cannot ask the lost zone whether its disk is old, and must serve again with no operator.
+async fn restart_another(harness: &mut Harness) -> Result<()> {
     let status = harness.operator.status().await?;
     let (node, stalled) = (harness.any_node(), harness.now());
     harness.kill(&[node]);
     harness.bring_back(&[node])?;
-    harness.wait(2.0).await;
-    // The kill may have torn a write, but the machine has not rebooted, so an ordinary vouch must be enough.
-    let vouch = VouchHere { seconds: 60, ..VouchHere::default() };
-    let refusal = async |harness: &Harness| {
-        Some(harness.operator.nodes[node].vouch_here(&vouch).await.err()?.to_string())
-    };
-    harness.wait_until(refusal).await?;
-    harness.note(format_args!("vouch for {}", harness.names(&[node])));
     let seconds = harness.wait_until_ready(&[node]).await?;
-    harness.report.worst("ready_after_vouch_s", seconds);
+    harness.report.worst("ready_after_restart_s", seconds);
     harness.possible_outage(stalled..harness.now(), &ranges_on(&status, &[node], 1));
     demand_service(harness).await
 }
