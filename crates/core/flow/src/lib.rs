@@ -7,11 +7,13 @@
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
 //! 4. If it was refused, [`RefusalPace`] says when its client hears that.
 //!
-//! Between nodes, a [`LinkQueue`] says what a congested link carries next.
+//! Between nodes, a [`LinkQueue`] says what a congested link carries next. Wherever parties share bounded room, [`Holdings`] says
+//! who may have more, and who loses first.
 
 mod cause;
 mod demand;
 mod fair_queue;
+mod holdings;
 mod intake;
 mod link_queue;
 mod refusal_pace;
@@ -21,6 +23,7 @@ mod stream_queue;
 pub use cause::{Cause, Refusals};
 pub use demand::Demand;
 pub use fair_queue::FairQueue;
+pub use holdings::Holdings;
 pub use intake::Intake;
 pub use link_queue::{LinkQueue, LinkTraffic};
 pub use refusal_pace::RefusalPace;

@@ -5,9 +5,8 @@
 //! Offer is gone. The one rule that bears on safety is that a Commit leaves here only when each of its claimed inputs
 //! has been granted to its own ticket.
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
+use tollgate_flow::Holdings;
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, Now, Timestamp};
@@ -147,17 +146,12 @@ impl<T> Offers<T> {
     /// Frees half of the room, by dropping all entries of the clients that use the most.
     fn evict(&mut self) {
         reached("offers: evicted");
-        let mut used = BTreeMap::<ClientId, usize>::new();
-        self.attempts.iter().for_each(|(_, it)| *used.entry(it.client).or_default() += it.size_bytes());
-        let mut ranking = Vec::from_iter(used.iter().map(|(&client, &bytes)| (bytes, client)));
-        ranking.sort_unstable();
-        let mut left = self.bytes;
-        while left > self.max_bytes / 2 {
-            let (bytes, greediest) = ranking.pop().expect("every byte belongs to a client");
-            left -= bytes;
-            used.remove(&greediest);
+        let mut used = Holdings::from_iter(self.attempts.iter().map(|(_, it)| (it.client, it.size_bytes())));
+        while used.total() > self.max_bytes / 2 {
+            let greediest = used.largest().expect("every byte belongs to a client");
+            used.remove(greediest, used.of(greediest));
         }
-        self.retain(|gathering| used.contains_key(&gathering.client));
+        self.retain(|gathering| used.of(gathering.client) > 0);
     }
 
     fn retain(&mut self, stays: impl Fn(&Gathering<T>) -> bool) {

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tollgate_flow::Holdings;
 use tollgate_ledger::{Ticket, Write};
 use tollgate_payment::{ClientResponse, CoinId, PaymentId, PaymentStatus, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted};
@@ -80,7 +81,7 @@ impl ForgottenTicket {
 #[derive(Default)]
 pub(crate) struct ArchiveQueries {
     open: BTreeMap<u64, OldRequest>,
-    by_client: BTreeMap<ClientId, usize>,
+    by_client: Holdings<ClientId>,
     pub claims: BTreeMap<u64, ForgottenTicket>,
     pub unsent: Vec<(u64, ClientId, PaymentId)>,
 }
@@ -91,11 +92,10 @@ impl ArchiveQueries {
         let client = request.client;
         // Fibonacci hashing of the task's number stands in for a random draw.
         let margin = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % SHORT_OF_ROOM;
-        let taken = self.by_client.get(&client).unwrap_or(&0) + self.open.len();
-        let has_room = taken + (margin as usize) < MAX_QUERIES;
+        let has_room = self.by_client.fits(client, 1, MAX_QUERIES + 1 - margin as usize);
         if has_room {
             self.open.insert(number, request);
-            *self.by_client.entry(client).or_default() += 1;
+            self.by_client.add(client, 1);
             self.unsent.push((number, client, payment));
         }
         has_room
@@ -110,10 +110,7 @@ impl ArchiveQueries {
     }
 
     pub fn finish(&mut self, number: u64) -> Option<OldRequest> {
-        let request @ OldRequest { client, .. } = self.open.remove(&number)?;
-        let others = self.by_client.remove(&client).expect("every query is counted") - 1;
-        self.by_client.extend((others > 0).then_some((client, others)));
-        Some(request)
+        self.open.remove(&number).inspect(|request| self.by_client.remove(request.client, 1))
     }
 }
 
@@ -137,7 +134,7 @@ mod tests {
         };
         assert_eq!([fill(1), fill(2), fill(1)], [131_072, 65_536, 0]);
         (0..1_200_000).for_each(|number| _ = queries.finish(number));
-        assert!(queries.by_client.is_empty());
+        assert_eq!(queries.by_client.largest(), None);
     }
 
     /// Three streams of one client may have this many look-ups unanswered.

@@ -9,27 +9,22 @@ use tollgate_topology::ClientId;
 use crate::quota::{Quota, Share};
 
 #[derive(Clone)]
-pub(crate) struct LookUpRoom {
-    limit: usize,
-    by_client: Quota<ClientId>,
-    all: Quota<()>,
-}
+pub(crate) struct LookUpRoom(Quota<ClientId>);
 
 /// The look-ups that one stream has passed on.
 pub(crate) struct OpenLookUps {
     room: LookUpRoom,
     client: ClientId,
-    shares: (Share<ClientId>, Share<()>),
+    share: Share<ClientId>,
 }
 
 impl LookUpRoom {
     pub fn new(limit: usize) -> Self {
-        Self { limit, by_client: Quota::new(limit), all: Quota::new(limit) }
+        Self(Quota::new(limit))
     }
 
     pub fn for_stream(&self, client: ClientId) -> OpenLookUps {
-        let shares = (self.by_client.nothing_for(client), self.all.nothing_for(()));
-        OpenLookUps { room: self.clone(), client, shares }
+        OpenLookUps { room: self.clone(), client, share: self.0.nothing_for(client) }
     }
 }
 
@@ -39,20 +34,17 @@ impl OpenLookUps {
         if count == 0 {
             return true;
         }
-        let own = self.room.by_client.held_by(self.client);
-        let fits = is_forced || own == 0 || own + self.room.all.held_by(()) + 2 * count <= self.room.limit;
+        let LookUpRoom(room) = &self.room;
+        let fits = is_forced || room.held_by(self.client) == 0 || room.is_fair(self.client, count);
         if fits {
-            self.shares.0.overdraw(count);
-            self.shares.1.overdraw(count);
+            self.share.overdraw(count);
         }
         fits
     }
 
     pub fn remove(&mut self, count: usize) {
         if count > 0 {
-            let left = self.shares.0.amount() - count;
-            self.shares.0.split_off_all_but(left);
-            self.shares.1.split_off_all_but(left);
+            self.share.split_off_all_but(self.share.amount() - count);
         }
     }
 }

@@ -12,6 +12,7 @@ use std::{cmp::Reverse, collections::HashMap, net::IpAddr, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use tollgate_flow::Holdings;
 use tollgate_topology::ClientId;
 
 /// Anybody can get connections closed, so not every one is logged.
@@ -107,9 +108,8 @@ impl PoolState {
     }
 
     fn evict(&mut self) {
-        let mut by_client = HashMap::<_, usize>::new();
-        self.open.values().for_each(|it| *by_client.entry(it.owner).or_default() += it.bytes);
-        let largest = self.open.iter().max_by_key(|(_, it)| (by_client[&it.owner], it.bytes));
+        let by_client = Holdings::from_iter(self.open.values().map(|it| (it.owner, it.bytes)));
+        let largest = self.open.iter().max_by_key(|(_, it)| (by_client.of(it.owner), it.bytes));
         let (&number, &OpenConnection { owner, bytes, .. }) =
             largest.expect("some connection holds the bytes");
         if self.may_warn() {

@@ -1,10 +1,11 @@
 //! A limit on how much of something each party may hold at once.
 
-use std::{collections::HashMap, hash::Hash, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
 use axum::body::{Body, Bytes};
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
+use tollgate_flow::Holdings;
 
 use crate::memory::{Charge, ConnectionMemory};
 
@@ -14,11 +15,11 @@ const ASSURED_BYTES: usize = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct Quota<K> {
     limit: usize,
-    held: Arc<Mutex<HashMap<K, usize>>>,
+    held: Arc<Mutex<Holdings<K>>>,
 }
 
 /// A part of a quota, which is returned when this is dropped.
-pub(crate) struct Share<K: Copy + Eq + Hash> {
+pub(crate) struct Share<K: Copy + Ord> {
     quota: Quota<K>,
     party: K,
     amount: usize,
@@ -26,7 +27,7 @@ pub(crate) struct Share<K: Copy + Eq + Hash> {
     charge: Option<Charge>,
 }
 
-impl<K: Copy + Eq + Hash> Quota<K> {
+impl<K: Copy + Ord> Quota<K> {
     pub fn new(limit: usize) -> Self {
         Self { limit, held: Arc::default() }
     }
@@ -37,7 +38,12 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 
     pub fn held_by(&self, party: K) -> usize {
-        self.held.lock().get(&party).copied().unwrap_or(0)
+        self.held.lock().of(party)
+    }
+
+    /// Whether the party could have so much more, if all parties together had the limit to [share](Holdings::fits).
+    pub fn is_fair(&self, party: K, amount: usize) -> bool {
+        self.held.lock().fits(party, amount, self.limit)
     }
 
     pub fn nothing_for(&self, party: K) -> Share<K> {
@@ -49,7 +55,7 @@ impl<K: Copy + Eq + Hash> Quota<K> {
     }
 }
 
-impl<K: Copy + Eq + Hash> Share<K> {
+impl<K: Copy + Ord> Share<K> {
     pub fn amount(&self) -> usize {
         self.amount
     }
@@ -70,9 +76,10 @@ impl<K: Copy + Eq + Hash> Share<K> {
 
     fn grow_within(&mut self, amount: usize, limit: usize) -> bool {
         let mut held = self.quota.held.lock();
-        let before = held.get(&self.party).copied().unwrap_or(0);
-        let Some(after) = before.checked_add(amount).filter(|&after| after <= limit) else { return false };
-        set(&mut held, self.party, after);
+        if held.of(self.party).checked_add(amount).is_none_or(|after| after > limit) {
+            return false;
+        }
+        held.add(self.party, amount);
         drop(held);
         self.amount += amount;
         self.charge.iter_mut().for_each(|charge| charge.grow_to(self.amount));
@@ -95,16 +102,10 @@ impl<K: Copy + Eq + Hash> Share<K> {
     }
 }
 
-impl<K: Copy + Eq + Hash> Drop for Share<K> {
+impl<K: Copy + Ord> Drop for Share<K> {
     fn drop(&mut self) {
-        let mut held = self.quota.held.lock();
-        let rest = held.get(&self.party).map_or(0, |held| held - self.amount);
-        set(&mut held, self.party, rest);
+        self.quota.held.lock().remove(self.party, self.amount);
     }
-}
-
-fn set<K: Eq + Hash>(held: &mut HashMap<K, usize>, party: K, amount: usize) {
-    _ = if amount == 0 { held.remove(&party) } else { held.insert(party, amount) };
 }
 
 /// Keeps `held` alive until the response's body ends, since a stream lasts until its last response.

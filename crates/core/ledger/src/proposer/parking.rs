@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::btree_map::{BTreeMap, Entry};
 
+use tollgate_flow::Holdings;
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::{ClientId, Now};
 
@@ -30,13 +31,12 @@ pub(super) struct Parked {
 #[derive(Default)]
 pub(super) struct Parking {
     waiting: BTreeMap<Awaited, Vec<Parked>>,
-    bytes_by_client: BTreeMap<ClientId, usize>,
-    bytes: usize,
+    bytes: Holdings<ClientId>,
 }
 
 impl Parking {
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.total()
     }
 
     pub fn has(&self, awaited: Awaited) -> bool {
@@ -56,8 +56,7 @@ impl Parking {
     }
 
     pub fn park(&mut self, awaited: Awaited, parked: Parked) {
-        *self.bytes_by_client.entry(parked.pending.client).or_default() += parked.size_bytes();
-        self.bytes += parked.size_bytes();
+        self.bytes.add(parked.pending.client, parked.size_bytes());
         self.waiting.entry(awaited).or_default().push(parked);
     }
 
@@ -96,9 +95,7 @@ impl Parking {
     /// Makes room by evicting a quarter of the requests of the client that uses the most: first attempts, oldest first,
     /// and then the most junior. Wait-die makes progress only if the senior attempt keeps its place.
     pub fn evict(&mut self) -> Vec<Parked> {
-        let Some((&greediest, _)) = self.bytes_by_client.iter().max_by_key(|(_, bytes)| **bytes) else {
-            return Vec::new();
-        };
+        let Some(greediest) = self.bytes.largest() else { return Vec::new() };
         let theirs = self.waiting.values().flatten().filter(|parked| parked.pending.client == greediest);
         let rank = |parked: &Parked| (parked.pending.waiting.seniority.map(Reverse), parked.pending.arrived);
         let mut ranks: Vec<_> = theirs.map(rank).collect();
@@ -108,14 +105,7 @@ impl Parking {
     }
 
     fn account_for_leaving(&mut self, leaving: &[Parked]) {
-        for parked in leaving {
-            self.bytes -= parked.size_bytes();
-            let theirs = self.bytes_by_client.get_mut(&parked.pending.client).expect("it was counted");
-            *theirs -= parked.size_bytes();
-            if *theirs == 0 {
-                self.bytes_by_client.remove(&parked.pending.client);
-            }
-        }
+        leaving.iter().for_each(|parked| self.bytes.remove(parked.pending.client, parked.size_bytes()));
     }
 }
 
