@@ -10,6 +10,8 @@
 - [Baseline](baseline.md)
 - [Being paid safely](being-paid.md)
 - [What one client can make a lane do](bounded-turns.md)
+- [Breaking the restore](breaking-the-restore.md)
+- [Trying to break the witnessed commit](breaking-witnesses.md)
 - [Cache misses in a replica](cache-misses.md)
 - [Judging what clients saw](checker.md)
 - [Checkpoints, history, splits and snapshots](checkpoints-and-snapshots.md)
@@ -75,6 +77,7 @@
 - [Testing that a release's data opens](released-data.md)
 - [Reorganising the code without changing what it does](reorganisation.md)
 - [Saying when a restart is safe](restartable.md)
+- [The restore: one way back from a disaster](restore.md)
 - [A node that recovers from retries by itself](retry-storms.md)
 - [A map that remembers a term from before a restore](reused-terms.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)

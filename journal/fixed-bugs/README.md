@@ -20,6 +20,7 @@
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
+- [A flipped bit in a validator reached every replica](damaged-commit.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
 - [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)

@@ -55,6 +55,23 @@ fn a_false_statement_about_a_coin_is_refused_for_good() {
     assert_eq!(leader.log.len(), 1, "none of them reached the log");
 }
 
+/// The leader applies the ID that it was sent, and followers the one that they derive, so the replicas would differ.
+#[test]
+fn a_payment_that_was_damaged_in_its_validator_stays_out_of_the_log() {
+    let mut leader = TestLeader::new();
+    let payment = pay(leader.mint(1), 0);
+    let whole = borsh::to_vec(&payment).unwrap();
+    for bit in 0..8 * whole.len() {
+        let mut bytes = whole.clone();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        if let Ok(damaged) = borsh::from_slice::<Payment>(&bytes) {
+            assert_ne!(leader.call(commit(&damaged, 2)), Some(ShardReply::Accepted), "bit {bit}");
+        }
+    }
+    assert_eq!(leader.log.len(), 1);
+    assert_eq!(leader.call(commit(&payment, 2)), Some(ShardReply::Accepted));
+}
+
 #[test]
 fn a_coin_is_held_until_its_last_ticket_is_released() {
     let mut leader = TestLeader::new();

@@ -329,7 +329,9 @@ impl Proposer {
                     (None, Some(reason)) => {
                         return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
                     }
-                    (None, None) if self.claiming.crowds_out(state, &pending.write) => {
+                    (None, None)
+                        if self.claiming.crowds_out(state, &pending.write) || pending.write.is_damaged() =>
+                    {
                         let reply = ShardReply::Busy(RetryReason::Overloaded);
                         return pending.caller.reply(&mut self.replies, reply);
                     }
