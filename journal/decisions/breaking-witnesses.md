@@ -38,8 +38,8 @@ The faults of replication all lay in something that the model leaves out: ticks,
 
 ## What stays open
 
-- [An old disk and an empty one](../open-bugs/old-and-empty-witnesses.md) are as bad as two old disks. The fault model did not say so.
-- [Tied marks](../open-bugs/tied-marks.md) need a restore if the third witness restarts. The fault model said that the shard only waits for it.
+- [An old disk and an empty one](../fixed-bugs/old-and-empty-witnesses.md) are as bad as two old disks. The fault model did not say so.
+- [Tied marks](../fixed-bugs/tied-marks.md) need a restore if the third witness restarts. The fault model said that the shard only waits for it.
 - [Rival tails](../open-bugs/rival-tails-stop-a-muster.md) defeat `witness abandon`, even if nobody has forgotten.
 - With one replica, a muster asks nobody. If that replica forgets and two witnesses are abandoned, the search gets two histories. No holder is left then, so the search leaves that case out.
 - A voter that has the longest log and answers, but reaches no witnesses, binds a restarted partner for as long as that cut lasts. That is the price of trusting a holder in reach.

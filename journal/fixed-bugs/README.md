@@ -93,6 +93,7 @@
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
+- [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [A majority on old disks spent coins twice](old-majority.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](old-statuses-all-late.md)
@@ -173,6 +174,7 @@
 - [A replica that had stopped for another history went on serving the feed](stopped-replica-serves-the-feed.md)
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
+- [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
 - [Shards dropped their records into copies of the archive](trimming-into-copies.md)

@@ -51,11 +51,10 @@ pub enum WitnessCommand {
     },
     /// The last resort: go on without witnesses that are lost, when the rest of their trio is no quorum
     ///
-    /// You state that they have stopped for good, and that no other witness's disk was ever restored or copied. If that is
+    /// You state that they have stopped for good, and that no running witness's disk was ever restored or copied. If that is
     /// false and a node's disk has gone back in time too, a coin can be spent twice. Without --yes it only shows the witnesses.
     Abandon {
-        /// Every lost witness, as in `tollgate status`
-        #[arg(required = true)]
+        /// Every lost witness, as in `tollgate status`. Name none if all run again, one of them on an empty disk
         names: Vec<String>,
         /// Make that statement
         #[arg(long)]
@@ -134,13 +133,19 @@ async fn abandon(witnesses: Vec<String>, is_confirmed: bool, to: &ConnectArgs) -
             None => println!("{} is down: {}", witness.profile.name, witness.trouble.unwrap_or_default()),
         }
     }
+    let ended = if names.is_empty() { String::new() } else { format!("{names} will never run again, and ") };
     ensure!(
         is_confirmed,
-        "nothing was done. Add --yes only if {names} will never run again, and no other witness's disk was ever restored \
-         or copied"
+        "nothing was done. Add --yes only if {ended}no running witness's disk was ever restored or copied"
     );
     let silent = admin.abandon_witnesses(&AbandonWitnesses { witnesses }).await?.silent_nodes;
-    println!("Abandoned {names}. Now give each a successor: tollgate witness replace OLD NEW --host HOST");
+    if names.is_empty() {
+        println!("Abandoned the witnesses' earlier starts. The groups go on with those that run.");
+    } else {
+        println!(
+            "Abandoned {names}. Now give each a successor: tollgate witness replace OLD NEW --host HOST"
+        );
+    }
     if !silent.is_empty() {
         println!("No answer came from {}. Repeat this command when that changes.", silent.join(", "));
     }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Roster, Seat, Standing, WitnessId, WitnessStart};
 
-/// States that some witnesses have stopped for good, and that the others' disks have never gone back in time. All of a roster's
-/// other witnesses are then one more quorum of it.
+/// States that the disks of the witnesses that run have never gone back in time, and that some others, perhaps none, have stopped
+/// for good. A roster then has two more kinds of quorum: a majority of survivors on the named disks, and all but those that are gone.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Abandonment {
     pub gone: Vec<WitnessId>,
@@ -30,11 +30,14 @@ impl Abandonment {
     ) -> bool {
         let counted = starts
             .filter(|(start, standing)| *standing != Standing::Retired && self.survivors.contains(start));
-        self.applies_to(roster)
-            && self.remaining(roster).all(|seat| counted.clone().any(|it| it.0.id == seat.id))
+        let has_its_disk =
+            |seat: &&Seat| counted.clone().any(|(it, _)| (it.id, it.disk) == (seat.id, seat.disk));
+        roster.seats.iter().filter(has_its_disk).count() > roster.seats.len() / 2
+            || (self.applies_to(roster)
+                && self.remaining(roster).all(|seat| counted.clone().any(|it| it.0.id == seat.id)))
     }
 
-    /// Whether that quorum may have missed a chosen mark, since it has no majority of the roster's disks.
+    /// Whether the second kind may have missed a chosen mark, since it has no majority of the roster's disks.
     pub fn may_miss_marks(&self, roster: &Roster) -> bool {
         let has_its_disk =
             |seat: &&Seat| self.survivors.iter().any(|it| (it.id, it.disk) == (seat.id, seat.disk));

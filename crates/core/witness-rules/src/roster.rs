@@ -79,7 +79,8 @@ impl Roster {
         self.seats.contains(&start.into())
     }
 
-    /// A quorum is a majority of named starts. Failing that, it is every witness, with a majority on the named disks.
+    /// A quorum is a majority of named starts. Failing that, it is every witness, with more than a majority on the named
+    /// disks, since any one of those may be an old one.
     pub fn is_quorum(&self, starts: impl Iterator<Item = (WitnessStart, Standing)> + Clone) -> bool {
         let counted = starts.filter_map(|(start, standing)| match standing {
             Standing::Unchecked => self.names(start).then_some(start),
@@ -91,8 +92,9 @@ impl Roster {
             self.seats.iter().filter(is_filled).count()
         };
         let majority = self.seats.len() / 2 + 1;
+        let least_disks = if planted(Bug::CountOldBesideEmpty) { majority } else { majority + 1 };
         seats_with(|seat, start| *seat == start.into() || planted(Bug::CountAnyWitnessStart)) >= majority
             || (seats_with(|_, _| true) == self.seats.len()
-                && seats_with(|seat, start| seat.disk == start.disk) >= majority)
+                && seats_with(|seat, start| seat.disk == start.disk) >= least_disks)
     }
 }

@@ -71,8 +71,11 @@ fn a_quorum_is_a_majority_of_named_starts_or_everybody() {
     assert!(!is_quorum(3, &[(1, 0, 0), (3, 0, 0)], Standing::Retired));
     assert!(!is_quorum(3, &[(1, 0, 0), (1, 0, 0), (4, 0, 0)], Standing::Checked));
     assert!(!is_quorum(3, &[(1, 0, 0), (3, 0, 1), (3, 0, 2)], Standing::Checked));
-    assert!(is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 1, 1)], Standing::Checked));
-    assert!(!is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 1, 1)], Standing::Unchecked));
+    assert!(is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 0, 1)], Standing::Checked));
+    assert!(!is_quorum(3, &[(1, 0, 1), (2, 0, 1), (3, 0, 1)], Standing::Unchecked));
+    assert!(!is_quorum(3, &[(1, 0, 0), (2, 0, 1), (3, 1, 1)], Standing::Checked));
+    assert!(is_quorum(5, &[(1, 0, 1), (2, 0, 1), (3, 0, 1), (4, 0, 1), (5, 1, 1)], Standing::Checked));
+    assert!(!is_quorum(5, &[(1, 0, 1), (2, 0, 1), (3, 0, 1), (4, 1, 1), (5, 1, 1)], Standing::Checked));
     assert!(!is_quorum(3, &[(1, 0, 0), (2, 1, 1), (3, 1, 1)], Standing::Checked));
     assert!(!is_quorum(5, &[(1, 0, 0), (2, 0, 0), (3, 0, 1), (4, 0, 1)], Standing::Checked));
     assert!(is_quorum(5, &[(1, 0, 0), (2, 0, 0), (5, 0, 0)], Standing::Checked));

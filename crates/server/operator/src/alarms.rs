@@ -78,12 +78,17 @@ fn awaiting_witnesses(me: &str, view: &View, replicas: &[ReplicaStats]) -> Optio
     let subject = describe(&Vec::from_iter(alike.map(|(group, _)| group)));
     let why = match wait {
         WitnessWait::NoQuorum { silent } if silent.is_empty() => {
-            "all answer, but too many have restarted and cannot read the archive, or have other disks".into()
+            "all answer, but too many have restarted and cannot read the archive".into()
         }
         WitnessWait::NoQuorum { silent } => {
             let silent = Vec::from_iter(silent.iter().map(|&id| view.witnesses.name(id))).join(", ");
             format!("they are no quorum without {silent}")
         }
+        WitnessWait::NewDisks(emptied) => format!(
+            "{} lost a disk, and the others that have restarted cannot prove theirs current. Put that disk back, or see \
+             `tollgate witness abandon`",
+            Vec::from_iter(emptied.iter().map(|&id| view.witnesses.name(id))).join(", ")
+        ),
         WitnessWait::Slow => "they answer, but slowly. Check their disks and links".into(),
         WitnessWait::Lacks(entry) => format!(
             "they have marked entry {} of term {} of {}, which {me} lacks. Start its partners with their newest disks",

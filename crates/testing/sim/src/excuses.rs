@@ -21,7 +21,8 @@ impl World {
         let marks = || held.iter().filter_map(|it| it.1);
         let is_quorum = |counts: &dyn Fn(&Mark) -> bool| {
             let counted = held.iter().filter(|it| it.1.is_none_or(counts));
-            roster.is_quorum(counted.map(|(witness, _)| (witness.identity(), witness.standing())))
+            let starts = counted.map(|(witness, _)| (witness.identity(), witness.standing()));
+            roster.is_quorum(starts.clone()) || self.last_abandonment().is_quorum(roster, starts)
         };
 
         // A voter could seal if a quorum's marks are in its log, or are below one that is.

@@ -53,6 +53,10 @@ pub enum Rule {
     NamedStarts,
     /// Otherwise it takes all three.
     AllAfterRestarts,
+    /// And each of those must have the disk that the roster names.
+    AllOnNamedDisks,
+    /// A start that the operator has answered for counts only on the named disk too.
+    TrustOnlyNamedDisks,
     /// A request names the incarnations that it is for, and only their replies count.
     StartsKnownBeforeRequest,
     /// A mark stops at a `Witnesses` entry.
@@ -68,7 +72,9 @@ pub enum Fault {
     Restart,
     /// It restarts with no register. Late requests can then give it any older one.
     OldDisk,
-    /// The same, while the earlier process lives on.
+    /// The same, but everybody can see that the disk is another.
+    EmptyDisk,
+    /// An old disk, while the earlier process lives on.
     Twin,
     /// It loses its register and keeps its incarnation.
     Revert,
@@ -85,7 +91,7 @@ pub struct Case {
     pub faults: &'static [Fault],
     /// A witness forgets only when each that forgot before holds a mark of a roster that names it.
     pub in_turn: bool,
-    /// An operator may abandon a witness, which stops for good.
+    /// An operator may state, once, that the running starts have forgotten nothing of their disks.
     pub abandon: bool,
     pub without: Option<Rule>,
 }
@@ -100,6 +106,7 @@ struct Start {
     is_running: bool,
     /// Bit 0 is the first roster, and the others are the `Witnesses` entries.
     named_by: u8,
+    disk: u8,
     /// What it has held under each roster and number. The last one is its register.
     held: [u8; SLOTS],
     /// How many faults had happened when it began, and the lowest slot in which it could still reply after each.
@@ -108,8 +115,14 @@ struct Start {
 }
 
 impl Start {
-    const UNUSED: Self =
-        Self { is_running: false, named_by: 0, held: [NONE.0; SLOTS], born: 0, lowest_after: [0; 4] };
+    const UNUSED: Self = Self {
+        is_running: false,
+        named_by: 0,
+        disk: 0,
+        held: [NONE.0; SLOTS],
+        born: 0,
+        lowest_after: [0; 4],
+    };
     fn top(&self) -> Option<usize> {
         self.held.iter().rposition(|&it| it != NONE.0)
     }
@@ -120,7 +133,8 @@ struct Witness {
     starts: [Start; 3],
     newest: u8,
     has_forgotten: bool,
-    is_abandoned: bool,
+    /// The disk in each roster, in the order of [`Start::named_by`].
+    named_disks: [u8; 3],
     /// The start that the operator's command names, plus one.
     excused: u8,
 }
@@ -137,7 +151,7 @@ pub enum Step {
     Takes { witness: usize, start: usize, roster: usize, number: usize, mark: Log },
     Suffers(Fault, usize),
     NewestStartsAreNamedBy(Log),
-    Abandon(usize),
+    Abandon,
 }
 
 impl Case {
@@ -156,14 +170,21 @@ impl Case {
     }
 
     fn has_quorum(&self, state: &State, slot: usize, log: Log, counts: impl Fn(&Start) -> bool) -> bool {
-        let name = if self.roster_and_number(slot).0 == 0 { 1 } else { 1 << log.change() };
-        let (mut named, mut any, mut excused) = (0, 0, 0);
+        let roster = if self.roster_and_number(slot).0 == 0 { 0 } else { usize::from(log.change()) };
+        let (mut named, mut any, mut on_disk, mut excused) = (0, 0, 0, 0);
         for witness in &state.witnesses {
             let starts = &witness.starts[..=usize::from(witness.newest)];
-            named += usize::from(starts.iter().any(|it| it.named_by & name != 0 && counts(it)));
+            let has_disk = |it: &Start| it.disk == witness.named_disks[roster];
+            named += usize::from(starts.iter().any(|it| it.named_by >> roster & 1 != 0 && counts(it)));
             any += usize::from(starts.iter().any(&counts));
-            excused += usize::from(witness.excused > 0 && counts(&starts[usize::from(witness.excused - 1)]));
+            on_disk += usize::from(starts.iter().any(|it| has_disk(it) && counts(it)));
+            let trusted = witness.excused.checked_sub(1).map(|it| &starts[usize::from(it)]);
+            excused += usize::from(
+                trusted
+                    .is_some_and(|it| counts(it) && (has_disk(it) || !self.has(Rule::TrustOnlyNamedDisks))),
+            );
         }
+        let has_disks = on_disk >= if self.has(Rule::AllOnNamedDisks) { WITNESSES } else { QUORUM };
         let could_reply_after = |fault: usize, witness: &Witness| {
             let overlaps =
                 |it: &Start| usize::from(it.born) <= fault && usize::from(it.lowest_after[fault]) <= slot;
@@ -171,8 +192,10 @@ impl Case {
         };
         let is_one_request = |fault| state.witnesses.iter().all(|it| could_reply_after(fault, it));
         named >= QUORUM
-            || (any == WITNESSES && (0..=state.used_faults.count_ones() as usize).any(is_one_request))
-            || excused == WITNESSES - 1
+            || (any == WITNESSES
+                && has_disks
+                && (0..=state.used_faults.count_ones() as usize).any(is_one_request))
+            || excused >= QUORUM
             || (any >= QUORUM && !self.has(Rule::NamedStarts))
             || (any >= QUORUM && named == 0 && !self.has(Rule::AllAfterRestarts))
     }
@@ -243,14 +266,15 @@ impl Case {
         let mut next = state.clone();
         let it = &mut next.witnesses[witness];
         let is_early = fault != Fault::Restart && state.witnesses.iter().any(|it| it.has_forgotten);
-        if it.newest == 2 || it.is_abandoned || is_early {
+        if it.newest == 2 || is_early {
             return None;
         }
         let old = &mut it.starts[usize::from(it.newest)];
-        let mut new = Start { is_running: true, ..Start::UNUSED };
+        let mut new = Start { is_running: true, disk: old.disk, ..Start::UNUSED };
         match fault {
             Fault::Restart => old.top().into_iter().for_each(|top| new.held[top] = old.held[top]),
             Fault::Revert => new.named_by = old.named_by,
+            Fault::EmptyDisk => new.disk = it.newest + 1,
             Fault::OldDisk | Fault::Twin => {}
         }
         old.is_running = fault == Fault::Twin;
@@ -275,7 +299,7 @@ impl Model for Case {
 
     fn first(&self) -> State {
         let starts = [Start { is_running: true, named_by: 1, ..Start::UNUSED }, Start::UNUSED, Start::UNUSED];
-        let witness = Witness { starts, newest: 0, has_forgotten: false, is_abandoned: false, excused: 0 };
+        let witness = Witness { starts, newest: 0, has_forgotten: false, named_disks: [0; 3], excused: 0 };
         State { witnesses: [witness; WITNESSES], changes: 0, used_faults: 0 }
     }
 
@@ -297,18 +321,14 @@ impl Model for Case {
             next.changes += 1;
             for it in &mut next.witnesses {
                 it.starts[usize::from(it.newest)].named_by |= 1 << next.changes;
+                it.named_disks[usize::from(next.changes)] = it.starts[usize::from(it.newest)].disk;
             }
             out.push((Step::NewestStartsAreNamedBy(Log::new(0, next.changes, 0)), next));
         }
-        if self.abandon && state.witnesses.iter().all(|it| !it.is_abandoned) {
-            for witness in 0..WITNESSES {
-                let mut next = state.clone();
-                next.witnesses.iter_mut().for_each(|it| it.excused = it.newest + 1);
-                let gone = &mut next.witnesses[witness];
-                (gone.is_abandoned, gone.excused) = (true, 0);
-                gone.starts.iter_mut().for_each(|it| it.is_running = false);
-                out.push((Step::Abandon(witness), next));
-            }
+        if self.abandon && state.witnesses.iter().all(|it| it.excused == 0) {
+            let mut next = state.clone();
+            next.witnesses.iter_mut().for_each(|it| it.excused = it.newest + 1);
+            out.push((Step::Abandon, next));
         }
     }
 

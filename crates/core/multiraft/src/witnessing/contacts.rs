@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
 use tollgate_witness_rules::{
-    Abandonment, Roster, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
+    Abandonment, Roster, Seat, Slot, StandIn, StandIns, Standing, WitnessId, WitnessStart,
 };
 
 use super::{WitnessContact, WitnessWait};
@@ -139,10 +139,12 @@ impl Contacts {
             return WitnessWait::Retired;
         }
         let silent = Vec::from_iter(roster.ids().filter(|&id| self.answering(now, id).is_none()));
-        if silent.is_empty() && self.reach(now, roster) {
-            WitnessWait::Slow
-        } else {
-            WitnessWait::NoQuorum { silent }
+        let has_new_disk = |seat: &&Seat| self.last_start(seat.id).is_some_and(|it| it.disk != seat.disk);
+        let emptied = Vec::from_iter(roster.seats.iter().filter(has_new_disk).map(|seat| seat.id));
+        match silent.is_empty() {
+            true if self.reach(now, roster) => WitnessWait::Slow,
+            true if !emptied.is_empty() => WitnessWait::NewDisks(emptied),
+            _ => WitnessWait::NoQuorum { silent },
         }
     }
 

@@ -59,7 +59,7 @@ pub(crate) struct Witnessing {
     marker: Option<Marker>,
     /// Whether a quorum was answering at the last tick.
     reaches_quorum: bool,
-    /// Since when it has been fenced, or has reached no quorum.
+    /// Since when it has been fenced, or has reached no quorum of its applied roster.
     unfit_since: Option<Now>,
     /// The first entry of a term that this replica won and never sealed, and where its log would end without such entries.
     unsent: Option<(Position, Position)>,
@@ -182,7 +182,9 @@ impl Witnessing {
             true => self.fence.follow(&log, raft.term()),
             false => self.fence.read((contacts, now), self.group, &log),
         }
-        let is_unfit = !self.reaches_quorum || (!has_leader && self.fence(raft).is_some());
+        // A later roster that is in reach lets it campaign, but every leader may be stopped by this one.
+        let is_unfit =
+            !contacts.reach(now, log.applied_roster()) || (!has_leader && self.fence(raft).is_some());
         self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
         if let Some(progress) = self.marker(raft).and_then(|marker| marker.tick((contacts, now), &log)) {
             self.carry_out(raft, progress);

@@ -17,8 +17,10 @@ pub struct WitnessingStatus {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum WitnessWait {
-    /// Those that answer are no quorum. If none is `silent`, too many have other disks, or have yet to read the archive.
+    /// Those that answer are no quorum. If none is `silent`, too many have yet to read the archive.
     NoQuorum { silent: Vec<WitnessId> },
+    /// All answer, but these have lost their disks. So a restart of another, whose disk may be old, has left no quorum.
+    NewDisks(Vec<WitnessId>),
     /// A quorum answers, but late.
     Slow,
     /// They have marked this entry, and this log lacks it. The group needs a replica that has it, or a restore.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_admin::WitnessLifecycle;
+use tollgate_admin::{AbandonWitnesses, Alarm, AlarmKind, WitnessLifecycle};
 use tollgate_topology::IdRange;
 
 use super::bad_days::{demand_prompt_payments, without_stores};
@@ -64,7 +64,8 @@ async fn play_faults(harness: &mut Harness) -> Result<()> {
         let node = harness.any_node();
         harness.all_witnesses().into_iter().for_each(|witness| harness.cut_witness(witness, &[node]));
         serve_and_recover(harness).await?;
-        cut_power(harness).await?;
+        cut_power(harness, false).await?;
+        cut_power(harness, true).await?;
         if !harness.goes_on() {
             return Ok(());
         }
@@ -129,18 +130,38 @@ async fn serve_and_recover(harness: &mut Harness) -> Result<()> {
     Ok(())
 }
 
-/// Every process dies at once, and one witness comes back empty.
-async fn cut_power(harness: &mut Harness) -> Result<()> {
+/// Every process dies at once. If one witness comes back empty, either of the others might have an old disk. So the cluster must
+/// then refuse, and say why, until the operator states that neither has.
+async fn cut_power(harness: &mut Harness, empties_one: bool) -> Result<()> {
     let (nodes, witness) = (harness.running(), harness.any_of(&harness.all_witnesses()));
     harness.cluster.cut_power();
     harness.kill(&nodes);
     let killed = harness.now();
-    strike(harness, witness, Fault::EmptyDisk).await?;
+    strike(harness, witness, if empties_one { Fault::EmptyDisk } else { Fault::Kill }).await?;
     harness.end_faults()?;
+    if empties_one {
+        abandon_on_alarm(harness, &nodes).await?;
+    }
     let seconds = harness.wait_until_ready(&nodes).await?;
     harness.possible_outage(killed..harness.now(), &[IdRange::ALL]);
     harness.report.worst("ready_after_power_cut_s", seconds);
     harness.recover().await.map(drop)
+}
+
+async fn abandon_on_alarm(harness: &mut Harness, nodes: &[usize]) -> Result<()> {
+    let (began, admin) = (Instant::now(), harness.operator.nodes[nodes[0]].clone());
+    let is_cause = |it: &Alarm| it.kind == AlarmKind::AwaitingWitnesses && it.message.contains("lost a disk");
+    while !admin.own_alarms().await.is_ok_and(|alarms| alarms.iter().any(is_cause)) {
+        ensure!(began.elapsed() < STOPS_WITHIN, "no alarm names the lost disk");
+        harness.wait(0.2).await;
+    }
+    harness.note(format_args!("the operator abandons the witnesses' earlier starts"));
+    let statement = AbandonWitnesses { witnesses: Vec::new() };
+    while !admin.abandon_witnesses(&statement).await.is_ok_and(|it| it.silent_nodes.is_empty()) {
+        ensure!(began.elapsed() < STOPS_WITHIN, "the nodes do not take the operator's statement");
+        harness.wait(0.2).await;
+    }
+    Ok(())
 }
 
 async fn play_old_disk(harness: &mut Harness) -> Result<()> {

@@ -2,6 +2,7 @@
 
 mod checker;
 mod faults;
+mod last_resort;
 mod machine;
 mod operator;
 
@@ -9,7 +10,9 @@ use std::time::Duration;
 
 use tollgate_directory::WitnessProfile;
 use tollgate_topology::{GroupId, Incarnation, NodeId};
-use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Record, Slot, Witness, WitnessId};
+use tollgate_witness_rules::{
+    DiskId, Mark, MarkReply, MarkRequest, Record, Slot, Witness, WitnessId, WitnessStart,
+};
 
 pub use self::checker::WitnessChecker;
 pub use self::faults::WitnessFault;
@@ -35,6 +38,8 @@ pub struct SimWitness {
     has_forgotten: bool,
     /// How much longer than usual each sync takes.
     pub sync_delay: Duration,
+    /// The start that the operator's last abandonment named.
+    survivor: Option<WitnessStart>,
     paused_until: Time,
     disk_busy_until: Time,
 }
@@ -76,6 +81,7 @@ impl SimWitness {
             archived: Vec::new(),
             has_forgotten: false,
             sync_delay: Duration::ZERO,
+            survivor: None,
             paused_until: Time::ZERO,
             disk_busy_until: Time::ZERO,
         }
@@ -227,6 +233,7 @@ impl World {
         }
         self.any_running().into_iter().for_each(|server| self.save_view(server));
         self.follow_directory();
+        self.abandon_if_a_lost_disk_leaves_no_quorum();
     }
 
     pub fn archive_marks_of(&mut self, witness: usize) {

@@ -2,7 +2,7 @@
 
 use tollgate_multiraft::WitnessWait;
 
-use crate::cluster::{Cluster, node};
+use crate::cluster::{Cluster, node, witness};
 use crate::process::SHARD;
 
 #[test]
@@ -65,4 +65,57 @@ fn the_statement_ends_when_an_abandoned_witness_answers() {
     cluster.run(1.0);
     cluster.kill("1");
     assert!(!cluster.commits_within(5.0, SHARD, "y"));
+}
+
+#[test]
+fn a_power_cut_that_empties_a_witness_needs_only_the_word_that_no_disk_went_back() {
+    let mut cluster = Cluster::form();
+    cluster.commit("x");
+    "abc".chars().for_each(|name| cluster.restart(name));
+    "12".chars().for_each(|name| cluster.restart_witness(name));
+    cluster.empty_witness('3');
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    let wait = cluster.status('a', SHARD).unwrap().witnessing.unwrap().wait;
+    assert_eq!(wait, Some(WitnessWait::NewDisks(vec![witness('3')])));
+    cluster.kill("c");
+    cluster.abandon();
+    cluster.commit("y");
+    cluster.run(0.5);
+    cluster.kill("1");
+    cluster.commit("z");
+}
+
+#[test]
+fn that_word_also_decides_between_rival_marks_after_the_third_witness_has_restarted() {
+    let mut cluster = Cluster::form();
+    let old = cluster.memory('a');
+    cluster.store("x", ['a', 'b'], "1");
+    cluster.revert('a', old);
+    cluster.store("y", ['a', 'c'], "2");
+    cluster.restart_witness('3');
+    cluster.heal();
+    assert!(
+        !cluster.commits_within(5.0, SHARD, "z"),
+        "the third disk may be old, and may have chosen either"
+    );
+    cluster.abandon();
+    cluster.commit("z");
+}
+
+#[test]
+fn the_lost_disk_is_reported_even_if_the_next_roster_is_in_the_log_and_in_reach() {
+    let mut cluster = Cluster::form();
+    cluster.unmarkable = "123".into();
+    cluster.order_witnesses('a', SHARD, "456");
+    cluster.run(0.5);
+    cluster.restart_witness('1');
+    cluster.empty_witness('2');
+    cluster.heal();
+    cluster.run(5.0);
+    for name in "abc".chars() {
+        let wait = cluster.status(name, SHARD).unwrap().witnessing.unwrap().wait;
+        assert_eq!(wait, Some(WitnessWait::NewDisks(vec![witness('2')])));
+    }
+    cluster.abandon();
+    cluster.commit("x");
 }

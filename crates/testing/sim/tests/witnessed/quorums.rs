@@ -104,3 +104,21 @@ fn five_replicas_outlive_two_zones_and_a_restart() {
     cluster.restart('c');
     assert!(cluster.commits_within(2.0, SHARD, "x"));
 }
+
+#[test]
+fn an_old_disk_and_an_empty_one_hide_nothing() {
+    let mut cluster = Cluster::form();
+    let (old, stored) = (cluster.image('a'), cluster.witnesses[&'1'].records().collect());
+    cluster.store("x", ['a', 'b'], "12");
+    cluster.start('a', old);
+    cluster.start_witness('1', stored);
+    cluster.empty_witness('2');
+    cluster.only("ac123", "123");
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    cluster.heal();
+    assert!(!cluster.commits_within(5.0, SHARD, "y"), "every voter may have forgotten");
+    cluster.kill("12");
+    cluster.run(0.1);
+    cluster.abandon();
+    cluster.commit("y");
+}

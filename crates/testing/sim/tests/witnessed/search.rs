@@ -20,7 +20,7 @@ enum Forgetful {
     Nobody,
     /// Beside it, one witness has old disks.
     OneNode,
-    /// The same, but the groups need not recover.
+    /// The same, and any witness may lose its disk. The groups need not recover.
     AllNodes,
     /// They are reverted with their memory.
     AllWitnesses,
@@ -161,6 +161,10 @@ impl Search {
     fn take_a_witness_back(&mut self) -> Option<()> {
         let (name, past) = self.witness_pasts.choose(&mut self.random)?.clone();
         match self.forgetful {
+            Forgetful::AllNodes if self.random.random_ratio(1, 3) => {
+                let any = self.pick('1'..='6')?;
+                self.cluster.empty_witness(any)
+            }
             Forgetful::AllWitnesses => _ = self.cluster.witnesses.insert(name, past),
             _ => self.cluster.start_witness(name, past.records().collect()),
         }

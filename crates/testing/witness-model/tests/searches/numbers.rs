@@ -12,6 +12,8 @@ const ONE_ROSTER: Case = Case {
 };
 const TWO_ROSTERS: Case = Case { numbers: [2, 1], changes: 1, ..ONE_ROSTER };
 const IN_TURN: Case = Case { faults: &[OldDisk, OldDisk], in_turn: true, payments: 1, ..TWO_ROSTERS };
+const OLD_AND_EMPTY: Case = Case { faults: &[OldDisk, EmptyDisk], numbers: [2, 0], ..ONE_ROSTER };
+const EMPTY_AND_ABANDON: Case = Case { faults: &[Restart, EmptyDisk], abandon: true, ..OLD_AND_EMPTY };
 
 #[test]
 fn quorums_meet_while_one_witness_forgets() {
@@ -19,6 +21,8 @@ fn quorums_meet_while_one_witness_forgets() {
     assert_holds(Case { faults: &[Twin], ..ONE_ROSTER }, &[]);
     assert_holds(Case { faults: &[Twin], numbers: [1, 1], ..TWO_ROSTERS }, &[]);
     assert_holds(Case { faults: &[Restart, OldDisk], numbers: [2, 0], ..ONE_ROSTER }, &[]);
+    assert_holds(OLD_AND_EMPTY, &[]);
+    assert_holds(EMPTY_AND_ABANDON, &[]);
     assert_holds(Case { numbers: [1, 1], ..IN_TURN }, &[]);
 }
 
@@ -28,6 +32,8 @@ fn quorums_meet_under_more_numbers_and_restarts() {
     assert_holds(Case { faults: &[Twin], ..TWO_ROSTERS }, &[]);
     assert_holds(Case { faults: &[Restart, Restart, Twin], ..ONE_ROSTER }, &[]);
     assert_holds(Case { faults: &[Restart, Restart], abandon: true, ..ONE_ROSTER }, &[]);
+    assert_holds(Case { faults: &[Twin, EmptyDisk, EmptyDisk], ..OLD_AND_EMPTY }, &[]);
+    assert_holds(Case { numbers: [1, 1], changes: 1, ..OLD_AND_EMPTY }, &[]);
     assert_holds(IN_TURN, &[]);
 }
 
@@ -47,6 +53,8 @@ fn each_rule_is_needed() {
         (ContainBeforeAdopting, TWO_ROSTERS, TwoHistories),
         (NamedStarts, Case { faults: &[OldDisk], ..ONE_ROSTER }, TwoHistories),
         (AllAfterRestarts, Case { faults: &[Restart, OldDisk], ..ONE_ROSTER }, TwoHistories),
+        (AllOnNamedDisks, OLD_AND_EMPTY, TwoHistories),
+        (TrustOnlyNamedDisks, EMPTY_AND_ABANDON, TwoHistories),
         (StartsKnownBeforeRequest, IN_TURN, TwoHistories),
         (MarkStopsAtChange, TWO_ROSTERS, TwoHistories),
         (ChangeIsChosenFirst, TWO_ROSTERS, TwoHistories),
