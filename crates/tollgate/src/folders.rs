@@ -14,7 +14,7 @@ use crate::settings::SettingFlags;
 
 /// In the operator's folder: the settings that every node starts from.
 pub const SHARED_SETTINGS: &str = "shared.toml";
-const NODE_SETTINGS: &str = "node.toml";
+pub const NODE_SETTINGS: &str = "node.toml";
 pub const CERTIFICATE_LIFE: &str = "2years";
 
 /// Prepare a folder for one more node: its certificates and node.toml

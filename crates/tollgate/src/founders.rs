@@ -27,6 +27,7 @@ pub struct Founders {
     witnesses: Vec<Founder>,
 }
 
+#[derive(Clone)]
 struct Founder {
     name: String,
     settings: Table,
@@ -69,14 +70,19 @@ impl Founders {
     ) -> Result<Genesis> {
         let profiles = self.nodes.iter().map(|node| node.config.profile(&node.name)).collect();
         let genesis = Genesis::lay_out(ledger, tag_key, profiles, replication, credentials, settings)?;
+        self.add_witnesses(genesis, |_| DiskId(rand::random()))
+    }
+
+    /// `disk_of` is given each witness's name.
+    pub fn add_witnesses(&self, genesis: Genesis, disk_of: impl Fn(&str) -> DiskId) -> Result<Genesis> {
         let advice = advise_witnesses(&genesis);
         let witnesses =
-            self.witnesses.iter().map(|it| (witness_profile(&it.name, &it.config), DiskId(rand::random())));
+            self.witnesses.iter().map(|it| (witness_profile(&it.name, &it.config), disk_of(&it.name)));
         genesis.with_witnesses(witnesses.collect()).map_err(|error| anyhow!("{error}. {advice}"))
     }
 
-    /// Writes a folder in `out` for each. `genesis` must come from [`Self::lay_out`].
-    pub fn write(self, out: &Path, genesis: &Genesis, authority: &Authority) -> Result<()> {
+    /// Writes a folder in `out` for each. `genesis` must have them in the same order.
+    pub fn write(&self, out: &Path, genesis: &Genesis, authority: &Authority) -> Result<()> {
         let life = humantime::parse_duration(CERTIFICATE_LIFE)?;
         let write = |Founder { name, settings, config }: &Founder| {
             write_node(&out.join(name), settings, &folders::issue(authority, name, config, life)?)?;
@@ -84,13 +90,13 @@ impl Founders {
         };
         let mut join_info =
             JoinInfo { node: genesis.nodes[0].id, genesis: genesis.clone(), view: genesis.view() };
-        for (mut node, record) in self.nodes.into_iter().zip(&genesis.nodes) {
+        for (mut node, record) in self.nodes.iter().cloned().zip(&genesis.nodes) {
             node.settings.entry("seeds").or_insert_with(|| seeds(genesis, Some(&node.name)));
             join_info.node = record.id;
             DataDir(write(&node)?).stamp(&join_info)?;
         }
         let cluster = ClusterId { ledger: genesis.ledger.id, epoch: genesis.epoch };
-        for (mut witness, disk) in self.witnesses.into_iter().zip(&genesis.witness_disks) {
+        for (mut witness, disk) in self.witnesses.iter().cloned().zip(&genesis.witness_disks) {
             witness.config.witness = Some(cluster);
             witness.settings.insert("witness".into(), Value::try_from(cluster)?);
             tollgate_witness::create_disk(&write(&witness)?, cluster, &witness.name, disk.0)?;
@@ -157,7 +163,6 @@ fn advise_witnesses(genesis: &Genesis) -> String {
         (1..=Roster::size_for(genesis.replication)).zip(zones.iter().cycle()).map(entry).collect();
     format!(
         "Give --witness NAME=HOST/ZONE for each, or put this at the top of cluster.toml, with your own hosts:\n\n\
-         witnesses = [\n{entries}]\n\n\
-         To move a cluster that has no witnesses to this build, see docs/upgrade-and-restore.md."
+         witnesses = [\n{entries}]"
     )
 }

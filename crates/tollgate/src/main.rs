@@ -15,6 +15,7 @@ mod settings;
 mod status;
 mod stores;
 mod up;
+mod upgrade;
 mod witness;
 mod witness_addresses;
 
@@ -48,6 +49,7 @@ enum Command {
     MoveArchive(stores::StoreArgs),
     #[command(subcommand)]
     Restore(Box<restore::RestoreCommand>),
+    Upgrade(Box<upgrade::Args>),
     #[command(subcommand)]
     Credential(credential::CredentialCommand),
     Configure(operate::ConfigureArgs),
@@ -85,6 +87,7 @@ fn run(command: Command) -> Result<()> {
         Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
         Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),
+        Command::Upgrade(args) => tollgate_process::finish(block_on(upgrade::run(*args))),
         Command::Credential(command) => block_on(credential::run(command)),
         Command::Configure(args) => block_on(operate::configure(args)),
         Command::Import(args) => block_on(tollgate_bulk::import::run(args)),

@@ -219,7 +219,7 @@ impl ClusterPlan {
     }
 }
 
-fn parse_node(flag: &str) -> Table {
+pub fn parse_node(flag: &str) -> Table {
     let (name, place) = flag.split_once('=').map_or((None, flag), |(name, place)| (Some(name), place));
     let (host, zone) = place.split_once('/').map_or((place, None), |(host, zone)| (host, Some(zone)));
     let keys = [("name", name), ("host", Some(host)), ("zone", zone)];

@@ -12,7 +12,11 @@ const OLDEST_VERSION: u32 = 2;
 const PREFIX_BYTES: usize = 8;
 
 pub(crate) fn encode(ledger: LedgerId, value: &impl BorshSerialize) -> Vec<u8> {
-    let body = borsh::to_vec(&(FORMAT_VERSION, ledger, value)).expect("writing to memory");
+    encode_as(FORMAT_VERSION, ledger, value)
+}
+
+pub(crate) fn encode_as(version: u32, ledger: LedgerId, value: &impl BorshSerialize) -> Vec<u8> {
+    let body = borsh::to_vec(&(version, ledger, value)).expect("writing to memory");
     let length = u32::try_from(body.len()).expect("an index is far below 4 GiB");
     [&length.to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }

@@ -15,7 +15,7 @@ use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place};
 
-const VERSION: u32 = 13;
+pub(crate) const VERSION: u32 = 13;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
@@ -221,7 +221,7 @@ fn decode<T: BorshDeserialize>(loaded: Result<Option<Vec<u8>>, Failure>) -> Resu
     let bytes = loaded.map_err(|mut failure| {
         if failure.kind == FailureKind::Version {
             failure.message +=
-                ". Nothing was changed. docs/upgrade-and-restore.md says how to move a cluster to this build";
+                ". Nothing was changed. docs/upgrading.md says how to move a cluster to this build";
         }
         failure
     })?;

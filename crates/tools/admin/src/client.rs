@@ -77,6 +77,11 @@ impl Admin {
         Ok(send(self.request(Method::GET, "/metrics")).await?.text().await?)
     }
 
+    /// For a node of another release, whose answers have other types.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        fetch(self.request(Method::GET, path)).await
+    }
+
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
         fetch(self.request(Method::GET, "/v1/admin/status")).await
     }

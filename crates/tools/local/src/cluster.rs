@@ -86,10 +86,33 @@ impl LocalCluster {
     /// The cluster that was created in `dir`, if one was. Starts nothing.
     pub fn open(dir: &Path) -> Result<Option<Self>> {
         let Ok(saved) = fs::read(dir.join(SAVED)) else { return Ok(None) };
-        let saved = serde_json::from_slice(&saved).with_context(|| {
-            format!("cannot read {SAVED}. If another build wrote it, see docs/upgrade-and-restore.md")
-        })?;
+        let saved: serde_json::Value =
+            serde_json::from_slice(&saved).with_context(|| format!("cannot read {SAVED}"))?;
+        ensure!(
+            saved.get("witnesses").is_some(),
+            "{0} is from the release 657d967a, and has not been changed. To keep all that it holds:\n\
+             1. Start it once more with that release: tollgate up --dir {0}\n\
+             2. In another terminal, with this build: tollgate upgrade --admin-dir {0}/admin\n\
+             3. When that says so, press Ctrl-C in the first, and then run this command again.",
+            dir.display()
+        );
+        let saved = serde_json::from_value(saved).with_context(|| format!("cannot read {SAVED}"))?;
         Self::describe(dir, saved).map(Some)
+    }
+
+    /// The cluster that 657d967a created in `dir`, if it did, with the witnesses that it gains in its upgrade. They count once
+    /// it has been [saved](Self::save).
+    pub fn open_with_first_witnesses(dir: &Path) -> Result<Option<Self>> {
+        let Ok(saved) = fs::read(dir.join(SAVED)) else { return Ok(None) };
+        let mut saved: serde_json::Value = serde_json::from_slice(&saved)?;
+        let count = saved["spec"]["replicas"].as_u64().max(Some(3));
+        (saved["witnesses"], saved["spec"]["witnesses"]) = (count.into(), count.into());
+        Self::describe(dir, serde_json::from_value(saved)?).map(Some)
+    }
+
+    /// Its witnesses, as `cluster.toml` lists them.
+    pub fn describe_witnesses(&self) -> Result<Vec<toml::Table>> {
+        self.witnesses.iter().map(|it| Ok(toml::Table::try_from(describe_in_plan(it))?)).collect()
     }
 
     /// Leaves a temporary cluster's folder in place, for a look at the logs.
@@ -274,7 +297,7 @@ impl LocalCluster {
         Ok(Self { nodes, witnesses, spec, dir, temporary: None, reservation: None })
     }
 
-    fn save(&self) -> Result<()> {
+    pub fn save(&self) -> Result<()> {
         let saved = SavedCluster {
             spec: self.spec.clone(),
             nodes: self.nodes.len(),

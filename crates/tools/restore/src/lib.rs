@@ -12,6 +12,7 @@
 //! 4. Every file of the new epoch follows from the plan and the new shards' ranges, so step 3 can be repeated.
 
 mod closure;
+mod complete;
 mod counting;
 mod founding;
 mod load;
@@ -22,6 +23,7 @@ mod ranges;
 mod report;
 mod retirement;
 
+pub use complete::Contents;
 pub use founding::Founding;
 pub use load::load;
 pub use old_epoch::OldEpoch;
