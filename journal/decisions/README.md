@@ -82,6 +82,7 @@
 - [A map that remembers a term from before a restore](reused-terms.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [One turn of a lane for each round of packets](rounds.md)
+- [Salvage and the follower](salvage.md)
 - [When a replica may say that it is current](saying-current.md)
 - [Scattered expiries](scattered-expiries.md)
 - [Attacking the security fixes](security-review.md)

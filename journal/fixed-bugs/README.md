@@ -130,6 +130,7 @@
 - [A restart was allowed while a store was down, although it would stop shards](restartable-in-an-outage.md)
 - [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
+- [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
 - [A cluster that was restored beside an archive without its marks spent coins twice](restore-without-marks.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)

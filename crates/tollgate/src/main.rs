@@ -5,6 +5,7 @@ mod credential;
 mod export;
 mod feed;
 mod folders;
+mod follow;
 mod founders;
 mod init;
 mod new_cluster;
@@ -43,6 +44,7 @@ enum Command {
     Status(status::Args),
     Audit(audit::Args),
     Export(export::Args),
+    Follow(follow::Args),
     /// State that the archive has moved to these stores for good
     ///
     /// Until then, nodes that find only copies of their stores take them for mounted backups, and archive nothing.
@@ -86,6 +88,7 @@ fn run(command: Command) -> Result<()> {
         Command::Audit(args) => tollgate_process::finish(block_on(audit::run(args))),
         Command::MoveArchive(args) => block_on(stores::declare_moved(args)),
         Command::Export(args) => tollgate_process::finish(block_on(export::run(args))),
+        Command::Follow(args) => block_on(follow::run(args)),
         Command::Restore(command) => tollgate_process::finish(block_on(restore::run(*command))),
         Command::Upgrade(args) => tollgate_process::finish(block_on(upgrade::run(*args))),
         Command::Credential(command) => block_on(credential::run(command)),

@@ -49,7 +49,7 @@ impl StoreArgs {
         }))?)
     }
 
-    fn config(&self) -> Result<NodeConfig> {
+    pub fn config(&self) -> Result<NodeConfig> {
         // A reader needs no second store.
         let mut settings = Table::from_iter([("archive_is_replicated".into(), true.into())]);
         let file = match self.archive.split_first() {

@@ -14,7 +14,7 @@ use crate::{
     failure::{At, Result},
 };
 
-const SET_ASIDE: &str = "set-aside";
+pub const SET_ASIDE: &str = "set-aside";
 /// The name of the folder while it is being filled.
 const UNFINISHED: &str = "set-aside-unfinished";
 

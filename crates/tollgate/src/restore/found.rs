@@ -13,7 +13,7 @@ use tollgate_durable::{create_folder, sync_name};
 use tollgate_node::config::NodeConfig;
 use tollgate_restore::{Founding, OldEpoch};
 
-use super::{Files, PlanFile, open_all};
+use super::{Files, PlanFile, add_followers, open_all};
 use crate::folders::write_text;
 use crate::founders::ADMIN;
 use crate::new_cluster::{ClusterArgs, NewCluster};
@@ -49,7 +49,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let (path, out) = (&args.files.plan, &args.cluster.out);
     let read = || anyhow::Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?);
-    let PlanFile { mut stores, plan } =
+    let PlanFile { mut stores, followers, plan } =
         read().with_context(|| format!("cannot read the plan {}", path.display()))?;
     ensure!(
         plan.hash().eq_ignore_ascii_case(&args.approve),
@@ -73,7 +73,8 @@ pub async fn run(args: Args) -> Result<()> {
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;
-    let old = OldEpoch::open(old, Some(plan.epoch)).await?;
+    let mut old = OldEpoch::open(old, Some(plan.epoch)).await?;
+    add_followers(&mut old, &followers).await?;
     plan.shape(&old, genesis);
     let founding = Founding::prepare((&old, &plan), genesis, issuer.as_ref(), &args.files.scratch).await?;
     cluster.check_stores().await?;

@@ -2,6 +2,7 @@
 
 mod found;
 mod plan;
+mod salvage;
 
 use std::path::PathBuf;
 
@@ -10,22 +11,27 @@ use serde::{Deserialize, Serialize};
 use tollgate_archive::Store;
 use tollgate_node::ArchiveLocation;
 use tollgate_process::LogFormat;
-use tollgate_restore::Plan;
+use tollgate_restore::{OldEpoch, Plan};
+
+use crate::follow::FollowerStore;
 
 const EXAMPLES: &str = "Examples:
   tollgate restore plan --admin-dir old/admin             # only looks
   tollgate restore plan --admin-dir old/admin --retire    # stops the old cluster for good
+  tollgate restore salvage --config node.toml             # on each machine whose disk survives
+  tollgate restore plan --admin-dir old/admin             # again, with what they had
   tollgate restore found --approve HASH --from cluster.toml --out new
 
 docs/upgrade-and-restore.md has every step.";
 
 /// Found a new cluster from the archive, after a disaster or as a drill
 ///
-/// The ledger keeps its ID, its coins and its records. Payments that the archive lacks are lost.
+/// The ledger keeps its ID, its coins and its records. Payments that no store, disk or follower has are lost.
 #[derive(clap::Subcommand)]
 #[command(after_help = EXAMPLES)]
 pub enum RestoreCommand {
     Plan(plan::Args),
+    Salvage(salvage::Args),
     Found(found::Args),
 }
 
@@ -43,6 +49,7 @@ struct Files {
 struct PlanFile {
     /// The settings that name the stores from which it was made.
     stores: toml::Table,
+    followers: Vec<FollowerStore>,
     plan: Plan,
 }
 
@@ -51,6 +58,7 @@ pub async fn run(command: RestoreCommand) -> Result<()> {
     let restore = async {
         match command {
             RestoreCommand::Plan(args) => plan::run(args).await,
+            RestoreCommand::Salvage(args) => salvage::run(args).await,
             RestoreCommand::Found(args) => found::run(args).await,
         }
     };
@@ -65,4 +73,12 @@ pub fn open_all(locations: &[ArchiveLocation]) -> Result<Vec<(String, Store)>> {
     let open =
         |it: &ArchiveLocation| Ok((it.to_string(), it.store().with_context(|| format!("cannot use {it}"))?));
     locations.iter().map(open).collect()
+}
+
+async fn add_followers(old: &mut OldEpoch, followers: &[FollowerStore]) -> Result<()> {
+    for follower in followers {
+        let add = async { old.add_follower(follower.open()?).await };
+        add.await.with_context(|| format!("cannot use the follower's store {}", follower.name()))?;
+    }
+    Ok(())
 }

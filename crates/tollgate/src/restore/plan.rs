@@ -9,14 +9,15 @@ use tollgate_pki::Authority;
 use tollgate_restore::{Choice, OldCluster, OldEpoch, Plan, Testimony};
 use tollgate_witness::ClusterId;
 
-use super::{Files, PlanFile, open_all};
+use super::{Files, PlanFile, add_followers, open_all};
+use crate::follow::{FollowerStore, parse_option};
 use crate::{
     audit::saved_issuer, feed::parse_time, folders::write_text, stores::StoreArgs, witness_addresses,
 };
 
 /// Work out what a restore keeps and loses, and write that plan for your approval
 ///
-/// Without --retire, --old-cluster-is-stopped or --drill, it only shows what would be lost. It never writes to the archive.
+/// Without --retire, --old-cluster-is-stopped or --drill, it only shows what would be lost.
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
@@ -35,6 +36,12 @@ pub struct Args {
     /// Keep the payments that descend from lost ones, and have the issuer make the coins that they lack
     #[arg(long, conflicts_with = "until")]
     cover: bool,
+    /// The store of a `tollgate follow`, as one more source of payments. It may be repeated
+    #[arg(long, value_name = "URL|DIR")]
+    follower: Vec<String>,
+    /// A key of `archive_options` for those stores, such as their endpoint. It may be repeated
+    #[arg(long, value_name = "KEY=VALUE", value_parser = parse_option, requires = "follower")]
+    follower_option: Vec<(String, String)>,
     /// The peer address of an old witness. Repeat it for each [default: witnesses.toml in --admin-dir]
     #[arg(long = "witness", value_name = "HOST:PORT")]
     witnesses: Vec<String>,
@@ -53,7 +60,11 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let locations = args.stores.locations()?;
     let old = async { OldEpoch::open(open_all(&locations)?, None).await };
-    let old = old.await.context("every store must answer; if one is lost, name the others with --archive")?;
+    let mut old =
+        old.await.context("every store must answer; if one is lost, name the others with --archive")?;
+    let followers = args.follower.iter().map(|name| FollowerStore::new(name, &args.follower_option));
+    let followers = followers.collect::<Result<Vec<_>>>()?;
+    add_followers(&mut old, &followers).await?;
     let saved = || saved_issuer(&args.stores.admin_dir, old.ledger());
     let issuer = args.issuer.map_or_else(saved, |address| Ok(address.0))?;
     ensure!(saved().ok().is_none_or(|it| it == issuer), "ledger.json in --admin-dir names another issuer");
@@ -88,16 +99,26 @@ pub async fn run(args: Args) -> Result<()> {
              lost, stop every old node for good and give --old-cluster-is-stopped"
         ),
     };
-    let file = PlanFile { stores: args.stores.settings()?, plan: make(old_cluster, &testimony).await? };
+    let file =
+        PlanFile { stores: args.stores.settings()?, followers, plan: make(old_cluster, &testimony).await? };
     if !testimony.is_empty() {
         let (authority, cluster) = old_cluster_of(&args, &old)?;
         testimony.announce(&authority, cluster, &args.stores.names()?.into_iter().collect()).await?;
     }
+    if old_cluster == OldCluster::Retired {
+        old.write_marks(&testimony.last_marks()).await?;
+    }
     write_text(&args.files.plan, &serde_json::to_string_pretty(&file)?)?;
     let (plan, path) = (&file.plan, args.files.plan.display().to_string());
     let key = if plan.is_covered { " --issuer-key issuer.key" } else { "" };
+    println!("{plan}");
+    if !plan.misses_nothing() && !plan.is_drill() {
+        println!(
+            "Old disks may have missing payments. Run `tollgate restore salvage` on each that survives, and plan again."
+        );
+    }
     println!(
-        "{plan}\n{path} lists the holes and the dropped payments. To approve it, run:\n  \
+        "{path} lists the holes and the dropped payments. To approve it, run:\n  \
          tollgate restore found --plan {} --approve {} --from cluster.toml --out NEW{key}",
         shlex::try_quote(&path)?,
         plan.hash()

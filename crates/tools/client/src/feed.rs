@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-pub use tollgate_feed::{Accepted, FeedCursor, FeedError, IdRange, OwnerFilter};
-use tollgate_feed::{FeedBatch, FeedPlace, FeedRequest};
+pub use tollgate_feed::{Accepted, FeedCursor, FeedError, FeedPlace, IdRange, OwnerFilter};
+use tollgate_feed::{FeedBatch, FeedRequest};
 use tollgate_proto::v1;
 use tonic::{Code, Streaming};
 
@@ -125,18 +125,26 @@ impl FeedReader {
     ///
     /// It fails with [`FeedError::Invalid`] if every endpoint has the wrong scheme, an untrusted certificate or no feed.
     pub async fn next(&mut self) -> Result<Vec<Accepted>, FeedError> {
+        Ok(self.next_of_shard().await?.map(|(_, payments)| payments).unwrap_or_default())
+    }
+
+    /// Like [`Self::next`], with the shard's place before the payments. No split lies between them.
+    pub async fn next_of_shard(&mut self) -> Result<Option<(FeedPlace, Vec<Accepted>)>, FeedError> {
         if Instant::now() >= self.plan_at {
             self.plan_at = Instant::now() + PLAN_EVERY;
             self.plan();
         }
         let Ok((index, event)) = timeout_at(self.plan_at, self.next_event()).await else {
-            return Ok(Vec::new());
+            return Ok(None);
         };
         self.sources[index].is_unusable = matches!(event, Some(Err(CallError::Unusable(_))));
         let error = match event {
-            Some(Ok(None)) => return Ok(Vec::new()),
+            Some(Ok(None)) => return Ok(None),
             Some(Ok(Some(batch))) => match self.cursor.apply(&batch) {
-                Ok(()) => return Ok(batch.into_payments()),
+                Ok(()) => {
+                    let FeedBatch::Stream { before, payments, .. } = batch else { return Ok(None) };
+                    return Ok(Some((before, payments)));
+                }
                 Err(error) => Some(error),
             },
             Some(Err(CallError::Unusable(why))) if self.sources.iter().all(|source| source.is_unusable) => {
@@ -157,7 +165,7 @@ impl FeedReader {
             Some(error) => return Err(error),
             None => {}
         }
-        Ok(Vec::new())
+        Ok(None)
     }
 
     async fn next_event(&mut self) -> (usize, Option<Result<Option<FeedBatch>, CallError>>) {

@@ -29,8 +29,10 @@ impl OldEpoch {
     pub async fn contents(&self, issuer: PublicKey, scratch: &Path) -> Result<Contents> {
         let plan = plan_without_witnesses(self, issuer, 0, scratch).await?;
         ensure!(plan.lost_parents.is_empty(), "the archive lacks the parents of some of its payments");
-        let roots = Vec::from_iter(plan.streams.iter().map(|it| Root { range: it.range, serial: it.serial }));
-        let shards = count(self, &plan, &roots, &plan.read_carried(self).await?.0, scratch).await?;
+        let roots = Vec::from_iter(
+            plan.streams.iter().map(|it| Root { range: it.held.range, serial: it.held.serial }),
+        );
+        let shards = count(self, &plan, &roots, &plan.read_carried(self).await?.wanted, scratch).await?;
         Ok(Contents {
             streams: roots.iter().map(|it| (it.range, it.serial)).collect(),
             coins: shards.iter().map(|it| it.coins).sum(),
@@ -47,7 +49,7 @@ impl Plan {
         issuer: PublicKey,
         scratch: &Path,
     ) -> Result<Self> {
-        let (_, ends) = old.survivors(old.source.lowest_watermark().await?, |_| false).await?;
+        let ends = old.survivors((old.source.lowest_watermark().await?, issuer), |_| false).await?.archived;
         let found = ends.iter().map(|it| (it.cursor.range, it.cursor.serial));
         ensure!(
             found.eq(contents.streams.iter().copied()),

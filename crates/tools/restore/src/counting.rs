@@ -7,11 +7,12 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use tollgate_archive::{Accepted, OpeningShard, Root};
-use tollgate_export::{StreamEnd, Tally, Violation};
+use tollgate_export::{Tally, Violation};
 use tollgate_payment::{CoinId, Input, PaymentId};
 
 use crate::closure::Survivor;
 use crate::progress::step;
+use crate::survivors::Survivors;
 use crate::{OldEpoch, Plan};
 
 const SHARDS_AT_ONCE: usize = 4;
@@ -19,22 +20,24 @@ const SHARDS_AT_ONCE: usize = 4;
 impl Plan {
     /// Makes every check that founding a cluster by this plan will make of the archive.
     pub async fn check_coins(&self, old: &OldEpoch, scratch: &Path) -> Result<()> {
-        let roots = Vec::from_iter(self.streams.iter().map(|it| Root { range: it.range, serial: it.serial }));
-        count(old, self, &roots, &self.read_carried(old).await?.0, scratch).await.map(drop)
+        let roots = Vec::from_iter(
+            self.streams.iter().map(|it| Root { range: it.held.range, serial: it.held.serial }),
+        );
+        count(old, self, &roots, &self.read_carried(old).await?.wanted, scratch).await.map(drop)
     }
 
-    /// The payments beyond the cut that are kept, and the ends of the old streams.
-    pub(crate) async fn read_carried(&self, old: &OldEpoch) -> Result<(Vec<Survivor>, Vec<StreamEnd>)> {
+    /// The payments beyond the cut that are kept.
+    pub(crate) async fn read_carried(&self, old: &OldEpoch) -> Result<Survivors> {
         // The old cluster may have uploaded more since the plan was made.
         let is_kept = |it: &Accepted| {
-            self.carried > 0 && it.serial <= self.stream_of(&it.id).serial && !self.dropped.contains(&it.id)
+            self.carried > 0 && self.stream_of(&it.id).held.has(it.serial) && !self.dropped.contains(&it.id)
         };
-        let (kept, old_ends) = old.survivors(self.cut, is_kept).await?;
+        let kept = old.survivors((self.cut, self.ledger.issuer), is_kept).await?;
         ensure!(
-            kept.len() as u64 == self.carried,
-            "the archive no longer has the payments that the plan keeps"
+            kept.wanted.len() as u64 == self.carried,
+            "the stores no longer have the payments that the plan keeps"
         );
-        Ok((kept, old_ends))
+        Ok(kept)
     }
 }
 

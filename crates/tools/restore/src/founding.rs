@@ -18,6 +18,7 @@ use tollgate_topology::IdRange;
 use crate::closure::Survivor;
 use crate::counting::{count, root_of};
 use crate::progress::step;
+use crate::survivors::Survivors;
 use crate::{OldCluster, OldEpoch, Plan, ranges};
 
 const SHARDS_AT_ONCE: usize = 4;
@@ -36,7 +37,7 @@ impl Plan {
     pub fn shape(&self, old: &OldEpoch, genesis: &mut Genesis) {
         if self.carried > 0 {
             genesis.set_ranges(&ranges::divide(
-                self.streams.iter().map(|it| it.range).collect(),
+                self.streams.iter().map(|it| it.held.range).collect(),
                 genesis.shards.len(),
             ));
         }
@@ -63,6 +64,8 @@ pub struct Founding<'a> {
     /// The first records of each root.
     carried: Vec<Vec<Record>>,
     old_ends: Vec<StreamEnd>,
+    /// The sources have gained payments since the plan was made.
+    is_plan_stale: bool,
 }
 
 impl<'a> Founding<'a> {
@@ -84,9 +87,12 @@ impl<'a> Founding<'a> {
             "the cover makes money, so give the issuer's --issuer-key"
         );
 
-        let (kept, old_ends) = plan.read_carried(old).await?;
+        let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
+        let is_plan_stale =
+            !plan.is_drill() && plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held));
         let root = |range: IdRange| {
-            let serials = plan.streams.iter().filter(|it| it.range.overlaps(&range)).map(|it| it.serial);
+            let serials =
+                plan.streams.iter().filter(|it| it.held.range.overlaps(&range)).map(|it| it.held.serial);
             Root { range, serial: serials.max().unwrap_or(0) }
         };
         let roots = Vec::from_iter(genesis.shards.iter().map(|shard| root(shard.range)));
@@ -112,7 +118,7 @@ impl<'a> Founding<'a> {
             Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
         let epoch =
             Epoch { number: genesis.epoch, predecessor: Some(predecessor), roots, opening: Some(opening) };
-        Ok(Self { old, plan, epoch, carried, old_ends })
+        Ok(Self { old, plan, epoch, carried, old_ends, is_plan_stale })
     }
 
     /// Completes the new cluster's `stores`, and begins the epoch in them. It may be repeated under the same `claim`, which must
@@ -127,7 +133,7 @@ impl<'a> Founding<'a> {
         let all = Vec::from_iter(BTreeMap::from_iter(old.chain(new)).into_values());
         let claims = Vec::from_iter(all.iter().map(|store| RestoreClaims::of(store, self.epoch.number)));
         let own = &format!("{}-{claim}", self.plan.hash());
-        if self.is_plan_stale() && !self.has_begun(&all).await? {
+        if self.is_plan_stale && !self.has_begun(&all).await? {
             // An earlier run's claim would bar the next plan.
             try_join_all(claims.iter().map(|it| it.withdraw(own))).await?;
             bail!(
@@ -178,12 +184,6 @@ impl<'a> Founding<'a> {
             Err(Error::Missing { .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
-    }
-
-    fn is_plan_stale(&self) -> bool {
-        let planned = self.plan.streams.iter().map(|it| (it.range, it.serial));
-        !self.plan.is_drill()
-            && planned.ne(self.old_ends.iter().map(|it| (it.cursor.range, it.cursor.serial)))
     }
 
     /// From then on there is no way back, and no other plan can be used.

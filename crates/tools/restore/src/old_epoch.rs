@@ -5,12 +5,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use tollgate_archive::{Accepted, Archive, ArchiveLimits, Error, Store};
-use tollgate_export::{Limits, Source, StreamEnd, Unspent};
+use tollgate_archive::{Accepted, Archive, ArchiveLimits, Error, Store, Tails};
+use tollgate_export::{Limits, Source, Unspent};
+use tollgate_multiraft::LastMarks;
 use tollgate_payment::{LedgerId, Payment, SignedPayment};
-use tollgate_topology::{IdRange, Timestamp};
+use tollgate_topology::Timestamp;
 
-use crate::closure::Survivor;
 use crate::progress::step;
 use crate::ranges::cover_all;
 
@@ -19,6 +19,7 @@ pub struct OldEpoch {
     pub(crate) stores: Vec<Store>,
     pub(crate) archives: Vec<Archive>,
     pub(crate) source: Source,
+    pub(crate) followers: Vec<Tails>,
 }
 
 /// How far the names and the idle marks of a stream show that it has got.
@@ -47,7 +48,31 @@ impl OldEpoch {
             );
             archives.push(archive);
         }
-        Ok(Self { names, stores, archives, source })
+        Ok(Self { names, stores, archives, source, followers: Vec::new() })
+    }
+
+    /// Makes a follower's store one more source of payments.
+    pub async fn add_follower(&mut self, store: Store) -> Result<()> {
+        let tails = Tails::of(store, self.ledger(), self.number());
+        ensure!(!tails.list().await?.is_empty(), "no follower of epoch {} has written there", self.number());
+        self.followers.push(tails);
+        Ok(())
+    }
+
+    /// Those in the archive's own stores.
+    pub(crate) fn tails(&self) -> impl Iterator<Item = Tails> {
+        self.stores.iter().map(|it| Tails::of(it.clone(), self.ledger(), self.number()))
+    }
+
+    /// Leaves the marks of a retired cluster in the archive, for [salvage](Self::salvage).
+    pub async fn write_marks(&self, marks: &LastMarks) -> Result<()> {
+        try_join_all(self.tails().map(async |it| it.write_marks(marks).await)).await?;
+        Ok(())
+    }
+
+    pub async fn read_marks(&self) -> Result<Option<LastMarks>> {
+        let marks = try_join_all(self.tails().map(async |it| it.read_marks().await)).await?;
+        Ok(marks.into_iter().flatten().next())
     }
 
     pub fn ledger(&self) -> LedgerId {
@@ -102,23 +127,6 @@ impl OldEpoch {
     pub(crate) async fn unspent(&self, cut: u64, scratch: &Path) -> Result<Unspent> {
         let _progress = step("Sorting the payments since the last export", "");
         Ok(Unspent::at(&self.source, cut, scratch, Limits::default()).await?)
-    }
-
-    /// Reads all payments beyond `cut`, and returns those that `is_wanted` in the order of their timestamps.
-    pub(crate) async fn survivors(
-        &self,
-        cut: u64,
-        mut is_wanted: impl FnMut(&Accepted) -> bool,
-    ) -> Result<(Vec<Survivor>, Vec<StreamEnd>)> {
-        let (progress, mut wanted) = (step("Reading the payments beyond the cut", "payments"), Vec::new());
-        let visit = |accepted: Accepted| {
-            progress.inc(1);
-            wanted.extend(Some(accepted).filter(&mut is_wanted));
-        };
-        let ends = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, visit).await?;
-        wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
-        let survivor = |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
-        Ok((wanted.into_iter().map(survivor).collect::<Result<_>>()?, ends))
     }
 
     /// The highest expiry, at or below `cut`, below which every ID is sealed. A shard seals without gaps, so halving finds it.

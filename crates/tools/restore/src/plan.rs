@@ -12,9 +12,11 @@ use tollgate_export::{StreamEnd, show_time};
 use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey};
 use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
+use crate::ends::{End, Held};
 use crate::old_epoch::Traces;
 use crate::progress::step;
 use crate::retirement::Marked;
+use crate::survivors::Survivors;
 use crate::{OldEpoch, Testimony, closure};
 
 /// What the operator has asked for.
@@ -53,12 +55,13 @@ pub struct Plan {
     pub(crate) ids_after: u64,
     /// The number of payments at or below the cut.
     pub(crate) payments: u64,
-    /// The number of archived payments beyond the cut, and how many of those are kept.
+    /// The number of payments beyond the cut, how many of those only disks or followers had, and how many are kept.
     pub(crate) survivors: u64,
+    pub(crate) unarchived: u64,
     pub(crate) carried: u64,
     pub(crate) streams: Vec<Stream>,
     pub(crate) holes: Vec<Hole>,
-    /// The payments that survivors name as parents, and the archive lacks.
+    /// The payments that survivors name as parents, and no source has.
     pub(crate) lost_parents: BTreeSet<PaymentId>,
     /// The coins of those parents that survivors spend.
     pub(crate) unbacked: Vec<Input>,
@@ -69,12 +72,12 @@ pub struct Plan {
 }
 
 /// The end of an old shard's stream.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Stream {
-    pub range: IdRange,
-    pub serial: u64,
+    #[serde(flatten)]
+    pub held: Held,
     pub watermark: u64,
-    /// The most payments that its range may have accepted after those. `None` if no witness can say.
+    /// The most payments that its range may have accepted besides those. `None` if no witness can say.
     pub missing: Option<u64>,
 }
 
@@ -97,21 +100,19 @@ impl Plan {
             longest = lifetime.max(longest);
             choice.until.is_none()
         };
-        let (survivors, ends) = old.survivors(cut, is_candidate).await?;
+        let Survivors { wanted: survivors, archived, ends, unarchived } =
+            old.survivors((cut, choice.issuer), is_candidate).await?;
         if choice.until.is_none() {
-            check_gaps(&traces, &ends, complete)?;
+            check_gaps(&traces, &archived, complete)?;
         }
         let is_retired = old_cluster == OldCluster::Retired;
         if is_retired && testimony.check_retired().is_ok() {
             check_marks(old, &traces, &ends, &marks)?;
         }
-        let streams = Vec::from_iter(ends.iter().map(|StreamEnd { cursor, watermark }| Stream {
-            range: cursor.range,
-            serial: cursor.serial,
-            watermark: complete.max(*watermark),
-            missing: is_retired.then(|| {
-                marks_in(&marks, cursor.range).map(|it| it.bounds.serial.saturating_sub(cursor.serial)).sum()
-            }),
+        let streams = Vec::from_iter(ends.iter().map(|end| Stream {
+            held: end.held.clone(),
+            watermark: complete.max(end.watermark),
+            missing: is_retired.then(|| most_missing(end, &marks)),
         }));
         let times = streams.iter().map(|it| it.watermark).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
@@ -129,6 +130,7 @@ impl Plan {
             ids_after: (u64::from(ids_from).saturating_sub(lifetime) * 1_000_000).saturating_sub(1),
             payments: totals.payments,
             survivors: count,
+            unarchived,
             carried: 0,
             streams,
             holes: Vec::new(),
@@ -156,8 +158,8 @@ impl Plan {
     /// Without marks, a lost payment may expire as much as `lifetime` after the plan's time.
     fn find_holes(&self, marks: &[Marked], drops_all_survivors: bool, lifetime: Duration) -> Vec<Hole> {
         let second = |seconds: u64| Expiry(seconds.try_into().unwrap_or(u32::MAX));
-        let with_orphans = BTreeSet::from_iter(self.dropped.iter().map(|id| self.stream_of(id).range));
-        let hole = |&Stream { range, watermark, missing, .. }: &Stream| {
+        let with_orphans = BTreeSet::from_iter(self.dropped.iter().map(|id| self.stream_of(id).held.range));
+        let hole = |&Stream { held: Held { range, .. }, watermark, missing, .. }: &Stream| {
             let has_dropped = with_orphans.contains(&range) || (drops_all_survivors && self.survivors > 0);
             // No payment is accepted after its expiry.
             let first_expiry = second(Timestamp(if has_dropped { self.cut } else { watermark }).seconds());
@@ -194,7 +196,12 @@ impl Plan {
     }
 
     pub(crate) fn stream_of(&self, id: &PaymentId) -> &Stream {
-        &self.streams[self.streams.partition_point(|it| it.range.last < id.prefix())]
+        &self.streams[self.streams.partition_point(|it| it.held.range.last < id.prefix())]
+    }
+
+    /// Whether every payment of the old cluster is proved to be at hand.
+    pub fn misses_nothing(&self) -> bool {
+        self.streams.iter().all(|it| it.missing == Some(0))
     }
 
     pub fn to_json(&self) -> String {
@@ -215,6 +222,14 @@ impl Plan {
 /// The marks of a stream's shard, and of those whose splits from it are not archived.
 fn marks_in(marks: &[Marked], range: IdRange) -> impl Iterator<Item = &Marked> {
     marks.iter().filter(move |it| it.range.overlaps(&range))
+}
+
+fn most_missing(end: &End, marks: &[Marked]) -> u64 {
+    // A shard that has no mark and that no source shows has had payments only while it was part of its source.
+    let is_known = end.is_seen || marks.iter().any(|it| it.range.first == end.held.range.first);
+    let marks = marks_in(marks, if is_known { end.held.range } else { end.archived.cursor.range });
+    let later = marks.map(|it| it.bounds.serial.saturating_sub(end.held.serial));
+    end.held.in_gaps() + if end.is_last { 0 } else { later.sum() }
 }
 
 fn choose_cut(old: &OldEpoch, complete: u64, until: Option<u64>) -> Result<u64> {
@@ -253,20 +268,18 @@ fn check_gaps(traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], complete: u64)
     Ok(())
 }
 
-/// Nothing is archived before it is marked.
-fn check_marks(
-    old: &OldEpoch,
-    traces: &BTreeMap<u32, Traces>,
-    ends: &[StreamEnd],
-    marks: &[Marked],
-) -> Result<()> {
-    for StreamEnd { cursor, .. } in ends {
+/// Nothing is archived or fed before it is marked.
+fn check_marks(old: &OldEpoch, traces: &BTreeMap<u32, Traces>, ends: &[End], marks: &[Marked]) -> Result<()> {
+    for End { archived: StreamEnd { cursor, .. }, held, is_last, .. } in ends {
         let shard = cursor.shard();
         let has_run = cursor.position > old.carried_into(shard)
             || traces.get(&shard).is_some_and(|it| it.watermark > old.opened_at());
         let reaches = |it: &Marked| it.bounds.serial >= cursor.serial && it.range.last <= cursor.range.last;
+        let are_tails_marked = *is_last
+            || held.serial == cursor.serial
+            || marks_in(marks, cursor.range).any(|it| it.bounds.serial >= held.serial);
         ensure!(
-            marks.iter().find(|it| it.range.first == shard).map_or(!has_run, reaches),
+            are_tails_marked && marks.iter().find(|it| it.range.first == shard).map_or(!has_run, reaches),
             "the witnesses know less of shard {shard:08x} than the archive does, so some were not asked or have \
              forgotten. Name all with --witness, or stop every old node and give only --old-cluster-is-stopped"
         );

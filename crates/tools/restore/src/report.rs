@@ -15,12 +15,15 @@ impl fmt::Display for Plan {
             "kept      {payments} payments up to the cut at {}, and {carried} later ones",
             show_time(self.cut)
         )?;
+        if self.unarchived > 0 {
+            writeln!(f, "salvaged  {} payments that only disks or followers had", self.unarchived)?;
+        }
         let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
-        writeln!(f, "dropped   {} archived payments{why}", survivors - carried)?;
+        writeln!(f, "dropped   {} payments{why}", survivors - carried)?;
         match self.streams.iter().map(|it| it.missing).sum::<Option<u64>>() {
-            Some(0) => writeln!(f, "missing   none: the witnesses show that the archive has every payment")?,
-            Some(missing) => writeln!(f, "missing   at most {missing} payments, which the archive lacks")?,
-            None => writeln!(f, "missing   any payment that the archive lacks; no witness can say how many")?,
+            Some(0) => writeln!(f, "missing   none: the witnesses show that every payment is at hand")?,
+            Some(missing) => writeln!(f, "missing   at most {missing} payments")?,
+            None => writeln!(f, "missing   any later payment; no witness can say how many")?,
         }
         writeln!(f, "holes     in {} of {} shards", self.holes.len(), self.streams.len())?;
         if !self.unbacked.is_empty() {

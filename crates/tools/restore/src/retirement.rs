@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
+use tollgate_multiraft::LastMarks;
 use tollgate_pki::Authority;
 use tollgate_topology::{GroupId, IdRange, Incarnation};
 use tollgate_witness::{ClusterId, admit_restore, read_marks, retire};
@@ -149,6 +150,15 @@ impl Testimony {
         let shards = self.latest_marks().into_iter().filter(|(group, _)| *group != GroupId::DIRECTORY);
         let marked = |mark: &Mark| Marked { range: mark.range, bounds: mark.bounds };
         shards.filter_map(|(_, marks)| marks.into_iter().map(marked).reduce(merge)).collect()
+    }
+
+    /// They mean something only once the cluster is [retired](Self::check_retired).
+    pub fn last_marks(&self) -> LastMarks {
+        let highest = |marks: Vec<&Mark>| {
+            let rank = marks.iter().map(|it| it.rank).max();
+            marks.into_iter().filter(|it| Some(it.rank) == rank).cloned().collect()
+        };
+        self.latest_marks().into_iter().map(|(group, marks)| (group, highest(marks))).collect()
     }
 
     /// Each group's marks of its highest roster.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tollgate_archive::{Archive, RestoreClaims};
 use tollgate_client::{FoundPayment, PaymentState};
 use tollgate_directory::Settings;
-use tollgate_known_bug::known_bug;
 
 use super::*;
 
@@ -146,14 +145,4 @@ async fn a_drills_own_payments_pass_its_audit() {
     assert!(audit.status.success(), "{audit:?}");
     assert_says(String::from_utf8_lossy(&audit.stdout), "payments  2");
     old.assert_spendable(&coins).await;
-}
-
-#[tokio::test]
-async fn a_restore_keeps_an_ack_that_only_the_disks_have() {
-    let settings = vec![("archive_interval_s".into(), "600".into())];
-    let old = TestCluster::start_as(Spec { settings, ..spec(1) }).await;
-    let mint = old.coins(1).await[0].coin.payment;
-    let new = Plan::make(old.local.dir(), "--retire").found(spec(1), &[]).unwrap();
-    let status = start(new, &old.issuer, &old.alice).await.via(0).status(mint).await.unwrap();
-    known_bug("restore-reads-no-disk", "left: MaybeLost", || assert_eq!(status, PaymentState::Accepted));
 }

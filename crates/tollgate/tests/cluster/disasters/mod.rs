@@ -1,5 +1,7 @@
 //! `tollgate restore`, as an operator uses it.
 
+mod disks;
+mod following;
 mod losses;
 mod mishaps;
 mod old_archives;
@@ -41,12 +43,12 @@ fn spec(nodes: usize) -> Spec {
 
 /// Runs `restore plan` for the cluster in `folder`. Returns what it printed, or its error.
 fn try_plan(folder: &Path, flags: &str) -> Result<String, String> {
+    try_restore(folder, &format!("plan --admin-dir admin {flags}"))
+}
+
+fn try_restore(folder: &Path, words: &str) -> Result<String, String> {
     let mut command = Command::new(BINARY);
-    command
-        .current_dir(folder)
-        .args(["restore", "plan", "--admin-dir", "admin"])
-        .args(flags.split_whitespace());
-    let output = command.output().unwrap();
+    let output = command.current_dir(folder).arg("restore").args(words.split_whitespace()).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
 }

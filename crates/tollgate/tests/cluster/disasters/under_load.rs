@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_client::feed::{FeedCursor, FeedError, FeedReader, OwnerFilter};
 use tollgate_client::{FoundPayment, PaymentState};
-use tollgate_payment::{PaymentId, SignedPayment};
+use tollgate_payment::{Input, PaymentId, SignedPayment};
 
 use super::*;
 
@@ -23,7 +23,9 @@ async fn every_ack_is_accepted_or_maybe_lost_after_two_restores_and_the_old_clus
     else {
         panic!("the mint was acked")
     };
-    let (acked, cursor) = destroy_under_load(&mut old).await;
+    let coins = old.coins(COINS).await;
+    wait_until_archived(&stores).await;
+    let (acked, cursor) = destroy_under_load(&mut old, coins).await;
 
     assert_says(try_plan(old.local.dir(), "").unwrap(), "Nothing has changed");
     let plan = Plan::make(old.local.dir(), "--retire");
@@ -72,9 +74,11 @@ async fn every_ack_is_accepted_or_maybe_lost_after_two_restores_and_the_old_clus
 }
 
 /// Returns the payments that were acked, and the cursor of a reader that kept up.
-async fn destroy_under_load(cluster: &mut TestCluster) -> (Vec<SignedPayment>, FeedCursor) {
-    let (coins, acked) = (cluster.coins(COINS).await, RefCell::new(Vec::new()));
-    wait_until_archived(&cluster.local.archive_dirs()).await;
+pub async fn destroy_under_load(
+    cluster: &mut TestCluster,
+    coins: Vec<Input>,
+) -> (Vec<SignedPayment>, FeedCursor) {
+    let acked = RefCell::new(Vec::new());
     let mut reader =
         FeedReader::new(cluster.endpoints.clone(), FeedCursor::default(), OwnerFilter::default()).unwrap();
     let chain = async |(node, mut coin)| loop {
@@ -123,7 +127,7 @@ fn found_after_a_crash(plan: &Plan, store: &Path) -> LocalCluster {
 }
 
 /// Returns those that are kept, after it has tried to spend their coins again.
-async fn check_acks(cluster: &TestCluster, acked: &[SignedPayment]) -> BTreeSet<PaymentId> {
+pub async fn check_acks(cluster: &TestCluster, acked: &[SignedPayment]) -> BTreeSet<PaymentId> {
     let mut kept = Vec::new();
     for (payment, state) in
         acked.iter().zip(join_all(acked.iter().map(|it| cluster.via(0).status(it.id()))).await)

@@ -1,0 +1,260 @@
+//! Reading the disk of a cluster that has ended: each shard's state, as far as its log is proved to be the group's history.
+//!
+//! A log may end in entries that were acked, though the disk never learned of their commit, or in entries that another leader
+//! replaced. The marks of the retired witnesses tell the two apart. Those of the highest precedence all lie in one log, and the
+//! furthest covers all that was committed. So this takes what they cover, as the group's next leader would have had to.
+
+use std::collections::BTreeMap;
+
+use tollgate_topology::{GroupId, IdRange, LogHash, Now, Position};
+use tollgate_witness_rules::Mark;
+
+use super::recover::{FOUNDED_AT, FoundingGroup};
+use super::replay::REPLAY_BYTES;
+use crate::StateMachine;
+use crate::disk::{Author, Authors, Corrupt, Disk, StoredGroup};
+use crate::hashes::Stamp;
+use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica};
+
+/// Each group's marks of the highest precedence, from a quorum of retired witnesses.
+pub type LastMarks = BTreeMap<GroupId, Vec<Mark>>;
+
+pub struct SalvagedShard<M> {
+    pub group: GroupId,
+    pub machine: M,
+    /// It has reached the furthest mark, so no other disk has more.
+    pub is_complete: bool,
+}
+
+/// Rebuilds the shards of a disk on which no lane runs, one at a time. It writes to the disk as a start does.
+pub struct Salvage<'a, M, D, N> {
+    disk: D,
+    marks: &'a LastMarks,
+    new_machine: N,
+    stored: BTreeMap<GroupId, (SavedReplica, StoredGroup)>,
+    /// The first states of the founding groups, and of the new shards that splits have made so far.
+    first_states: BTreeMap<GroupId, AppliedState<M>>,
+    last_author: Author,
+}
+
+/// What a disk holds beyond a state.
+struct Log<'a, H> {
+    /// The state's last entry.
+    applied: Position,
+    commit: u64,
+    last: u64,
+    /// The first entry of each term.
+    terms: &'a [Position],
+    /// For the indexes from `applied` to `last`.
+    hash_at: H,
+}
+
+impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
+    /// `founding` is as for a start, and `seed` is new.
+    pub fn begin(
+        disk: D,
+        (founding, new_machine): (Vec<FoundingGroup<M>>, N),
+        marks: &'a LastMarks,
+        seed: u64,
+    ) -> Result<Self, Corrupt> {
+        let mut stored = BTreeMap::new();
+        for mut group in disk.stored()?.into_iter().filter(|it| it.group != GroupId::DIRECTORY) {
+            let saved = borsh::from_slice(&group.state);
+            let saved = saved.map_err(|_| Corrupt(format!("the state of {}", group.group)))?;
+            if let (SavedGroup::Alive(saved), None) = (saved, group.dropped_at) {
+                group.checkpoint.take_if(|header| !header.membership.includes(saved.id));
+                stored.insert(group.group, (saved, group));
+            }
+        }
+        let (first_states, last_author) = (BTreeMap::new(), Author(seed));
+        let mut salvage = Self { disk, marks, new_machine, stored, first_states, last_author };
+        for FoundingGroup { route, mut machine } in founding {
+            if salvage.stored.contains_key(&route.group) {
+                machine.open_history(Authors::default(), salvage.new_author());
+                let state = AppliedState::new(machine, route.range, route.membership, FOUNDED_AT);
+                salvage.first_states.insert(route.group, state);
+            }
+        }
+        Ok(salvage)
+    }
+
+    /// A source shard comes before its new shards. It fails if the disk has committed what the marks rule out.
+    pub fn next_shard(&mut self) -> Result<Option<SalvagedShard<M>>, Corrupt> {
+        let with_checkpoint = self.stored.values().filter(|(_, it)| it.checkpoint.is_some());
+        let groups = with_checkpoint.map(|(_, it)| it.group).chain(self.first_states.keys().copied());
+        let Some(group) = groups.min_by_key(|it| it.first()) else { return Ok(None) };
+        let (stored, first_state) = (self.stored.remove(&group), self.first_states.remove(&group));
+        let mut state = match stored.as_ref().and_then(|(_, it)| it.checkpoint.as_ref()) {
+            Some(header) => {
+                let mut state =
+                    AppliedState::restored((self.new_machine)(header.range), header, self.new_author());
+                self.disk.load_checkpoint(group, &mut |piece| state.machine.restore_piece(piece))?;
+                state
+            }
+            None => first_state.expect("it has one or the other"),
+        };
+
+        let (applied, hash) = (state.applied, state.hashes.last());
+        let stamp_at = |index| {
+            let entries = self.disk.entries(group, index, index + 1, 0);
+            Stamp::of(&entries[0]).expect("a stored entry has a stamp")
+        };
+        let hash_at = |index| if index == applied.index { hash } else { stamp_at(index).hash };
+        let mut log = Log { applied, commit: applied.index, last: applied.index, terms: &[], hash_at };
+        // A snapshot may be in place beside a log that it has replaced.
+        if let Some((saved, StoredGroup { last_index: Some(last), terms, .. })) = &stored
+            && (saved.base.index..*last).contains(&applied.index)
+            && stamp_at(applied.index + 1).previous == hash
+        {
+            (log.commit, log.last, log.terms) = (saved.commit.clamp(applied.index, *last), *last, terms);
+        }
+        let marks = self.marks.get(&group).map_or(&[][..], Vec::as_slice);
+        let contradiction = || Corrupt(format!("{group} has committed what its witnesses never marked"));
+        let (end, is_complete) = log.proved_end(marks).ok_or_else(contradiction)?;
+        self.replay(group, &mut state, end)?;
+        Ok(Some(SalvagedShard { group, machine: state.machine, is_complete }))
+    }
+
+    fn replay(&mut self, group: GroupId, state: &mut AppliedState<M>, end: u64) -> Result<(), Corrupt> {
+        while state.applied.index < end {
+            for entry in self.disk.entries(group, state.applied.index + 1, end + 1, REPLAY_BYTES) {
+                state.advance_to(&entry);
+                match GroupEntry::of(&entry) {
+                    Some(GroupEntry::Split { at, .. }) => {
+                        let (lower, upper) = state.range.split(at).expect("the leader checked the split");
+                        let (machine, members) = (state.machine.split(at), state.membership.clone());
+                        let mut new = AppliedState::new(machine, upper, members, state.applied);
+                        (state.range, new.hashes) = (lower, state.hashes.clone());
+                        self.first_states.insert(group.new_shard_at(at), new);
+                    }
+                    Some(_) => {}
+                    None => state.apply_writes((group, &self.disk), Now::ZERO, &entry, false),
+                }
+                if state.machine.has_forked() {
+                    return Err(Corrupt(format!("the log of {group} does not fit its state")));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn new_author(&mut self) -> Author {
+        self.last_author = Author(self.last_author.0.wrapping_add(1));
+        self.last_author
+    }
+}
+
+impl<H: Fn(u64) -> LogHash> Log<'_, H> {
+    /// The last index that is proved to be in the history, and whether the history ends there. `None` if the log has committed
+    /// something else.
+    fn proved_end(&self, marks: &[Mark]) -> Option<(u64, bool)> {
+        let Some(furthest) = marks.iter().max_by_key(|it| it.position.index) else {
+            return Some((self.commit, false));
+        };
+        let is_complete = self.contains(furthest.position.index, furthest.hash);
+        let end = marks.iter().filter_map(|mark| self.shares_with(mark)).fold(self.commit, u64::max);
+        (self.commit < furthest.position.index || (is_complete && self.commit == furthest.position.index))
+            .then_some((end, is_complete))
+    }
+
+    fn contains(&self, index: u64, hash: LogHash) -> bool {
+        (self.applied.index..=self.last).contains(&index) && (self.hash_at)(index) == hash
+    }
+
+    /// An index up to which this log is the marked one. A follower that lagged lacks the marked entry. But if both logs have the
+    /// same first entry of that entry's term, one leader wrote all that either has of the term.
+    fn shares_with(&self, Mark { position, hash, leader, .. }: &Mark) -> Option<u64> {
+        if self.contains(position.index, *hash) {
+            return Some(position.index);
+        }
+        let term = self.terms.iter().position(|it| it.term == position.term)?;
+        let (first, last) =
+            (self.terms[term].index, self.terms.get(term + 1).map_or(self.last, |it| it.index - 1));
+        let is_committed = first <= self.commit || self.applied.term == position.term;
+        let is_of_sender = leader.term == position.term && self.contains(first, leader.hash);
+        ((is_committed || is_of_sender) && last < position.index).then_some(last)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_witness_rules::{Leader, Roster};
+
+    use super::*;
+
+    /// An entry's term, and which of two processes that won that term wrote it.
+    type Entry = (u64, u8);
+
+    /// Every log of up to `length` entries after the founding one, in three terms.
+    fn logs(length: usize) -> Vec<Vec<Entry>> {
+        let mut logs = vec![vec![(1, 0)]];
+        for next in 0.. {
+            let Some(log) = logs.get(next).filter(|it| it.len() <= length).cloned() else { break };
+            let last = log[log.len() - 1];
+            let later = (last.0 + 1..5).flat_map(|term| [(term, 0), (term, 1)]);
+            let entries = later.chain((last.0 > 1).then_some(last));
+            logs.extend(entries.map(|entry| [&log[..], &[entry]].concat()));
+        }
+        logs
+    }
+
+    fn hash(log: &[Entry]) -> LogHash {
+        log.iter().fold(LogHash::default(), |hash, it| hash.followed_by(&[&[it.0 as u8, it.1]]))
+    }
+
+    fn position(log: &[Entry]) -> Position {
+        Position { term: log[log.len() - 1].0, index: log.len() as u64 }
+    }
+
+    fn terms(log: &[Entry]) -> Vec<Position> {
+        let firsts = (1..=log.len()).filter(|&it| it == 1 || log[it - 2].0 < log[it - 1].0);
+        firsts.map(|it| position(&log[..it])).collect()
+    }
+
+    /// By the leader of the last entry of `log`.
+    fn mark(log: &[Entry], index: usize) -> Mark {
+        let first = *terms(log).last().unwrap();
+        Mark {
+            roster: Roster { number: 0, seats: Vec::new() },
+            count: 1,
+            rank: first.term,
+            leader: Leader { term: first.term, hash: hash(&log[..first.index as usize]) },
+            position: position(&log[..index]),
+            hash: hash(&log[..index]),
+            successor: None,
+            range: IdRange::ALL,
+            bounds: Default::default(),
+        }
+    }
+
+    fn proved_end(disk: &[Entry], (applied, commit): (usize, usize), mark: Mark) -> Option<(u64, bool)> {
+        let (terms, hash_at) = (&terms(disk), |index| hash(&disk[..index as usize]));
+        let (applied, commit, last) = (position(&disk[..applied]), commit as u64, disk.len() as u64);
+        Log { applied, commit, last, terms, hash_at }.proved_end(&[mark])
+    }
+
+    #[test]
+    fn every_disk_gives_only_marked_entries_and_all_that_it_has_of_the_last_leader() {
+        let logs = logs(4);
+        for (leader, disk) in logs.iter().flat_map(|leader| logs.iter().map(move |disk| (leader, disk))) {
+            for marked in 1..=leader.len() {
+                let shared = disk.iter().zip(&leader[..marked]).take_while(|(a, b)| a == b).count();
+                for (applied, commit) in (1..=shared).flat_map(|it| [(1, it), (it, it)]) {
+                    let (end, is_complete) =
+                        proved_end(disk, (applied, commit), mark(leader, marked)).unwrap();
+                    assert!(
+                        (commit..=shared).contains(&(end as usize)),
+                        "{leader:?} {marked} {disk:?} {commit}"
+                    );
+                    assert_eq!(is_complete, shared == marked);
+                    if is_complete || disk[shared - 1].0 == position(leader).term {
+                        assert_eq!(end as usize, shared);
+                    }
+                }
+                for commit in marked.max(shared + 1)..=disk.len() {
+                    assert_eq!(proved_end(disk, (1, commit), mark(leader, marked)), None);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Salvage: nothing is archived in time, and only the old disks have the acks.
+
+use std::fs;
+
+use futures::future::join_all;
+use tollgate_client::PaymentState;
+use tollgate_payment::Input;
+
+use super::*;
+
+pub async fn unarchived(nodes: usize) -> TestCluster {
+    let settings = vec![("archive_interval_s".into(), "600".into())];
+    TestCluster::start_as(Spec { settings, ..spec(nodes) }).await
+}
+
+/// Salvages `data_dir` for the cluster in `folder`. Returns what it printed, or its error.
+fn try_salvage(folder: &Path, data_dir: &Path, flags: &str) -> Result<String, String> {
+    try_restore(folder, &format!("salvage --admin-dir admin --data-dir {} {flags}", data_dir.display()))
+}
+
+pub async fn states(cluster: &TestCluster, coins: &[Input]) -> Vec<PaymentState> {
+    let states = join_all(coins.iter().map(|it| cluster.via(0).status(it.coin.payment))).await;
+    states.into_iter().map(Result::unwrap).collect()
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
+
+#[tokio::test]
+async fn a_restore_keeps_an_ack_that_only_the_disks_have() {
+    let mut old = unarchived(1).await;
+    let (folder, disk) = (&old.local.dir().to_owned(), &old.local.node(0).data_dir());
+    let coins = old.coins(8).await;
+    assert_says(try_salvage(folder, disk, "").unwrap_err(), "the cluster is not retired");
+    let early = Plan::make(folder, "--retire");
+    assert_says(try_salvage(folder, disk, "").unwrap_err(), "another process is using");
+    old.local.kill_all();
+
+    let before = fingerprint(disk);
+    let config = old.local.node(0).dir().join("node.toml");
+    try_restore(folder, &format!("salvage --config {}", config.display())).unwrap();
+    assert_eq!(fingerprint(disk), before);
+    assert_says(early.refusal(&[]), "plan again");
+    let plan = Plan::make(folder, "");
+    assert_eq!((&plan.json["unarchived"], &plan.json["holes"]), (&8.into(), &serde_json::json!([])));
+
+    // The restored cluster's own disk begins with checkpoints.
+    let settings = vec![("archive_interval_s".into(), "600".into())];
+    let mut new =
+        start(plan.found(Spec { settings, ..spec(1) }, &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_says(try_salvage(folder, disk, "").unwrap_err(), "another cluster");
+    new.assert_spendable(&coins).await;
+    new.local.kill_all();
+    Plan::make(new.local.dir(), "--retire");
+    try_salvage(new.local.dir(), &new.local.node(0).data_dir(), "").unwrap();
+    let last =
+        start(Plan::make(new.local.dir(), "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&last, &coins).await, [PaymentState::Accepted; 8]);
+    last.assert_spent(&coins).await;
+    assert_eq!(last.audit().await.unspent, 80);
+}
+
+#[tokio::test]
+async fn no_ack_is_lost_under_load_and_splits_if_two_disks_of_three_survive() {
+    let mut old = unarchived(3).await;
+    let coins = old.coins(64).await;
+    let (acked, _) = under_load::destroy_under_load(&mut old, coins).await;
+    let folder = old.local.dir();
+    Plan::make(folder, "--retire");
+    (1..3).for_each(|node| drop(try_salvage(folder, &old.local.node(node).data_dir(), "").unwrap()));
+    let plan = Plan::make(folder, "");
+    assert_eq!(plan.json["dropped"], serde_json::json!([]));
+
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(under_load::check_acks(&new, &acked).await.len(), acked.len());
+    assert_eq!(new.audit().await.unspent, 640);
+    let audit = new.local.command().args(["audit", "--offline"]).output().unwrap();
+    assert!(audit.status.success(), "{audit:?}");
+}
+
+/// A leader stores a payment that reaches no other replica, and its successor accepts a rival.
+#[tokio::test]
+async fn a_deposed_leaders_disk_gives_no_payment_that_lost() {
+    let mut old = unarchived(3).await;
+    let shard = old.shards().await.remove(0);
+    let coin = old.coin_on(&shard, &old.alice).await;
+    let (loser, winner) = (old.spend(&[coin]), old.spend(&[coin]));
+    let status = eventually("the status", async || old.admin(0).status().await.ok()).await;
+    let leader = eventually("a leader", async || old.shards().await[0].leader).await;
+    let name = &status.nodes.iter().find(|it| it.id == leader).unwrap().name;
+    let leader = old.local.nodes().iter().position(|it| it.name == *name).unwrap();
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    others.iter().for_each(|&node| old.local.node_mut(node).kill());
+    let impatient = old.via(leader).with_deadline(std::time::Duration::from_millis(500));
+    assert!(impatient.submit(&loser).await.is_err());
+    old.local.node_mut(leader).kill();
+    others.iter().for_each(|&node| old.local.node_mut(node).start().unwrap());
+    old.via(others[0]).submit(&winner).await.unwrap();
+    old.local.kill_all();
+
+    let folder = old.local.dir();
+    Plan::make(folder, "--retire");
+    try_salvage(folder, &old.local.node(leader).data_dir(), "").unwrap();
+    assert!(Plan::make(folder, "").json["unarchived"].as_u64() <= Some(1));
+    try_salvage(folder, &old.local.node(others[0]).data_dir(), "").unwrap();
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(new.via(0).status(winner.id()).await.unwrap(), PaymentState::Accepted);
+    assert_eq!(new.via(0).status(loser.id()).await.unwrap(), PaymentState::NotFound);
+    assert_eq!(new.audit().await.unspent, 10);
+}
+
+#[tokio::test]
+async fn old_twin_damaged_and_foreign_disks_give_a_right_result_or_a_refusal() {
+    let (mut old, mut foreign) = tokio::join!(unarchived(1), unarchived(1));
+    let (folder, disk) = (&old.local.dir().to_owned(), &old.local.node(0).data_dir());
+    let early = old.coins(8).await;
+    old.local.node_mut(0).restart().unwrap();
+    old.local.wait_until_ready().await.unwrap();
+    old.audit().await;
+    old.local.kill_all();
+    copy(disk, &folder.join("backup"));
+    old.local.start().await.unwrap();
+    let late = old.coins(8).await;
+    old.local.kill_all();
+    foreign.local.cut_power();
+    Plan::make(folder, "--retire");
+
+    assert_says(try_salvage(folder, &foreign.local.node(0).data_dir(), "").unwrap_err(), "it is of ledger");
+    assert_says(try_salvage(folder, &folder.join("admin"), "").unwrap_err(), "no node's data");
+    for file in fs::read_dir(disk.join("log")).unwrap() {
+        fs::remove_file(file.unwrap().path()).unwrap();
+    }
+    let damaged = try_salvage(folder, disk, "");
+    assert_says(damaged.unwrap_or_else(|refusal| refusal), "damaged");
+    copy(&folder.join("backup"), &folder.join("twin"));
+    for copy in ["backup", "twin"] {
+        assert_says(try_salvage(folder, &folder.join(copy), "").unwrap(), "another disk may have more");
+    }
+
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&new, &early).await, [PaymentState::Accepted; 8]);
+    assert_eq!(states(&new, &late).await, [PaymentState::MaybeLost { for_good: false }; 8]);
+    assert_eq!(new.audit().await.unspent, 80);
+}
+
+#[tokio::test]
+async fn without_witnesses_a_disk_gives_what_it_knows_to_be_committed() {
+    let mut old = unarchived(1).await;
+    let coins = old.coins(8).await;
+    old.local.node_mut(0).restart().unwrap();
+    old.local.wait_until_ready().await.unwrap();
+    old.audit().await;
+    old.coins(16).await;
+    old.local.cut_power();
+    try_salvage(old.local.dir(), &old.local.node(0).data_dir(), "--without-witnesses").unwrap();
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 8]);
+}

@@ -1,0 +1,168 @@
+//! Saving the payments that a surviving disk has, and the archive may lack. It reads a copy, and leaves the disk as it is.
+
+use std::path::Path;
+use std::sync::mpsc;
+
+use anyhow::{Context, Result, bail, ensure};
+use tollgate_archive::{Accepted, Record, Tail, compute};
+use tollgate_directory::Genesis;
+use tollgate_ledger::{LedgerTuning, Shard, SpoolStart};
+use tollgate_multiraft::disk::Disk;
+use tollgate_multiraft::{FoundingGroup, LastMarks, Salvage, SalvagedShard};
+use tollgate_storage::{LaneDisk, Storage, StorageOptions};
+use tollgate_topology::{GroupId, NodeId};
+
+use crate::OldEpoch;
+use crate::progress::step;
+
+/// What a disk had of one shard.
+pub struct Salvaged {
+    pub group: GroupId,
+    /// The shard's spool, up to its end.
+    tails: Vec<Tail>,
+}
+
+impl Salvaged {
+    pub fn payments(&self) -> usize {
+        self.tails.iter().map(|it| it.payments.len()).sum()
+    }
+
+    /// Whether no other disk can have more.
+    pub fn is_complete(&self) -> bool {
+        self.tails.last().is_some_and(|it| it.is_last)
+    }
+}
+
+pub struct SalvagedDisk {
+    pub shards: Vec<Salvaged>,
+    /// The shards that it held, of which nothing can be read.
+    pub damaged: Vec<GroupId>,
+}
+
+impl OldEpoch {
+    /// Reads the `data_dir` of `node`, and stores what it finds in every store. It stores nothing if it refuses the disk. Without
+    /// `marks`, it takes only what the disk knows to be committed.
+    pub async fn salvage(
+        &self,
+        (genesis, node): (&Genesis, NodeId),
+        marks: LastMarks,
+        data_dir: &Path,
+        scratch: &Path,
+    ) -> Result<SalvagedDisk> {
+        self.check_own(genesis)?;
+        let copy = tempfile::Builder::new().prefix("tollgate-salvage-").tempdir_in(scratch);
+        let copy = copy.with_context(|| format!("cannot write in {}", scratch.display()))?;
+        let (genesis, data_dir, path) = (genesis.clone(), data_dir.to_owned(), copy.path().to_owned());
+        let disk = compute(move || {
+            drop(step("Copying the disk", ""));
+            tollgate_storage::copy(&data_dir, &path)?;
+            read_copy(&genesis, node, &marks, &path)
+        });
+        let disk = disk.await?;
+        let progress = step("Storing its payments", "files");
+        for tail in disk.shards.iter().flat_map(|it| &it.tails) {
+            for (name, tails) in self.names.iter().zip(self.tails()) {
+                let write = tails.write(std::slice::from_ref(tail), u64::MAX);
+                write.await.with_context(|| format!("cannot write to {name}"))?;
+            }
+            progress.inc(1);
+        }
+        Ok(disk)
+    }
+
+    /// Fails unless a disk with this genesis can be salvaged.
+    pub fn check_own(&self, genesis: &Genesis) -> Result<()> {
+        let (ledger, epoch) = (genesis.ledger.id, genesis.epoch);
+        ensure!(ledger == self.ledger(), "it is of ledger {ledger}, and the archive of {}", self.ledger());
+        let opening = self.source.epoch().opening.as_ref().map(|it| (&it.losses, it.drill));
+        ensure!(
+            epoch == self.number() && opening == genesis.restored.as_ref().map(|it| (&it.losses, it.drill)),
+            "it is of another cluster than that of the archive's latest epoch, {}. Nothing can be added to an epoch that \
+             a restore has ended",
+            self.number()
+        );
+        ensure!(
+            !genesis.witnesses.all.is_empty(),
+            "its cluster had no witnesses, so nothing proves its logs"
+        );
+        Ok(())
+    }
+}
+
+fn read_copy(genesis: &Genesis, node: NodeId, marks: &LastMarks, copy: &Path) -> Result<SalvagedDisk> {
+    ensure!(tollgate_storage::has_been_opened(copy)?, "no node has ever run on it");
+    // Some damage shows only when it is read. The next opening then checks everything, and drops the replicas that it has hit.
+    for _ in 0..2 {
+        let (report, failure) = mpsc::channel();
+        let storage = Storage::open(copy, StorageOptions::default(), move |it| _ = report.send(it))?;
+        let read = std::thread::scope(|it| it.spawn(|| read_shards(genesis, node, marks, &storage)).join());
+        match (failure.try_recv(), read) {
+            (Ok(failure), _) => eprintln!("{failure}"),
+            (_, Ok(read)) => return read,
+            (_, Err(panic)) => std::panic::resume_unwind(panic),
+        }
+    }
+    bail!("its copy cannot be read")
+}
+
+fn read_shards(
+    genesis: &Genesis,
+    node: NodeId,
+    marks: &LastMarks,
+    storage: &Storage,
+) -> Result<SalvagedDisk> {
+    let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
+    let stored = disk.stored()?.into_iter();
+    let damaged = stored.filter(|it| it.dropped_at.is_some() && it.group != GroupId::DIRECTORY);
+    let damaged = damaged.map(|it| it.group).collect();
+    let new_shard = |range| Shard::new(range, genesis.tag_key, disk.clone(), LedgerTuning::default());
+    // The first state of a restored shard is a checkpoint.
+    let routes =
+        genesis.shards.iter().filter(|it| genesis.restored.is_none() && it.membership.on(node).is_some());
+    let founding =
+        routes.map(|it| FoundingGroup { route: it.clone(), machine: new_shard(it.range) }).collect();
+    let (mut salvage, mut shards) =
+        (Salvage::begin(disk.clone(), (founding, new_shard), marks, rand::random())?, Vec::new());
+    while let Some(shard) = salvage.next_shard()? {
+        shards.push(Salvaged { group: shard.group, tails: read_spool(genesis, &shard, storage)? });
+        progress.inc(1);
+    }
+    Ok(SalvagedDisk { shards, damaged })
+}
+
+fn read_spool(
+    genesis: &Genesis,
+    shard: &SalvagedShard<Shard<LaneDisk>>,
+    storage: &Storage,
+) -> Result<Vec<Tail>> {
+    let state = shard.machine.state();
+    let front = state.spool().front().cursor(genesis.ledger.id, genesis.epoch);
+    let empty = |range, after| Tail { range, after, payments: Vec::<Accepted>::new(), is_last: false };
+    let (mut tails, mut tail, mut position) = (Vec::new(), empty(front.range, front.serial), front.position);
+    while position < state.spool().end().position {
+        let slice = state.read_spool(SpoolStart::Position(position), Tail::FILE_BYTES as u64);
+        let mut slice = slice.expect("it lies beyond the front");
+        for (number, page) in slice.pages_on_disk() {
+            let (send, read) = mpsc::channel();
+            storage.read_page(shard.group, number, move |it| _ = send.send(it));
+            *page = read.recv()?;
+        }
+        position = slice.end.position;
+        for record in slice.records().with_context(|| format!("a page of {} is missing", shard.group))? {
+            match record {
+                Record::Payment(payment) => tail.payments.push(payment),
+                Record::Split(split) => {
+                    let (lower, _) = tail.range.split(split.at).expect("the leader checked the split");
+                    let next = empty(lower, tail.after + tail.payments.len() as u64);
+                    tails.push(std::mem::replace(&mut tail, next));
+                }
+            }
+        }
+        if position < state.spool().end().position {
+            let next = empty(tail.range, slice.end.serial);
+            tails.push(std::mem::replace(&mut tail, next));
+        }
+    }
+    tails.push(Tail { is_last: shard.is_complete, ..tail });
+    Ok(tails)
+}

@@ -1,0 +1,139 @@
+//! Reading the payments beyond the cut, from the archive and from the tails that salvage and followers have stored.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use tollgate_archive::{Accepted, Tail, Tails};
+use tollgate_export::StreamEnd;
+use tollgate_payment::{Backend, Ledger, PaymentId, PublicKey, SignedPayment, Verifier};
+use tollgate_topology::IdRange;
+
+use crate::OldEpoch;
+use crate::closure::Survivor;
+use crate::ends::{self, End, Span};
+use crate::old_epoch::decode;
+use crate::progress::step;
+
+const FILES_AT_ONCE: usize = 16;
+
+pub(crate) struct Survivors {
+    /// In the order of their timestamps.
+    pub wanted: Vec<Survivor>,
+    pub archived: Vec<StreamEnd>,
+    pub ends: Vec<End>,
+    /// How many payments only tails have.
+    pub unarchived: u64,
+}
+
+/// The payments beyond the cut that have been read, by which each further source is checked.
+struct Seen<'a> {
+    cut: u64,
+    archived: &'a [StreamEnd],
+    serials: HashMap<PaymentId, u64>,
+    /// Those of tails, by their shard and serial.
+    ids: HashMap<(u32, u64), PaymentId>,
+}
+
+impl OldEpoch {
+    /// Asks once about each payment beyond `cut` whether it `is_wanted`.
+    pub(crate) async fn survivors(
+        &self,
+        (cut, issuer): (u64, PublicKey),
+        mut is_wanted: impl FnMut(&Accepted) -> bool,
+    ) -> Result<Survivors> {
+        let (progress, mut wanted) = (step("Reading the payments beyond the cut", "payments"), Vec::new());
+        let mut visit = |accepted: Accepted| {
+            progress.inc(1);
+            wanted.extend(Some(accepted).filter(&mut is_wanted));
+        };
+        let files = self.tail_files(cut).await?;
+        let mut serials = HashMap::new();
+        let read = self.source.visit_payments(IdRange::ALL, cut + 1..=u64::MAX, |it| {
+            serials.extend((!files.is_empty()).then_some((it.id, it.serial)));
+            visit(it);
+        });
+        let archived = read.await?;
+
+        let (mut seen, mut spans) =
+            (Seen { cut, archived: &archived, serials, ids: HashMap::new() }, Vec::new());
+        let ledger = Ledger { id: self.source.signing_ledger(u64::MAX), issuer };
+        let mut verifier = Verifier::new(ledger, Backend::fastest(), rand::random());
+        let read = async |(name, copies): &(String, Vec<Tails>)| (name.clone(), read_any(name, copies).await);
+        let mut files = stream::iter(&files).map(read).buffered(FILES_AT_ONCE);
+        while let Some((name, tails)) = files.next().await {
+            let take = |tails: Vec<Tail>| {
+                // A drill's cluster has the same ledger ID and epoch as a real restore would, but other signatures.
+                if let Some(last) =
+                    tails.iter().filter_map(|it| it.payments.last()).max_by_key(|it| it.timestamp)
+                {
+                    let signed = SignedPayment::decode(last.signed.clone())?;
+                    let is_own = last.timestamp <= self.opened_at() || verifier.verify([&signed])[0].is_ok();
+                    ensure!(is_own, "its payments are signed for another ledger");
+                }
+                for tail in tails {
+                    spans.push(Span::of(&tail));
+                    for payment in tail.payments {
+                        if seen.is_new(tail.range, &payment)? {
+                            visit(payment);
+                        }
+                    }
+                }
+                Ok(())
+            };
+            tails.and_then(take).with_context(|| {
+                format!("cannot use {name}. Salvage its disk again, or delete it from every store to go on without it")
+            })?;
+        }
+
+        let (unarchived, ends) = (seen.ids.len() as u64, ends::join(&archived, spans));
+        wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
+        let survivor = |it: Accepted| Ok(Survivor { timestamp: it.timestamp, payment: decode(it)? });
+        Ok(Survivors {
+            wanted: wanted.into_iter().map(survivor).collect::<Result<_>>()?,
+            archived,
+            ends,
+            unarchived,
+        })
+    }
+
+    /// Each file of tails that may matter, with the stores that have it.
+    async fn tail_files(&self, cut: u64) -> Result<Vec<(String, Vec<Tails>)>> {
+        let mut files = BTreeMap::<String, Vec<Tails>>::new();
+        for store in self.tails().chain(self.followers.iter().cloned()) {
+            for (name, _) in store.list().await?.into_iter().filter(|(_, time)| *time > cut) {
+                files.entry(name).or_default().push(store.clone());
+            }
+        }
+        Ok(files.into_iter().collect())
+    }
+}
+
+async fn read_any(name: &str, copies: &[Tails]) -> Result<Vec<Tail>> {
+    let mut read = Ok(Vec::new());
+    for copy in copies {
+        read = copy.read(name).await;
+        if read.is_ok() {
+            break;
+        }
+    }
+    Ok(read?)
+}
+
+impl Seen<'_> {
+    /// It fails if the payment, which a shard of this `range` accepted, cannot be of one history with the others.
+    fn is_new(&mut self, range: IdRange, &Accepted { id, serial, timestamp, .. }: &Accepted) -> Result<bool> {
+        let end = self.archived[self.archived.partition_point(|it| it.cursor.range.last < id.prefix())];
+        let (known, is_archived) = (self.serials.get(&id).copied(), serial <= end.cursor.serial);
+        let fits = match is_archived {
+            true => timestamp <= self.cut || known == Some(serial),
+            false if timestamp <= end.watermark.max(self.cut) => false,
+            false => {
+                known.is_none_or(|it| it == serial)
+                    && *self.ids.entry((range.first, serial)).or_insert(id) == id
+            }
+        };
+        ensure!(fits, "its payment {id} contradicts another source");
+        Ok(!is_archived && self.serials.insert(id, serial).is_none())
+    }
+}
