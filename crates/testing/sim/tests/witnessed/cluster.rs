@@ -52,6 +52,12 @@ impl Cluster {
     }
 
     pub fn form_with(founders: u8, tuning: ReplicaTuning) -> Self {
+        Self::form_as(Layout { founders, nodes: u32::from(founders) + 1, tuning }, 0)
+    }
+
+    /// The seed chooses the timeouts.
+    pub fn form_as(layout: Layout, seed: u64) -> Self {
+        let nodes = layout.nodes as usize;
         let mut cluster = Self {
             processes: BTreeMap::new(),
             witnesses: BTreeMap::new(),
@@ -62,10 +68,10 @@ impl Cluster {
             stopped: Vec::new(),
             history: BTreeMap::new(),
             exited: Vec::new(),
-            layout: Layout { founders, nodes: u32::from(founders) + 1, tuning },
-            last_start: 0,
+            layout,
+            last_start: seed << 32,
         };
-        ('a'..).take(usize::from(founders) + 1).for_each(|name| cluster.start(name, DiskImage::default()));
+        ('a'..).take(nodes).for_each(|name| cluster.start(name, DiskImage::default()));
         ('1'..='6').for_each(|name| cluster.start_witness(name, Vec::new()));
         cluster.run(1.0);
         cluster

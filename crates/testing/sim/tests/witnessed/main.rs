@@ -1,9 +1,12 @@
 //! Bare `MultiRaft`s with witnesses, whose links are opened and cut one hop at a time.
 
 mod abandoning;
+mod bad_days;
 mod changes;
 mod cluster;
+mod elections;
 mod fences;
+mod forgetting;
 mod hashes;
 mod open_bugs;
 mod process;
@@ -11,6 +14,7 @@ mod quorums;
 mod seals;
 mod search;
 mod slow_disks;
+mod slow_files;
 mod staging;
 mod stalls;
 mod starts;

@@ -27,6 +27,10 @@ pub enum Input {
     Step,
     /// Whether the log's queue and that of checkpoints hang.
     Hang([bool; 2]),
+    /// Finishes the jobs that wait in a queue, even if it hangs.
+    Work(DiskQueue),
+    /// Its clock has run on while it stood still.
+    Wake(Duration),
     Write(GroupId, String),
     Read(GroupId, usize),
     Order(GroupChange),
@@ -101,9 +105,16 @@ impl Process {
                 self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
             }
             Input::Hang(hangs) => self.hangs = hangs,
+            Input::Work(queue) => (0..100).for_each(|_| self.work(queue)),
+            Input::Wake(after) => self.now += after,
             Input::Step => return self.step(),
         }
         Vec::new()
+    }
+
+    fn work(&mut self, queue: DiskQueue) {
+        let done = self.disk.drive.borrow_mut().work(0, queue);
+        done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
     }
 
     fn step(&mut self) -> Vec<Packet> {
@@ -111,8 +122,7 @@ impl Process {
         self.disk.drive.borrow_mut().observations.clear();
         let queues = [DiskQueue::Log, DiskQueue::Bulk].into_iter().zip(self.hangs);
         for queue in queues.flat_map(|(it, hangs)| iter::repeat_n(it, if hangs { 0 } else { 4 })) {
-            let done = self.disk.drive.borrow_mut().work(0, queue);
-            done.into_iter().for_each(|done| self.host.disk_done(self.now, done));
+            self.work(queue);
         }
         let mut sent =
             Vec::from_iter(self.host.poll(self.now).map(|(to, it)| Packet::Replica(to, it.into())));

@@ -1,11 +1,58 @@
 //! The moves from which the scripts are made.
 
+use tollgate_topology::{ChangeKind, GroupId};
 use tollgate_witness_rules::{Abandonment, StandIn};
 
 use crate::cluster::{Cluster, Name, node, witness};
-use crate::process::{Input, Packet, SHARD};
+use crate::process::{Input, Layout, Packet, SHARD};
+
+/// The new shard of [`Cluster::split`].
+pub const UPPER: GroupId = GroupId::shard(1 << 31, 0);
 
 impl Cluster {
+    /// Like [`Self::form`], with this many nodes in all.
+    pub fn form_among(nodes: u32) -> Self {
+        Self::form_as(Layout { founders: 3, nodes, tuning: Default::default() }, 0)
+    }
+
+    #[track_caller]
+    pub fn leader(&mut self, group: GroupId) -> Name {
+        self.until(|cluster| !cluster.leaders(group).is_empty());
+        self.leaders(group)[0]
+    }
+
+    /// Gives an order to whoever leads, and the time to carry it out.
+    #[track_caller]
+    pub fn change(&mut self, group: GroupId, step: ChangeKind) {
+        let leader = self.leader(group);
+        self.order(leader, group, step);
+        self.run(4.0);
+    }
+
+    #[track_caller]
+    pub fn split(&mut self) {
+        self.change(SHARD, ChangeKind::Split(UPPER.first()));
+        self.leader(UPPER);
+    }
+
+    /// Each word moves a replica from its first node to its second: `"bd ce"`.
+    #[track_caller]
+    pub fn move_replicas(&mut self, group: GroupId, moves: &str) {
+        for pair in moves.split_whitespace() {
+            let [from, to] = [0, 1].map(|at| node(pair.as_bytes()[at].into()));
+            self.change(group, ChangeKind::Move { from: Some(from), to });
+            let leader = self.leader(group);
+            assert!(
+                self.at(leader).host.membership(group).on(from).is_none(),
+                "the move {pair} has not ended"
+            );
+        }
+    }
+
+    pub fn holds(&self, name: Name, group: GroupId, word: &str) -> bool {
+        self.processes[&name].host.machine(group).is_some_and(|tape| tape.words.iter().any(|it| it == word))
+    }
+
     /// Links these sides and pauses every process that is on none. Marks reach only the witnesses in `markable`.
     pub fn only(&mut self, sides: &str, markable: &str) {
         self.link(sides);

@@ -2,7 +2,11 @@
 
 use bytes::Bytes;
 use tollgate_multiraft::{Bounds, StateMachine};
+use tollgate_payment::Expiry;
 use tollgate_topology::Now;
+
+/// This word raises the horizon.
+pub const EXPIRING: &str = "expiring";
 
 #[derive(Default)]
 pub struct Tape {
@@ -12,6 +16,8 @@ pub struct Tape {
     pub open_read: Option<usize>,
     closed_read: Option<usize>,
     pub answered_reads: u32,
+    /// Set when the words are loaded from a checkpoint or a snapshot.
+    pub was_loaded: bool,
     capture: Option<Vec<u8>>,
 }
 
@@ -30,6 +36,10 @@ impl StateMachine for Tape {
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
         Bounds { serial: (self.words.len() + unapplied.len()) as u64, ..Bounds::default() }
+    }
+
+    fn horizon(&self) -> Expiry {
+        Expiry(self.words.iter().any(|it| it == EXPIRING).into())
     }
 
     fn has_proposal(&self) -> bool {
@@ -63,7 +73,7 @@ impl StateMachine for Tape {
     }
 
     fn restore_piece(&mut self, piece: &[u8]) {
-        self.words = borsh::from_slice(piece).unwrap();
+        (self.words, self.was_loaded) = (borsh::from_slice(piece).unwrap(), true);
     }
 
     fn size_bytes(&self) -> u64 {
