@@ -51,12 +51,6 @@ groups:
 
   - name: archive
     rules:
-      - alert: TollgateAnswersHeld
-        expr: tollgate_archive_alarm{kind="answers_held"} == 1
-        labels: { severity: critical }
-        annotations:
-          summary: "A shard that {{ $labels.instance }} leads cannot answer, usually until the archive or a voter is back."
-
       - alert: TollgateArchiveMismatch
         expr: tollgate_archive_alarm{kind="mismatch"} == 1
         labels: { severity: critical }
@@ -163,13 +157,6 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is running, and has yet to catch up."
-
-      - alert: TollgateRejoinStalled
-        expr: tollgate_replicas{phase="rejoining"} > 0
-        for: 2m
-        labels: { severity: critical }
-        annotations:
-          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that is silent."
 
       - alert: TollgateReplicaBehind
         expr: max without (shard) (tollgate_replication_lag_entries) > 1000

@@ -99,7 +99,6 @@ async fn of_cluster(args: &Args) -> Result<()> {
             println!("The books balance, no claim is left, and {which} agree.");
         }
     }
-    ensure!(audit.unbacked == 0, "the audit failed: a restore has left more money than was minted");
     ensure!(problems.is_empty(), "the audit failed");
     Ok(())
 }

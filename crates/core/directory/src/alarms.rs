@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 
 use tollgate_topology::timeouts::{IDLE_TIME_INTERVAL, LEDGER_TIME_SPEED};
-use tollgate_topology::{GroupId, IdRange, NodeId, Now};
+use tollgate_topology::{GroupId, Now};
 
 use crate::{
-    Alarm, AlarmKind, CommandError, NodeLifecycle, NodeRecord, NodeState, NodeStatus, ReplicaState,
-    ShardStatus, View,
+    Alarm, AlarmKind, CommandError, NodeState, NodeStatus, ShardStatus,
     cluster::{ClusterModel, GroupInfo},
     giving_up::groups_at_stake,
     timeouts::DOWN_AFTER,
@@ -57,12 +56,6 @@ fn of_node(cluster: &ClusterModel, node: &NodeStatus) -> Option<Alarm> {
     let NodeStatus { name, zone, silent_s, memory, .. } = node;
     let (kind, message) = match node.state {
         NodeState::Drained | NodeState::Replaced | NodeState::Removed => return None,
-        _ if cluster.hosts[node.id].is_ignored => {
-            let trouble =
-                "knows of an accepted loss or a move that this directory lacks, so its reports are ignored";
-            let advice = "Do not wipe or remove it before you have read \"node_down\" in the runbook";
-            (AlarmKind::NodeDown, format!("{name} in zone {zone} is running, but {trouble}. {advice}"))
-        }
         NodeState::GivenUp => {
             let advice = match &groups_at_stake(cluster, &[node.id], Now::ZERO)[..] {
                 [] => {
@@ -124,33 +117,12 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
         let subject = if id == GroupId::DIRECTORY { "the directory".into() } else { format!("shard {id}") };
         Some(Alarm { kind, node, group: Some(id), message: format!("{subject} {trouble}") })
     };
-    let name = |node: NodeId| cluster.hosts[node].node.profile.name.as_str();
-    let stalled = group.voters().find_map(|node| {
-        let ReplicaState::Rejoining { waiting_for } = cluster.state(group, node)? else { return None };
-        let absent = cluster.hosts.iter().filter(|host| waiting_for.contains(&host.id) && !host.is_present());
-        let absent = Vec::from_iter(absent.map(|host| host.node));
-        (cluster.hosts[node].is_present() && !absent.is_empty()).then_some((node, absent))
-    });
     let present = || group.voters().filter(|&node| cluster.hosts[node].is_present());
     let (up, serving) =
         (present().count(), present().filter(|&node| cluster.is_serving(group, node)).count());
     let wanted = cluster.hosts.replication;
 
-    if let Some((node, absent)) = stalled {
-        let trouble = format!(
-            "is waiting: {} has restarted, and cannot prove its disk current without {}. {}",
-            name(node),
-            Vec::from_iter(absent.iter().map(|it| name(it.id))).join(", "),
-            rejoin_advice(cluster.view, name(node), &absent, false)
-        );
-        alarm(AlarmKind::RejoinStalled, Some(node), trouble)
-    } else if let Some(IdRange { first, last }) = unserved(cluster, group) {
-        let trouble = format!(
-            "is not as the directory knows it, and no known shard serves the IDs from {first:08x} to {last:08x}. If disks \
-             were restored while newer nodes kept theirs, see \"no_leader\" in the runbook"
-        );
-        alarm(AlarmKind::NoLeader, None, trouble)
-    } else if group.leaderless && (group.report.is_some() || group.is_never_led || 2 * up <= wanted) {
+    if group.leaderless && (group.report.is_some() || group.is_never_led || 2 * up <= wanted) {
         alarm(
             AlarmKind::NoLeader,
             None,
@@ -160,46 +132,5 @@ fn of_group(cluster: &ClusterModel, group: &GroupInfo) -> Option<Alarm> {
         alarm(AlarmKind::UnderReplicated, None, format!("has {serving} of {wanted} replicas serving"))
     } else {
         None
-    }
-}
-
-/// The part of a shard's recorded range that it no longer serves, if the directory cannot learn who does. That happens once the
-/// directory has gone back in time, since it hears no node that has joined since, and records no route that names one.
-fn unserved(cluster: &ClusterModel, group: &GroupInfo) -> Option<IdRange> {
-    let range = group.route.range;
-    if group.leaderless {
-        let lacks_replica = |node| cluster.hosts[node].is_present() && cluster.state(group, node).is_none();
-        let is_overdue = group.report.is_some() || group.is_never_led;
-        return (is_overdue && group.voters().all(lacks_replica)).then_some(range);
-    }
-    let reported = &group.report?.route;
-    let has_stranger = reported.membership.nodes().any(|node| cluster.view.node(node).is_none());
-    let (_, upper) = range.split(reported.range.last.checked_add(1)?).filter(|_| has_stranger)?;
-    Some(upper)
-}
-
-/// What to do about a node that cannot rejoin until it hears from the `awaited` ones.
-pub fn rejoin_advice(view: &View, waiter: &str, awaited: &[&NodeRecord], is_in_doubt: bool) -> String {
-    let otherwise = match is_in_doubt {
-        true => "see \"A disk in doubt\" in the runbook".to_owned(),
-        false => format!("if you are sure that the disk was not rolled back, run `tollgate vouch {waiter}`"),
-    };
-    let remedy = |node: &&NodeRecord| {
-        let name = format!("{} (ID {})", node.profile.name, node.id);
-        if node.lifecycle == NodeLifecycle::Removed {
-            format!("{name} has been removed, and cannot come back")
-        } else if node.lifecycle == NodeLifecycle::Replaced || view.namesakes(node).next().is_some() {
-            format!(
-                "{name} has also run on another disk, which cannot answer for this one. If the disk of {} is only \
-                 unmounted or set aside, put it back",
-                node.id
-            )
-        } else {
-            format!("Start {name} with the disk that it had")
-        }
-    };
-    match awaited {
-        [] => format!("Bring those nodes back; or, {otherwise}"),
-        _ => format!("{}; or, {otherwise}", Vec::from_iter(awaited.iter().map(remedy)).join(". ")),
     }
 }

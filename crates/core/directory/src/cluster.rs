@@ -56,8 +56,6 @@ pub(crate) struct ShardHost<'a> {
     pub lost: bool,
     /// True if the node has been silent for some seconds. One that has only just joined is neither up nor down.
     pub is_down: bool,
-    /// True if the node is down only to this directory, which ignores the reports of its history.
-    pub is_ignored: bool,
     /// True if the node may be given leaderships.
     pub steady: bool,
     /// The node's last report, or `None` if the node is not up.
@@ -85,7 +83,6 @@ impl<'a> ClusterModel<'a> {
         for host in &mut hosts.all.0 {
             host.heard = monitor.heard(now, host.id);
             host.is_down = monitor.is_down(now, host.id);
-            host.is_ignored = monitor.is_ignored(now, host.id);
             host.steady = monitor.is_steady(now, host.id);
             host.lost = match host.node.lifecycle {
                 NodeLifecycle::Active => false,
@@ -174,7 +171,6 @@ impl<'a> ShardHosts<'a> {
                 wanted,
                 lost: false,
                 is_down: false,
-                is_ignored: false,
                 steady: false,
                 heard: None,
             }

@@ -1,10 +1,8 @@
 //! What operators and joining nodes ask of the directory.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
-use tollgate_topology::{GroupId, Incarnation, NodeId, Scope};
+use tollgate_topology::{GroupId, NodeId, Scope};
 
 use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View, WitnessError, WitnessProfile};
 
@@ -23,19 +21,7 @@ pub enum DirectoryCommand {
     Undrain(NodeId),
     /// Forgets nodes that are drained or down, for good. A certificate is revoked with the last node of its name.
     /// Answered by [`CommandReply::Removed`].
-    Remove {
-        nodes: Vec<NodeId>,
-        /// The groups that the operator allows to be left without a majority.
-        accept_loss: Vec<GroupId>,
-    },
-    /// Asks which start is running on one node, or on all. It needs no directory. Answered by [`CommandReply::Starts`].
-    ListStarts(Option<NodeId>),
-    /// Lets the replicas of these starts trust their disks for this long. A disk that was in fact rolled back can then
-    /// lose payments. It needs no directory. Answered by [`CommandReply::Vouched`].
-    Vouch {
-        starts: BTreeMap<NodeId, Incarnation>,
-        seconds: u32,
-    },
+    Remove(Vec<NodeId>),
     Issue(Credential),
     /// Revokes the credential with this name, which may be repeated. Answered by [`CommandReply::Revoked`].
     Revoke(String),
@@ -64,7 +50,7 @@ pub enum DirectoryCommand {
 }
 
 impl DirectoryCommand {
-    /// Not for a join, which a certificate authorizes, nor for a vouch, which does not go through the directory.
+    /// Not for a join, which a certificate authorizes.
     pub fn by_admin(self, token: &str) -> Self {
         Self::ByAdmin { token_sha256: Credential::hash(token), command: Box::new(self) }
     }
@@ -99,10 +85,6 @@ pub enum CommandReply {
     Removed {
         namesakes: Vec<NodeId>,
     },
-    /// The starts that have answered. There is at least one.
-    Starts(BTreeMap<NodeId, Incarnation>),
-    /// The nodes that have taken the vouch. There is at least one.
-    Vouched(Vec<NodeId>),
 }
 
 /// All that a new node needs to start.
@@ -118,12 +100,6 @@ pub enum CommandError {
     /// The directory did not answer in time, so a retry is worthwhile.
     #[error("the directory did not answer in time; the command may or may not have taken effect")]
     Unavailable,
-    #[error("the node is not running, or cannot be reached; a vouch covers only a process that is running")]
-    NotRunning,
-    #[error(
-        "the node takes no vouch for replicas whose disk may be old, but may have taken it for its others; see \"A disk in doubt\" in the runbook"
-    )]
-    InDoubt,
     #[error("there is no node {0}")]
     UnknownNode(NodeId),
     #[error("there is no credential named {0}")]
@@ -166,7 +142,7 @@ impl CommandError {
         matches!(self, Self::DataNeeded(_) | Self::StillUp(_))
     }
 
-    /// The groups' names, in the form that the command line takes.
+    /// The groups' names.
     pub fn list(groups: &[GroupId]) -> String {
         Vec::from_iter(groups.iter().map(GroupId::to_string)).join(",")
     }

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId, Now, Scope};
+use tollgate_topology::{NodeId, Now, Scope};
 
 use crate::{
     CommandError, DirectoryCommand, NodeLifecycle, NodeProfile, NodeRecord, View,
@@ -35,7 +35,7 @@ pub(crate) fn command(
                 false => join(profile, *token, view, cluster)?,
             };
             // A disk that has only moved looks like a copy, and so do all disks whose machines' IDs have changed.
-            check_spare(discards.as_slice(), &[], asked_at, cluster)?;
+            check_spare(discards.as_slice(), asked_at, cluster)?;
             return Ok(entry);
         }
         &DirectoryCommand::Drain(id) => {
@@ -60,18 +60,16 @@ pub(crate) fn command(
                 (peer_address.clone(), api_address.clone());
             vec![Fact::Node(record)]
         }
-        DirectoryCommand::Remove { nodes, accept_loss } => {
+        DirectoryCommand::Remove(nodes) => {
             let records = nodes.iter().map(|&id| view.node(id).ok_or(CommandError::UnknownNode(id)));
             let mut records = records.collect::<Result<Vec<_>, _>>()?;
             records.retain(|node| node.lifecycle != NodeLifecycle::Removed);
             let nodes = Vec::from_iter(records.iter().map(|node| node.id));
             nodes.iter().try_for_each(|&node| check_drained_or_down(node, cluster))?;
-            check_spare(&nodes, accept_loss, asked_at, cluster)?;
+            check_spare(&nodes, asked_at, cluster)?;
             records.into_iter().map(|node| with_lifecycle(node, NodeLifecycle::Removed)).collect()
         }
-        DirectoryCommand::ListStarts(_) | DirectoryCommand::Vouch { .. } | DirectoryCommand::Status => {
-            Vec::new()
-        }
+        DirectoryCommand::Status => Vec::new(),
         DirectoryCommand::ByAdmin { .. } => {
             return self::command(command.authorize(view)?, asked_at, state, cluster);
         }
@@ -193,14 +191,9 @@ fn check_zone(zone: &str, view: &View) -> Result<(), CommandError> {
 }
 
 /// Applies [the rule for giving up a disk](crate::giving_up).
-fn check_spare(
-    nodes: &[NodeId],
-    accept_loss: &[GroupId],
-    asked_at: Now,
-    cluster: &ClusterModel,
-) -> Result<(), CommandError> {
+fn check_spare(nodes: &[NodeId], asked_at: Now, cluster: &ClusterModel) -> Result<(), CommandError> {
     let at_stake = groups_at_stake(cluster, nodes, asked_at);
-    match at_stake.iter().all(|group| accept_loss.contains(group)) {
+    match at_stake.is_empty() {
         true => Ok(()),
         false => Err(CommandError::DataNeeded(at_stake)),
     }

@@ -164,7 +164,6 @@ impl Genesis {
     pub fn view(&self) -> View {
         View {
             version: 0,
-            provenance: Default::default(),
             nodes: self.nodes.clone(),
             shards: RangeMap::new(self.shards.iter().cloned()),
             directory: self.directory.clone(),

@@ -10,8 +10,6 @@
 //! - Nor does one that contradicts the archive. This disk may have the payments that it has forgotten.
 //! - A report counts only if it was made after the request arrived. The reports of partners that stopped together with
 //!   the node look fresh for some seconds more.
-//!
-//! Only an operator can override the rule, by naming the groups whose loss they accept.
 
 use tollgate_topology::{GroupId, NodeId, Now, Route};
 

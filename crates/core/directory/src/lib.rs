@@ -21,7 +21,6 @@ mod message;
 mod monitor;
 mod node;
 mod planner;
-mod provenance;
 mod report;
 mod settings;
 mod state;
@@ -30,17 +29,14 @@ mod survey;
 mod timeouts;
 mod traffic;
 mod view;
-mod vouch;
 mod witnesses;
 
 pub use agent::{Agent, AgentEvent};
-pub use alarms::rejoin_advice;
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError, Restored};
-pub use message::{AddressedMessage, DirectoryMessage, TokenPrefix, token_prefix};
+pub use message::{AddressedMessage, DirectoryMessage};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
-pub use provenance::{Revision, ViewLabel};
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState, RosterReport};
 pub use settings::{Credential, Settings};
 pub use status::{

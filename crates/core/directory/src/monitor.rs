@@ -16,8 +16,6 @@ use crate::{
 
 /// A node that has been up for this long may be given leaderships.
 const STEADY_AFTER: Duration = Duration::from_secs(3);
-/// A node that gets no answer tries the directory's members in turn, so the leader sees only some of its reports.
-const IGNORED_FOR: Duration = Duration::from_secs(8);
 /// Heat is the median of this many samples, so a burst of 40 s or less moves nothing.
 const HEAT_SAMPLES: usize = 9;
 /// Heat ignores smaller changes than this, so under a steady load the planner sees no noise at all.
@@ -33,8 +31,6 @@ pub(crate) struct ClusterMonitor {
     joined: BTreeMap<NodeId, Now>,
     /// When each node was last seen to be part of an outage. Its grace period runs from then.
     last_in_outage: BTreeMap<NodeId, Now>,
-    /// When each node last sent a report that was ignored, since its view has an era or a move that the directory lacks.
-    last_ignored: BTreeMap<NodeId, Now>,
     groups: BTreeMap<GroupId, GroupFigures>,
     /// The groups for which no leader has ever reported here, and since when they have been in the view.
     unreported: BTreeMap<GroupId, Now>,
@@ -104,17 +100,8 @@ impl GroupFigures {
 
 impl ClusterMonitor {
     pub fn new(now: Now) -> Self {
-        let (nodes, joined, last_in_outage, last_ignored, groups, unreported) = Default::default();
-        Self {
-            began: now,
-            nodes,
-            joined,
-            last_in_outage,
-            last_ignored,
-            groups,
-            unreported,
-            sample_at: now + SAMPLE_EVERY,
-        }
+        let (nodes, joined, last_in_outage, groups, unreported) = Default::default();
+        Self { began: now, nodes, joined, last_in_outage, groups, unreported, sample_at: now + SAMPLE_EVERY }
     }
 
     pub fn record_report(&mut self, now: Now, origin: Origin, made_after: Now, lane_report: LaneReport) {
@@ -161,15 +148,6 @@ impl ClusterMonitor {
     /// Starts a new node's grace period.
     pub fn note_join(&mut self, now: Now, node: NodeId) {
         self.joined.insert(node, now);
-    }
-
-    pub fn note_ignored(&mut self, now: Now, node: NodeId) {
-        self.last_ignored.insert(node, now);
-    }
-
-    /// Whether the node counts as down only because its reports are ignored.
-    pub fn is_ignored(&self, now: Now, node: NodeId) -> bool {
-        self.is_down(now, node) && self.last_ignored.get(&node).is_some_and(|&at| now < at + IGNORED_FOR)
     }
 
     pub fn tick(&mut self, now: Now, view: &View) {

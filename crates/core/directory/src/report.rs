@@ -23,8 +23,6 @@ pub struct LaneReport {
     pub memory: MemoryUsage,
     /// The traffic of the whole node. It is boxed, since it is large beside the other messages.
     pub traffic: Box<Traffic>,
-    /// The version of the node's newest view, which it may have from another node. A directory that is behind must pass it.
-    pub view_version: u64,
     /// The node's disk has what it needs of the view of this version.
     pub saved_view_version: u64,
     /// The node is handing over its leaderships, and wants no more.
@@ -61,7 +59,7 @@ pub struct ReplicaReport {
     /// The range and membership that the replica has applied. A replica that knows neither yet names no members.
     pub route: Route,
     pub state: ReplicaState,
-    /// It has rejoined, and its disk holds all that any earlier start of its node acknowledged. Its log does not
+    /// It has caught up with a leader since its node started. Its log does not
     /// hang, and it has not stopped for having another history than its group or the archive.
     pub is_dependable: bool,
     pub coins: u64,
@@ -101,9 +99,8 @@ pub enum ReplicaState {
         /// The number of entries that it knows of and has not applied.
         lag: u64,
     },
-    Rejoining {
-        waiting_for: Vec<NodeId>,
-    },
+    /// It asks its partners what it may have forgotten.
+    Starting,
     /// A learner, or a voter that has fallen behind, which has received this much of a snapshot so far.
     Receiving {
         bytes: u64,

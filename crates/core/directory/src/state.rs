@@ -3,16 +3,14 @@
 //! The leader decides, and the log carries only the facts that it decided on. Applying them cannot fail.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_topology::{Incarnation, NodeId};
+use tollgate_topology::NodeId;
 
 use crate::{
     CommandError, Genesis, View,
     directory::encode,
     message::RequestId,
-    provenance::{LostViews, Revision},
     view::{Fact, FactKey},
 };
 
@@ -21,8 +19,6 @@ const RECEIPTS_KEPT: usize = 4096;
 const MAX_FACTS_PER_UPDATE: usize = 1024;
 /// An update ends with the fact that brings it to this size. A link drops a message of over 8 MiB, at every try.
 const FULL_UPDATE_BYTES: usize = 1 << 20;
-/// More changes than a directory can have lost. A node that is down may have seen more of them than any that reports.
-const VERSIONS_SKIPPED: u64 = 1 << 24;
 
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct DirectoryEntry {
@@ -68,15 +64,10 @@ impl DirectoryState {
         borsh::from_slice(bytes)
     }
 
-    pub fn apply(&mut self, author: Incarnation, entry: DirectoryEntry) {
+    pub fn apply(&mut self, entry: DirectoryEntry) {
         for fact in entry.facts {
-            self.view.provenance.note_author(self.view.version + 1, author);
-            match &fact {
-                Fact::VersionPassed(lost) => self.pass(lost),
-                Fact::Credential(name, None) => {
-                    self.last_revoked.extend(self.token_to_revoke(name).map(|hash| (name.clone(), hash)))
-                }
-                _ => {}
+            if let Fact::Credential(name, None) = &fact {
+                self.last_revoked.extend(self.token_to_revoke(name).map(|hash| (name.clone(), hash)));
             }
             self.view.version += 1;
             let was_revoked =
@@ -87,43 +78,13 @@ impl DirectoryState {
                 self.changes.remove(&earlier);
             }
             self.changes.insert(self.view.version, fact.subject());
-            let voters = Vec::from_iter(self.view.directory.membership.voters());
             self.view.learn(fact);
-            let members = &self.view.directory.membership;
-            if voters.into_iter().any(|voter| members.has_removed(voter)) {
-                self.view.provenance.note_move(members.made_by);
-            }
-            self.view.provenance.note_era(members);
         }
         self.joined.extend(entry.joined);
         self.receipts.extend(entry.receipt);
         if self.receipts.len() > RECEIPTS_KEPT {
             self.receipts.pop_front();
         }
-    }
-
-    /// Makes every fact news to these views.
-    ///
-    /// A directory that has lost the end of its log gives out the same versions a second time, and a node that had them the
-    /// first time would ignore those changes.
-    fn pass(&mut self, lost: &LostViews) {
-        let oldest = self.changes.keys().next().copied().unwrap_or(self.view.version);
-        let skipped = lost.version.saturating_sub(oldest) + VERSIONS_SKIPPED;
-        self.view.version += skipped;
-        self.view.provenance.note_pass(lost, oldest + skipped - 1);
-        self.changed_at.values_mut().for_each(|at| *at += skipped);
-        self.changes =
-            mem::take(&mut self.changes).into_iter().map(|(at, key)| (at + skipped, key)).collect();
-    }
-
-    /// Whether a view at this revision comes from this history.
-    pub fn has_had(&self, revision: Revision) -> bool {
-        revision.version <= self.view.version && self.view.provenance.agrees_with(revision)
-    }
-
-    /// Whether a view at `version` would be sent every fact.
-    pub fn has_passed(&self, version: u64) -> bool {
-        version <= self.view.provenance.passed
     }
 
     /// The hash of the token that has this name, or else of the last one that had it. Revoking that again changes nothing, but

@@ -179,10 +179,9 @@ pub enum AlarmKind {
     NoWitnessQuorum,
     /// A group cannot commit or elect, because of what its witnesses say or because they are silent.
     AwaitingWitnesses,
-    RejoinStalled,
+    /// A replica has stopped, because its group contradicts an entry that it has committed.
+    TwoHistories,
     NoLeader,
-    /// A shard has a leader, which cannot release its answers.
-    AnswersHeld,
     /// The archive and a shard disagree about what was accepted.
     ArchiveMismatch,
     /// A file that a shard has archived is no longer there, or is damaged.

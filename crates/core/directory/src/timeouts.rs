@@ -18,10 +18,6 @@ pub const COMMAND_WITHIN: Duration = Duration::from_secs(8);
 /// How long a command that gives up a disk may wait for the reports that would allow it.
 pub const EVIDENCE_WITHIN: Duration = Duration::from_secs(5);
 
-/// An agent repeats a vouch this often, and leaves out any node that has not taken it within `VOUCH_WITHIN`.
-pub const VOUCH_RESEND_EVERY: Duration = Duration::from_millis(250);
-pub const VOUCH_WITHIN: Duration = Duration::from_secs(4);
-
 const _: () = {
     assert!(REPORT_GAP.as_millis() < ANSWER_WITHIN.as_millis());
     assert!(ANSWER_WITHIN.as_millis() < REPORT_EVERY.as_millis());
@@ -34,6 +30,4 @@ const _: () = {
     // A node that stopped just before a join is known to be down in time, and the refusal of a command still arrives.
     assert!(DOWN_AFTER.as_millis() < EVIDENCE_WITHIN.as_millis());
     assert!(EVIDENCE_WITHIN.as_millis() + 2 * RESEND_EVERY.as_millis() < COMMAND_WITHIN.as_millis());
-    // A vouch takes two round trips, and has time to repeat each.
-    assert!(4 * VOUCH_RESEND_EVERY.as_millis() < VOUCH_WITHIN.as_millis());
 };

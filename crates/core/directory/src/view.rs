@@ -9,10 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
-use crate::provenance::{LostViews, Provenance, ViewLabel};
 use crate::{Credential, NodeLifecycle, NodeRecord, Settings, WitnessLifecycle, Witnesses};
 
-/// How many nodes a rejoining replica may ask for a newer membership. This is more than the other members of any group,
+/// How many nodes a replica without a leader may ask for a newer membership. This is more than the other members of any group,
 /// and few enough to dial at every start.
 const NON_MEMBERS: usize = 6;
 
@@ -21,14 +20,12 @@ const NON_MEMBERS: usize = 6;
 pub struct View {
     /// The version of the last fact that the view holds.
     pub version: u64,
-    pub provenance: Provenance,
     /// Every node there has ever been, in ID order.
     pub nodes: Vec<NodeRecord>,
     pub shards: RangeMap,
     pub directory: Route,
     pub credentials: Vec<Credential>,
-    /// The hash of every token that has been revoked. Unlike the other facts, these are true in any history of the directory,
-    /// so a node never drops one, and they override `credentials`.
+    /// The hash of every token that has been revoked.
     pub revoked: BTreeSet<[u8; 32]>,
     pub settings: Settings,
     pub witnesses: Witnesses,
@@ -41,8 +38,6 @@ pub enum Fact {
     /// A credential's name, and the credential itself or `None` once it is revoked.
     Credential(String, Option<Credential>),
     Settings(Settings),
-    /// The directory has given all its facts new versions, far beyond those of these views. Only its own log holds this.
-    VersionPassed(LostViews),
     /// The hash of a token.
     Revoked([u8; 32]),
     Witnesses(Witnesses),
@@ -64,7 +59,7 @@ impl Fact {
             Self::Node(node) => FactKey::Node(node.id),
             Self::Route(route) => FactKey::Route(route.group),
             Self::Credential(name, _) => FactKey::Credential(name.clone()),
-            Self::Settings(_) | Self::VersionPassed(_) => FactKey::Settings,
+            Self::Settings(_) => FactKey::Settings,
             Self::Revoked(hash) => FactKey::Revoked(*hash),
             Self::Witnesses(_) => FactKey::Witnesses,
         }
@@ -72,10 +67,6 @@ impl Fact {
 }
 
 impl View {
-    pub fn label(&self) -> ViewLabel {
-        ViewLabel { version: self.version, provenance: self.provenance.clone() }
-    }
-
     pub fn node(&self, id: NodeId) -> Option<&NodeRecord> {
         self.nodes.binary_search_by_key(&id, |node| node.id).ok().map(|position| &self.nodes[position])
     }
@@ -176,7 +167,6 @@ impl View {
                 self.credentials.extend(credential);
             }
             Fact::Settings(settings) => self.settings = settings,
-            Fact::VersionPassed(_) => {}
             Fact::Revoked(hash) => _ = self.revoked.insert(hash),
             Fact::Witnesses(witnesses) => self.witnesses = witnesses,
         }

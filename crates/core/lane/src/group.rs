@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_directory::Directory;
 use tollgate_ledger::Shard;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, Release, Replay, StateMachine};
+use tollgate_multiraft::{Bounds, Replay, StateMachine};
 use tollgate_payment::Expiry;
 use tollgate_topology::Now;
 
@@ -36,30 +36,6 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.has_forked())
     }
 
-    fn begin_era(&mut self) {
-        either!(self, machine => machine.begin_era())
-    }
-
-    fn note_missed_era(&mut self) {
-        either!(self, machine => machine.note_missed_era())
-    }
-
-    fn note_lone_entry(&mut self) {
-        either!(self, machine => machine.note_lone_entry())
-    }
-
-    fn doubts_old_tail(&self) -> bool {
-        either!(self, machine => machine.doubts_old_tail())
-    }
-
-    fn doubts_split(&self) -> bool {
-        either!(self, machine => machine.doubts_split())
-    }
-
-    fn is_made_again(&self) -> bool {
-        either!(self, machine => machine.is_made_again())
-    }
-
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         either!(self, machine => machine.note_sync(time))
     }
@@ -75,13 +51,8 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.lead(now, leading))
     }
 
-    /// The directory decides no payment, and must go on repairing and reporting while the archive is down.
-    fn holds_answers(&self) -> bool {
-        matches!(self, Self::Shard(_))
-    }
-
-    fn release(&mut self, now: Now, progress: Release) {
-        either!(self, machine => machine.release(now, progress))
+    fn set_stalled(&mut self, is_stalled: bool) {
+        either!(self, machine => machine.set_stalled(is_stalled))
     }
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {

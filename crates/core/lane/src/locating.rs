@@ -1,7 +1,6 @@
 //! Asking a payment's home where the payment itself is kept: still in the spool, or in the archive by now.
 //!
-//! A replica may answer from however old a state, but not from a history that its group has given up. There the payment may have
-//! had another serial and timestamp.
+//! A replica may answer from however old a state, since every applied entry is final.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{Requester, Shard, ShardState, SpoolSlice, SpoolStart};
@@ -17,7 +16,7 @@ pub enum RecordPlace {
     Archive {
         serial: u64,
     },
-    /// The replica has no released record of it. If it is below the horizon, a sealed file has its serial.
+    /// The replica has no record of it. If it is below the horizon, a sealed file has its serial.
     Unlisted,
 }
 
@@ -55,7 +54,7 @@ pub(crate) fn locate<'a, H: History + 'a>(
     payment: PaymentId,
     caller: LocateCaller,
 ) -> Result<SpoolRead, RecordPlace> {
-    let serial = home.and_then(|home| home.released_serial(&payment)).ok_or(RecordPlace::Unlisted)?;
+    let serial = home.and_then(|home| home.state().serial_of(&payment)).ok_or(RecordPlace::Unlisted)?;
     // These are the home and its ancestors, and a later shard has a higher ID.
     let holders = shards.filter(|(_, state)| state.spool().front().may_precede(&payment, serial));
     let holder = holders.max_by_key(|&(group, _)| group).filter(|&(group, _)| may_read(group));

@@ -106,7 +106,7 @@ pub struct Inspection {
     /// The index of the last entry that it has applied.
     pub applied: u64,
     pub audit: ShardAudit,
-    /// It has rejoined and caught up. Until then its state may lack accepted payments.
+    /// It has caught up since its node started. Until then its state may lack accepted payments.
     pub has_caught_up: bool,
     pub term: u64,
     /// It leads, and so has applied all that was committed up to its term.

@@ -123,7 +123,7 @@ impl Reporter {
         let is_dependable = status.is_dependable();
         let ReplicaStatus { group, route, phase, lag, witnessing, .. } = status;
         let state = match phase {
-            Phase::Rejoining { waiting_for } => ReplicaState::Rejoining { waiting_for },
+            Phase::Starting => ReplicaState::Starting,
             Phase::Receiving { bytes } => ReplicaState::Receiving { bytes },
             Phase::Following => ReplicaState::Following { lag },
             Phase::Leading => ReplicaState::Leading,
@@ -157,7 +157,8 @@ impl Reporter {
         report.ledger_time = shard.state().ledger_time();
         report.bytes = report.coins * MEMORY_BYTES_PER_COIN;
         if report.state == ReplicaState::Leading {
-            (report.finished_below, report.horizon) = (shard.finished_below(), shard.state().horizon());
+            (report.finished_below, report.horizon) =
+                (shard.state().finished_below(), shard.state().horizon());
             report.load = self.load(now, group, shard.stats().requests);
             (report.split_by_coins, report.split_by_load) =
                 (shard.state().median_prefix(), shard.median_of_load());

@@ -1,11 +1,11 @@
 //! The encoding of writes as a log entry. Every byte goes to three disks and over two links, so it is compact.
 
-use tollgate_archive_rules::{Split, StreamCursor};
+use tollgate_archive_rules::StreamCursor;
 use tollgate_payment::{Expiry, Packer, PaymentId, Unpacker};
 use tollgate_topology::Timestamp;
 use tollgate_topology::{ClientId, IdRange};
 
-use crate::{FenceToken, ReplayStep, SpoolCut, SpoolPlace, StreamRead, Ticket, Write};
+use crate::{SpoolCut, SpoolPlace, Ticket, Write};
 
 const CLAIM: u64 = 0;
 const COMMIT: u64 = 1;
@@ -17,18 +17,8 @@ const ADVANCE_TIME: u64 = 6;
 const RAISE_HORIZON: u64 = 11;
 const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
-const FENCE: u64 = 13;
-const NOTE_RELEASED: u64 = 14;
 const REVOKE: u64 = 15;
 const RESERVE: u64 = 16;
-const REPLAY_ACCEPT: u64 = 20;
-const REPLAY_SPLIT: u64 = 21;
-const REPLAY_WATERMARK: u64 = 22;
-const REPLAY_SPEND: u64 = 23;
-const REPLAY_END: u64 = 24;
-const REPLAY_RESUME: u64 = 25;
-const REPLAY_READ_ON: u64 = 26;
-const REPLAY_UNDO: u64 = 27;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -41,14 +31,13 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 ticket.pack(&mut to, &mut last);
                 to.input(input);
             }
-            Write::Commit { payment, ticket, claimed, after, token } => {
+            Write::Commit { payment, ticket, claimed, after } => {
                 to.number(COMMIT);
                 to.payment(payment);
                 ticket.pack(&mut to, &mut last);
                 to.number(claimed.len() as u64);
                 claimed.iter().for_each(|&position| to.number(position.into()));
                 to.number(shorten(after.0, *ticket));
-                to.number(token.0);
             }
             Write::Abort { payment, ticket } => {
                 to.number(ABORT);
@@ -71,11 +60,6 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
             Write::CutSpool(SpoolCut { end, watermark }) => {
                 [CUT_SPOOL, end.position, end.serial, *watermark].into_iter().for_each(|it| to.number(it));
             }
-            Write::Fence { home, ticket } => {
-                to.number(FENCE);
-                to.number((*home).into());
-                ticket.pack(&mut to, &mut last);
-            }
             Write::Revoke { at, client } => {
                 [REVOKE, (*at).into(), client.0.into()].into_iter().for_each(|it| to.number(it));
             }
@@ -97,11 +81,6 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.number(ADVANCE_TIME);
                 to.number(time.0);
             }
-            Write::NoteReleased(watermark) => {
-                to.number(NOTE_RELEASED);
-                to.number(watermark.0);
-            }
-            Write::Replay(step) => step.pack(&mut to),
         }
     }
     // The log's cache counts an entry by its length. Repeated owners and parents pack to a twentieth of the estimate.
@@ -130,12 +109,10 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
             ticket: Ticket::unpack(from, last),
             claimed: (0..from.number()).map(|_| from.number() as u16).collect(),
             after: Timestamp(shorten(from.number(), *last)),
-            token: FenceToken(from.number()),
         },
         ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },
-        FENCE => Write::Fence { home: from.number() as u32, ticket: Ticket::unpack(from, last) },
         REVOKE => Write::Revoke { at: from.number() as u32, client: ClientId(from.number() as u32) },
         RESERVE => {
             Write::Reserve { key: from.id(), value: from.id().0, client: ClientId(from.number() as u32) }
@@ -143,38 +120,11 @@ fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),
-        NOTE_RELEASED => Write::NoteReleased(Timestamp(from.number())),
         CUT_SPOOL => Write::CutSpool(SpoolCut {
             end: SpoolPlace { position: from.number(), serial: from.number() },
             watermark: from.number(),
         }),
         TRIM_SPOOL => Write::TrimSpool(unpack_cursor(from)),
-        REPLAY_ACCEPT => Write::Replay(ReplayStep::Accept {
-            payment: from.payment(),
-            serial: from.number(),
-            timestamp: Timestamp(from.number()),
-        }),
-        REPLAY_UNDO => Write::Replay(ReplayStep::Undo {
-            payment: from.payment(),
-            serial: from.number(),
-            timestamp: Timestamp(from.number()),
-        }),
-        REPLAY_SPLIT => Write::Replay(ReplayStep::ExpectSplit(Split {
-            at: from.number() as u32,
-            watermark: from.number(),
-        })),
-        REPLAY_WATERMARK => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(from.number()))),
-        REPLAY_SPEND => Write::Replay(ReplayStep::Spend(from.input())),
-        REPLAY_RESUME => Write::Replay(ReplayStep::Resume(Timestamp(from.number()))),
-        REPLAY_READ_ON => {
-            let streams = (0..from.number()).map(|_| StreamRead {
-                cursor: unpack_cursor(from),
-                may_skip: from.number() > 0,
-                fenced_at: from.number().checked_sub(1),
-            });
-            Write::Replay(ReplayStep::ReadOnFrom(streams.collect()))
-        }
-        REPLAY_END => Write::Replay(ReplayStep::End),
         kind => panic!("an entry holds a write of unknown kind {kind}"),
     }
 }
@@ -202,42 +152,6 @@ fn shorten(after: u64, ticket: Ticket) -> u64 {
     if after == 0 || after == ticket.time_us { after } else { after ^ ticket.time_us }
 }
 
-impl ReplayStep {
-    fn pack(&self, to: &mut Packer) {
-        let numbers: &[u64] = match self {
-            Self::Accept { payment, serial, timestamp } => {
-                to.number(REPLAY_ACCEPT);
-                to.payment(payment);
-                &[*serial, timestamp.0]
-            }
-            Self::Undo { payment, serial, timestamp } => {
-                to.number(REPLAY_UNDO);
-                to.payment(payment);
-                &[*serial, timestamp.0]
-            }
-            Self::Spend(input) => {
-                to.number(REPLAY_SPEND);
-                return to.input(input);
-            }
-            Self::ReadOnFrom(streams) => {
-                to.number(REPLAY_READ_ON);
-                to.number(streams.len() as u64);
-                for StreamRead { cursor, may_skip, fenced_at } in streams {
-                    pack_cursor(to, cursor);
-                    to.number((*may_skip).into());
-                    to.number(fenced_at.map_or(0, |position| position + 1));
-                }
-                return;
-            }
-            Self::ExpectSplit(split) => &[REPLAY_SPLIT, split.at.into(), split.watermark],
-            Self::RaiseWatermark(watermark) => &[REPLAY_WATERMARK, watermark.0],
-            Self::Resume(time) => &[REPLAY_RESUME, time.0],
-            Self::End => &[REPLAY_END],
-        };
-        numbers.iter().for_each(|&number| to.number(number));
-    }
-}
-
 /// A ticket is written as the bits in which it differs from the last: few, since requests come in batches.
 impl Ticket {
     fn pack(self, to: &mut Packer, last: &mut Self) {
@@ -256,9 +170,7 @@ impl Ticket {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::{
-        Amount, Draft, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
-    };
+    use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey};
 
     use super::*;
 
@@ -293,50 +205,22 @@ mod tests {
     }
 
     fn write() -> impl Strategy<Value = Write> {
-        let parts = (0..20, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
+        let parts = (0..10, payment(), input(), any::<(u64, u64)>(), vec(any::<u16>(), 0..3));
         parts.prop_map(|(kind, payment, input, (time_us, validator), claimed)| {
             let ticket = Ticket { time_us, validator };
             match kind {
                 0 => Write::Claim { payment: payment.id(), ticket, input },
                 1 => {
                     let after = Timestamp([0, time_us, validator][claimed.len()]);
-                    Write::Commit { payment, ticket, claimed, after, token: FenceToken(validator) }
+                    Write::Commit { payment, ticket, claimed, after }
                 }
                 2 => Write::Abort { payment: payment.id(), ticket },
                 3 => Write::Settle { coin: input.coin },
                 4 => Write::Release { coin: input.coin, ticket },
                 5 => Write::RaiseFloor(ticket),
                 6 => Write::RaiseHorizon(payment.expiry()),
-                7 => Write::Replay(ReplayStep::Accept {
-                    payment,
-                    serial: validator,
-                    timestamp: Timestamp(time_us),
-                }),
-                8 => {
-                    Write::Replay(ReplayStep::ExpectSplit(Split { at: validator as u32, watermark: time_us }))
-                }
-                9 => Write::Replay(ReplayStep::RaiseWatermark(Timestamp(time_us))),
-                10 => Write::Replay(ReplayStep::Spend(input)),
-                11 => Write::Replay(ReplayStep::Resume(Timestamp(time_us))),
-                12 => Write::Replay(ReplayStep::End),
-                13 => Write::Fence { home: validator as u32, ticket },
-                14 => {
-                    let cursor = StreamCursor::origin(LedgerId([1; 16]), 0, IdRange::ALL, validator);
-                    let stream = |&n: &u16| StreamRead {
-                        cursor,
-                        may_skip: n % 2 == 0,
-                        fenced_at: u64::from(n % 3).checked_sub(1),
-                    };
-                    Write::Replay(ReplayStep::ReadOnFrom(claimed.iter().map(stream).collect()))
-                }
-                15 => Write::NoteReleased(Timestamp(time_us)),
-                16 => Write::Replay(ReplayStep::Undo {
-                    payment,
-                    serial: validator,
-                    timestamp: Timestamp(time_us),
-                }),
-                17 => Write::Revoke { at: validator as u32, client: ClientId(time_us as u32) },
-                18 => Write::Reserve {
+                7 => Write::Revoke { at: validator as u32, client: ClientId(time_us as u32) },
+                8 => Write::Reserve {
                     key: payment.id(),
                     value: input.owner.0,
                     client: ClientId(time_us as u32),

@@ -8,11 +8,9 @@
 
 mod bounds;
 mod entry;
-mod held;
 mod offers;
 mod proposer;
 mod protocol;
-mod replay;
 mod sealer;
 mod shard;
 mod spool;
@@ -23,17 +21,14 @@ mod tuning;
 
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
-pub use protocol::{
-    FenceToken, Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write,
-};
-pub use replay::{Keep, ReplayOutcome, ReplayRead, ReplayTask, StreamRead, spent_from_elsewhere};
+pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{OpeningState, OpeningTotals, ReplayStep, Resumption, ShardAudit, ShardState};
+pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

@@ -175,8 +175,8 @@ impl<T> Gathering<T> {
 
     fn take(&mut self, watermark: Timestamp) -> Option<(Write, T)> {
         match std::mem::replace(&mut self.offer, OfferStage::Taken) {
-            OfferStage::Waiting(Write::Commit { payment, ticket, claimed, token, .. }, context) => {
-                Some((Write::Commit { payment, ticket, claimed, after: watermark, token }, context))
+            OfferStage::Waiting(Write::Commit { payment, ticket, claimed, .. }, context) => {
+                Some((Write::Commit { payment, ticket, claimed, after: watermark }, context))
             }
             _ => None,
         }
@@ -208,16 +208,7 @@ mod tests {
             watermark,
         };
         let grants = [(0, Timestamp(7)), (1, Timestamp(5))].map(grant);
-        (
-            Write::Commit {
-                payment,
-                ticket,
-                claimed: vec![0, 1],
-                after: Timestamp::ZERO,
-                token: Default::default(),
-            },
-            grants,
-        )
+        (Write::Commit { payment, ticket, claimed: vec![0, 1], after: Timestamp::ZERO }, grants)
     }
 
     #[test]

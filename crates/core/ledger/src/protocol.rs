@@ -19,18 +19,6 @@ pub struct Ticket {
     pub validator: u64,
 }
 
-/// Stands for the [fences](Write::Fence) that a home has applied. Each fence gives it a value that it has never had, even in a
-/// history that was lost. So an attempt that knew the current token before it asked for its claims began after every fence.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct FenceToken(pub u64);
-
-impl FenceToken {
-    /// The ticket serves as a random number. The step is odd, so that no number of copies of a fence leads back to an old token.
-    pub(crate) fn after(self, fence: Ticket) -> Self {
-        Self(self.0.wrapping_add((fence.time_us ^ fence.validator) << 1 | 1))
-    }
-}
-
 /// A change to a shard. A log entry is a list of these.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Write {
@@ -38,17 +26,14 @@ pub enum Write {
     Claim { payment: PaymentId, ticket: Ticket, input: Input },
     /// Sent to the home: accept the payment. This ticket has claimed the inputs at the `claimed` positions, which
     /// ascend. All the others must be at home. `after` is the highest watermark at which one of the claims was granted,
-    /// or zero if there are none. `token` is the home's, as the validator knew it before it asked for any of them.
-    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp, token: FenceToken },
+    /// or zero if there are none.
+    Commit { payment: Payment, ticket: Ticket, claimed: Vec<u16>, after: Timestamp },
     /// Sent to the home: unless the payment is accepted, make sure that this ticket never commits.
     Abort { payment: PaymentId, ticket: Ticket },
     /// Sent to the coin's shard: the payment that holds the coin was accepted, so delete it. There is no reply.
     Settle { coin: CoinId },
     /// Sent to the coin's shard: this ticket can never commit, so remove it from the claim. There is no reply.
     Release { coin: CoinId, ticket: Ticket },
-    /// Sent by a shard that replays the archive to the shard whose range begins at `home`: an attempt that is under way may rest
-    /// on a claim that the sender has forgotten, so the home's [`FenceToken`] must change.
-    Fence { home: u32, ticket: Ticket },
     /// Made by the leader itself: every ticket up to this one is dead, and needs no abort record.
     RaiseFloor(Ticket),
     /// Made by the leader itself: the next upload ends here, whoever makes it. It is ignored while another cut awaits
@@ -58,13 +43,9 @@ pub enum Write {
     TrimSpool(StreamCursor),
     /// Made by the leader itself: the ledger time is now at least this.
     AdvanceTime(Timestamp),
-    /// Made by the leader itself: an entry with this watermark is released, so no history that goes on lacks the payments up to it.
-    NoteReleased(Timestamp),
     /// Made by the leader itself: the archive lists the accepted IDs that expire below this, so the history can drop
     /// them.
     RaiseHorizon(Expiry),
-    /// Made by the leader itself, while the shard replays the archive.
-    Replay(crate::ReplayStep),
     /// Sent to the shard that has prefix `at`: refuse this client for good, through whichever node it comes.
     Revoke { at: u32, client: ClientId },
     /// Gives the key this value, unless it has one. A key has a shard and an expiry as a payment's ID does.
@@ -131,7 +112,7 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } | Self::Reserve { key: payment, .. } => Some(*payment),
-            Self::Fence { home: prefix, .. } | Self::Revoke { at: prefix, .. } => {
+            Self::Revoke { at: prefix, .. } => {
                 let mut first = PaymentId([0; 32]);
                 first.0[..4].copy_from_slice(&prefix.to_be_bytes());
                 Some(first)
@@ -139,8 +120,6 @@ impl Write {
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
             | Self::AdvanceTime(_)
-            | Self::NoteReleased(_)
-            | Self::Replay(_)
             | Self::CutSpool(_)
             | Self::TrimSpool(_) => None,
         }
@@ -164,12 +143,8 @@ impl Write {
     #[inline]
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Commit { payment, .. }
-            | Self::Replay(
-                crate::ReplayStep::Accept { payment, .. } | crate::ReplayStep::Undo { payment, .. },
-            ) => 64 + payment.submission().len(),
-            Self::Replay(crate::ReplayStep::ReadOnFrom(streams)) => 64 * streams.len(),
-            Self::Claim { .. } | Self::Replay(_) => 128,
+            Self::Commit { payment, .. } => 64 + payment.submission().len(),
+            Self::Claim { .. } => 128,
             _ => 48,
         }
     }
@@ -221,7 +196,6 @@ impl Op {
                     Write::Claim { .. }
                         | Write::Commit { .. }
                         | Write::Abort { .. }
-                        | Write::Fence { .. }
                         | Write::Revoke { .. }
                         | Write::Reserve { .. }
                 )
@@ -325,11 +299,6 @@ pub enum ShardReply {
     NoOffer,
     /// Like `Parked`, but the coin is taken by a copy of the same payment, so no rival is to blame.
     ParkedBehindCopy,
-    /// A reply to a Fence: every payment that the shard had accepted by then lies before this position of its stream.
-    Fenced { end: u64 },
-    /// A reply to a Commit with claims: it lacks this token of the home. A deposed leader may say so too, so the ticket must be
-    /// aborted before its claims are released.
-    WrongToken(FenceToken),
     /// A reply to a Revoke: it holds for the prefixes up to this one, however they are split later.
     Revoked { up_to: u32 },
     /// A reply to a Reserve: the value that the key has until it expires.

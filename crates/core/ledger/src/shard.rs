@@ -4,23 +4,21 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use tollgate_multiraft::disk::{Author, Authors, History};
-use tollgate_multiraft::{Bounds, Release, StateMachine};
+use tollgate_multiraft::{Bounds, StateMachine};
 use tollgate_payment::{Expiry, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{CLAIM_SCAN_INTERVAL, FOLLOWER_RESOLVE_INTERVAL, FOLLOWER_RESOLVES_AFTER};
-use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
+use tollgate_topology::{ClientId, IdRange, Now};
 
 use crate::Divergence;
 use crate::bounds::Rise;
-use crate::held::{Held, Milestone};
-use crate::proposer::{Capacity, Ceiling, Proposer};
-use crate::replay::{ReplayOutcome, ReplayTask, Replayer};
+use crate::proposer::{Capacity, Ceiling, Proposer, Replies};
 use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, SpoolPlace,
-    SpoolSlice, SpoolStart, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
+    Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket,
+    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -44,7 +42,10 @@ pub struct Shard<H> {
     tuning: LedgerTuning,
     /// Present only while this replica leads.
     proposer: Option<Proposer>,
-    held: Held,
+    /// The last replies of a leader that has stepped down.
+    parting: Replies,
+    /// It leads, and has waited long for its witnesses.
+    is_stalled: bool,
     ceiling: Ceiling,
     /// Followers keep it too, or each new leader would admit payments until its first tick.
     is_disk_full: bool,
@@ -52,11 +53,6 @@ pub struct Shard<H> {
     tracer: SyncTracer,
     uploader: Uploader,
     sealer: Sealer,
-    replayer: Replayer,
-    /// The watermark before the first [lone entry](StateMachine::note_lone_entry), until the era begins.
-    next_lone_after: Option<Timestamp>,
-    /// The same, for the era that has begun last.
-    lone_after: Option<Timestamp>,
     /// The oldest claim for each value of the first byte of its holder's ID. Grouping them keeps the claims of one home
     /// that is down from hiding all the others.
     old_claims: BTreeMap<u8, OldClaim>,
@@ -80,16 +76,14 @@ impl<H: History> Shard<H> {
             state,
             tuning,
             proposer: None,
-            held: Held::default(),
+            parting: Default::default(),
+            is_stalled: false,
             ceiling: Ceiling::default(),
             is_disk_full: false,
             stats: ShardStats::default(),
             tracer: SyncTracer::default(),
             uploader: Uploader::default(),
             sealer: Sealer::default(),
-            replayer: Replayer::default(),
-            next_lone_after: None,
-            lone_after: None,
             old_claims: BTreeMap::new(),
             sampled_prefixes: Vec::new(),
             next_look_at_claims: Now::ZERO,
@@ -118,23 +112,18 @@ impl<H: History> Shard<H> {
         from: Requester,
         mut requests: Vec<ShardRequest>,
     ) -> Result<(), Vec<ShardRequest>> {
-        if self.proposer.is_some() && (self.held.is_stalled() || self.held.is_full()) {
+        if self.is_stalled {
             self.refuse(from, &mut requests);
         }
         let has_diverged = self.has_diverged();
         let Some(proposer) = &mut self.proposer else { return Err(requests) };
         proposer.has_diverged = has_diverged;
-        proposer.knows_its_payments =
-            !self.state.is_replaying_own_stream() && !self.uploader.has_diverged(self.state.spool());
         for request in requests {
             // The node that took the request has yet to hear of the revocation. Another will tell the client.
             if self.state.is_revoked(request.client) && request.op.begins_work() {
                 let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
                 proposer.replies.entry(from).or_default().push(refusal);
                 continue;
-            }
-            if let Op::Write(Write::Fence { .. }) = request.op {
-                self.uploader.hurry(self.state.spool());
             }
             // An Offer and the messages that complete it are one request's worth of load.
             let is_counted = !matches!(request.op, Op::Grant(_) | Op::CommitOffer { .. });
@@ -154,61 +143,36 @@ impl<H: History> Shard<H> {
 
     /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
     fn refuse(&mut self, from: Requester, requests: &mut Vec<ShardRequest>) {
-        reached("held: a request refused");
-        let reason =
-            if self.held.is_stalled() { RetryReason::ArchiveUnavailable } else { RetryReason::Overloaded };
+        reached("witnesses: a stalled leader refused a request");
         for request in requests.extract_if(.., |request| request.op.expects_reply()) {
             let known = match request.op {
-                Op::Read(Read::Status(payment)) if !self.has_diverged() => self.released_status(payment),
+                Op::Read(Read::Status(payment)) if !self.has_diverged() => self.final_status(payment),
                 _ => None,
             };
-            let reply = known.unwrap_or(ShardReply::Busy(reason));
-            self.held.replies.entry(from).or_default().push((request.call, reply));
+            let reply = known.unwrap_or(ShardReply::Busy(RetryReason::NoMajority));
+            if let Some(proposer) = &mut self.proposer {
+                proposer.replies.entry(from).or_default().push((request.call, reply));
+            }
         }
     }
 
     /// The payment's status, if it can never change and any replica may give it.
-    pub fn released_status(&self, payment: PaymentId) -> Option<ShardReply> {
-        match self.released_serial(&payment) {
+    pub fn final_status(&self, payment: PaymentId) -> Option<ShardReply> {
+        match self.state.serial_of(&payment) {
             Some(_) => Some(ShardReply::Accepted),
             None => Some(self.state.read(&Read::Status(payment))).filter(|it| *it == ShardReply::TooOld),
         }
     }
 
-    /// [`ShardState::serial_of`], if the payment's entry is released.
-    pub fn released_serial(&self, payment: &PaymentId) -> Option<u64> {
-        let released = self.held.released.map_or(0, |it| it.spool_end.serial);
-        self.state.serial_of(payment).filter(|&it| it <= released || planted(Bug::RecallUnreleased))
-    }
-
-    /// [`ShardState::read_spool`] from `position` on, as far as the spool is released. It also returns how far that is.
-    pub fn read_released_spool(&self, position: u64, max_bytes: u64) -> (Option<SpoolSlice>, SpoolPlace) {
-        let front = self.state.spool().front().place();
-        let released = self.held.released.filter(|it| it.spool_end.position >= front.position);
-        let (end, watermark) = released.map_or((front, 0), |it| (it.spool_end, it.watermark.0));
-        let slice = self.state.read_spool(SpoolStart::Position(position), max_bytes);
-        (slice.map(|slice| slice.up_to(end, watermark)), end)
-    }
-
-    /// [`ShardState::finished_below`] as of a released index. Only a leader keeps it up to date.
-    pub fn finished_below(&self) -> Expiry {
-        if self.held.is_all_released() { self.state.finished_below() } else { self.held.finished_below }
-    }
-
     /// Whether this replica has begun to lead, and must [read the clocks](Self::read_clocks) before it takes requests.
     pub fn awaits_clocks(&self) -> bool {
-        !self.state.is_replaying_own_stream()
-            && self.proposer.as_ref().is_some_and(|it| !it.timekeeper.has_read_clocks())
+        self.proposer.as_ref().is_some_and(|it| !it.timekeeper.has_read_clocks())
     }
 
     /// Call it on a leader every few tens of milliseconds. It admits expiries up to `max_lifetime` ahead.
     pub fn read_clocks(&mut self, now: Now, clocks: VoterClocks, max_lifetime: Duration) {
-        self.replayer.clock = clocks.earliest;
-        if let Some(proposer) = self.proposer.as_mut().filter(|_| !self.state.is_replaying_own_stream()) {
+        if let Some(proposer) = &mut self.proposer {
             let (ledger_time, interval) = (self.state.ledger_time(), self.tuning.idle_time_interval);
-            if let Some(released) = self.held.released {
-                proposer.timekeeper.note_released(now, released.watermark, released.spool_end.serial);
-            }
             proposer.timekeeper.read_clocks(now, ledger_time, clocks, max_lifetime, interval);
         }
     }
@@ -223,22 +187,14 @@ impl<H: History> Shard<H> {
         self.proposer.as_ref().is_some_and(Proposer::has_backlog)
     }
 
-    /// The replies that may be sent, since the entries that they rest on are released.
     pub fn take_replies(&mut self) -> impl Iterator<Item = (Requester, Vec<(u64, ShardReply)>)> + use<H> {
-        self.hold_answers();
-        std::mem::take(&mut self.held.replies).into_iter()
+        let own = self.proposer.as_mut().map(|proposer| std::mem::take(&mut proposer.replies));
+        std::mem::take(&mut self.parting).into_iter().chain(own.into_iter().flatten())
     }
 
     /// The grants to send to the homes of their payments, each with the client that it is for.
     pub fn take_grants(&mut self) -> impl Iterator<Item = (ClientId, Grant)> {
-        self.hold_answers();
-        self.held.grants.drain(..)
-    }
-
-    fn hold_answers(&mut self) {
-        if let Some(proposer) = &mut self.proposer {
-            self.held.add(std::mem::take(&mut proposer.replies), &mut proposer.grants);
-        }
+        self.proposer.iter_mut().flat_map(|proposer| proposer.grants.drain(..))
     }
 
     /// Call it every few tens of milliseconds. It returns the tickets that it wants resolved, again
@@ -247,7 +203,7 @@ impl<H: History> Shard<H> {
         self.ceiling.update(full, self.state.coin_count());
         if let Some(proposer) = &mut self.proposer {
             proposer.capacity.ceiling = self.ceiling;
-            proposer.expire(now, self.held.longest_wait(now));
+            proposer.expire(now);
             if now >= self.next_floor.0 {
                 let next = (now + self.tuning.floor_interval, self.state.highest_aborted_ticket());
                 if let (_, Some(floor)) = std::mem::replace(&mut self.next_floor, next) {
@@ -262,7 +218,6 @@ impl<H: History> Shard<H> {
         self.state.shrink();
         if let Some(proposer) = &mut self.proposer {
             proposer.shrink();
-            self.held.add_finished_below(|| self.state.finished_below());
         }
         self.look_at_claims(now)
     }
@@ -278,18 +233,12 @@ impl<H: History> Shard<H> {
         self.is_disk_full = is_nearly_full;
         self.proposer.iter_mut().for_each(|proposer| proposer.capacity.is_disk_full = is_nearly_full);
         self.stats.archive_lag = self.uploader.measure_lag(now, self.state.spool());
-        let front = self.state.spool().front();
-        let may_upload = self.proposer.is_some() && !self.state.is_replaying_own_stream();
-        if self.held.drop_upload_unless(|upload| may_upload && upload.from == front) {
-            self.uploader.abandon();
+        let proposer = self.proposer.as_mut()?;
+        match self.uploader.poll(now, &self.state, &self.tuning.upload)? {
+            UploadStep::Upload(upload) => return Some(upload),
+            UploadStep::LogCut(cut) => proposer.write(now, &self.state, Write::CutSpool(cut)),
         }
-        let proposer = self.proposer.as_mut().filter(|_| may_upload)?;
-        match self.uploader.poll(now, &self.state, &self.tuning.upload) {
-            Some(UploadStep::Upload(upload)) => self.held.add_upload(upload),
-            Some(UploadStep::LogCut(cut)) => proposer.write(now, &self.state, Write::CutSpool(cut)),
-            None => {}
-        }
-        self.held.take_released_upload()
+        None
     }
 
     pub fn finish_upload(&mut self, now: Now, outcome: UploadOutcome) {
@@ -302,44 +251,15 @@ impl<H: History> Shard<H> {
         }
     }
 
-    /// Call it in every turn. It returns something only on a leader, and only while the shard replays the archive.
-    pub fn poll_replay(&mut self, now: Now) -> Option<ReplayTask> {
-        let proposer =
-            self.proposer.as_mut().filter(|it| self.state.is_replaying() && it.has_applied_replay())?;
-        self.replayer
-            .end_of_pass(&self.state)
-            .into_iter()
-            .for_each(|end| proposer.write(now, &self.state, end));
-        self.replayer.poll(now, &self.state, self.held.is_old_tail_contested(), self.lone_after)
-    }
-
-    pub fn finish_fence(&mut self, now: Now, asked: Now, home: u32, end: Option<u64>) {
-        self.replayer.finish_fence(now, asked, home, end);
-    }
-
-    pub fn finish_replay_read(&mut self, now: Now, asked: Now, outcome: ReplayOutcome) {
-        let Some(proposer) = &mut self.proposer else { return };
-        for write in self.replayer.finish(now, asked, outcome, &self.state) {
-            proposer.write(now, &self.state, write);
-        }
-    }
-
-    /// Whether the archive has shown accepted payments that this state lacks, or has yet to be replayed into it. A leader
-    /// then seals nothing, and says nothing about coins.
+    /// Whether the archive has shown accepted payments that this state lacks. A leader then
+    /// seals nothing, and says nothing about coins.
     pub fn has_diverged(&self) -> bool {
-        self.state.is_replaying() || self.contradicts_archive()
-    }
-
-    /// Whether an upload has found other records in the archive than the spool has.
-    pub fn contradicts_archive(&self) -> bool {
         self.uploader.has_diverged(self.state.spool())
     }
 
     /// What a leader that has diverged must tell its followers, or each would serve until its own first upload.
     pub fn divergence(&self) -> Option<Divergence> {
-        self.uploader
-            .diverged_at
-            .filter(|_| self.proposer.is_some() && self.uploader.has_diverged(self.state.spool()))
+        self.uploader.diverged_at.filter(|_| self.proposer.is_some() && self.has_diverged())
     }
 
     /// It has no effect on a replica whose spool is at another point, as it is if the sender had only been deposed.
@@ -352,8 +272,9 @@ impl<H: History> Shard<H> {
     /// What a leader wants sealed next, so that its horizon may rise to `target`. The caller must read that part of the
     /// history before the shard's next checkpoint can free it, and then call [`Self::finish_seal`].
     pub fn poll_seal(&mut self, now: Now, target: Expiry) -> Option<SealPart> {
-        self.proposer.as_ref().filter(|_| !self.has_diverged())?;
-        self.held.released.filter(|released| target <= released.first_open_expiry)?;
+        self.proposer
+            .as_ref()
+            .filter(|_| !self.has_diverged() && target <= self.state.first_open_expiry())?;
         self.sealer.poll(now, &self.state, target)
     }
 
@@ -469,40 +390,11 @@ impl<H: History> StateMachine for Shard<H> {
         self.state.spool().has_forked
     }
 
-    fn begin_era(&mut self) {
-        self.state.begin_replay();
-        self.lone_after = self.next_lone_after.take();
-        self.held.forget_milestones();
-        self.uploader.diverged_at = None;
-    }
-
-    fn note_missed_era(&mut self) {
-        self.state.give_up_spool();
-    }
-
-    fn note_lone_entry(&mut self) {
-        self.next_lone_after.get_or_insert(self.state.watermark());
-    }
-
-    fn doubts_old_tail(&self) -> bool {
-        self.state.is_replaying_own_stream()
-    }
-
-    fn doubts_split(&self) -> bool {
-        self.state.doubts_split()
-    }
-
-    fn is_made_again(&self) -> bool {
-        self.state.is_made_by_replay()
-    }
-
     fn note_sync(&mut self, time: Option<Range<Now>>) {
         self.tracer.entry = time;
     }
 
     fn split(&mut self, at: u32) -> Self {
-        // What lies before a split cannot be undone.
-        self.next_lone_after = None;
         let new_shard = Self {
             ceiling: self.ceiling,
             is_disk_full: self.is_disk_full,
@@ -523,23 +415,19 @@ impl<H: History> StateMachine for Shard<H> {
             let since = now.saturating_sub(self.tuning.resolve_after * 2 / 3);
             self.state.ticket_ages(now, since).for_each(drop);
         }
-        self.replayer = Replayer::default();
         let closed = std::mem::replace(
             &mut self.proposer,
             leading
                 .then(|| Proposer::new(self.tuning.clone(), Capacity::new(self.ceiling, self.is_disk_full))),
         );
-        self.held.redirect(closed.map(Proposer::close).unwrap_or_default());
+        self.is_stalled = false;
+        for (to, replies) in closed.map(Proposer::close).unwrap_or_default() {
+            self.parting.entry(to).or_default().extend(replies);
+        }
     }
 
-    fn release(&mut self, now: Now, progress: Release) {
-        // A replay may undo all that is in the spool, and put earlier payments in its place.
-        let (spool_end, watermark) = match self.state.is_replaying_own_stream() {
-            true => (self.state.spool().front().place(), Timestamp::ZERO),
-            false => (self.state.spool().end(), self.state.watermark()),
-        };
-        let milestone = Milestone { spool_end, watermark, first_open_expiry: self.state.first_open_expiry() };
-        self.held.advance(now, progress, milestone);
+    fn set_stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled;
     }
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {

@@ -44,7 +44,6 @@ fn commit(payment: &Payment) -> Write {
         ticket: Ticket { time_us: 1, validator: 1 },
         claimed: Vec::new(),
         after: Default::default(),
-        token: Default::default(),
     }
 }
 

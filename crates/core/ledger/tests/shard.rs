@@ -228,7 +228,6 @@ fn claims_and_dead_tickets_go_with_their_range() {
     assert_eq!(leader.reply(waiting), Some(ShardReply::Elsewhere));
 
     leader.shard = child;
-    support::release_all(&mut leader.shard, 0);
     leader.shard.lead(Duration::ZERO, true);
     assert_eq!(leader.shard.state().holder(&coin.coin), Some(holder.id()));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
@@ -247,11 +246,11 @@ fn an_entry_holds_no_more_memory_than_its_length() {
     assert_eq!(entry.capacity(), entry.len());
 }
 
-/// The stray bytes stand for a fault in the encoder. Five are read back as the rest of the Commit, and the last as another write.
+/// The stray bytes stand for a fault in the encoder. Four are read back as the rest of the Commit, and the last as another write.
 #[test]
 #[should_panic(expected = "an entry holds a write of unknown kind 99")]
 fn a_leader_proposes_no_entry_that_its_followers_could_not_decode() {
-    let misshapen = Payment::of_valid_bytes([mint(1).submission(), &[0, 0, 0, 0, 0, 99][..]].concat().into());
+    let misshapen = Payment::of_valid_bytes([mint(1).submission(), &[0, 0, 0, 0, 99][..]].concat().into());
     let mut leader = TestLeader::new();
     leader.send(commit(&misshapen, 1), true);
     leader.shard.begin_turn();

@@ -1,16 +1,15 @@
 //! Which rows of a node's [history](crate::disk::History) belong to a state.
 //!
 //! A node stores rows apart from its states, and they outlive them: in a crash, when a fetch is abandoned, when a snapshot
-//! replaces a state, and when a replica is deleted or dropped. The group may then go on without the entries that wrote those
-//! rows, and nothing need tell the node so. A row therefore proves nothing by being there.
+//! replaces a state, and when a replica is deleted or dropped. A state that then applies those entries again must not find their
+//! rows, or it would take a mint for a repeat and create no coins. A row therefore proves nothing by being there.
 //!
 //! **A state counts only the rows that it has written itself, and those that came with the checkpoint or the split that it began
 //! from.** To tell them from the rest, each row is stored under an [`Author`], and each state keeps a list of its [`Authors`].
-//! So a state's rows are of the same entries as its coins, whatever became of its group. The other rows are freed with their
+//! So a state's rows are of the same entries as its coins. The other rows are freed with their
 //! range, or by the horizon.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tollgate_payment::{Expiry, PaymentId};
 use tollgate_probe::{Bug, planted};
 
@@ -20,14 +19,6 @@ use crate::disk::HistoryRecord;
 /// means nothing on another node. The two sides of a split share theirs, since their ranges are apart.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Author(pub u64);
-
-impl Author {
-    /// The author under which a state goes on once it has [taken back](Authors::forget_after) some rows. It is as far from
-    /// every other as those of two starts are.
-    pub fn successor(self) -> Self {
-        Self(StdRng::seed_from_u64(self.0).random())
-    }
-}
 
 /// The rows that are part of one state. It lists one author for each start or snapshot whose rows are not all below the horizon.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,11 +54,6 @@ impl Authors {
     /// Leaves out the authors whose rows all expire below `horizon`.
     pub fn forget_below(&mut self, horizon: Expiry) {
         self.0.retain(|it| it.latest_expiry >= horizon);
-    }
-
-    /// Leaves out the rows beyond this serial. None of the authors may add another.
-    pub fn forget_after(&mut self, serial: u64) {
-        self.0.iter_mut().for_each(|it| it.last_serial = it.last_serial.min(serial));
     }
 
     /// The same rows, once they have all been copied under one author.

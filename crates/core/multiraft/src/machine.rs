@@ -9,19 +9,6 @@ use tollgate_witness_rules::Bounds;
 
 use crate::disk::{Author, Authors};
 
-/// How much of a replica's applied log anybody may be told of. See `replica::release`.
-#[derive(Debug, Clone, Copy)]
-pub struct Release {
-    pub applied: u64,
-    /// The group cannot forget the entries up to this index without noticing.
-    pub released: u64,
-    /// This replica leads, and can release nothing more until a voter or the archive is back.
-    pub is_stalled: bool,
-    /// This replica leads, and cannot rule out that a lost history had replaced the entries at the end of the last era. It is
-    /// settled once an entry of its term is released.
-    pub is_old_tail_contested: bool,
-}
-
 /// A deterministic state machine, together with what its leader keeps in memory to serve it.
 pub trait StateMachine: Sized {
     /// Applies a committed entry. It is `ours` if it is the oldest unapplied one that
@@ -30,34 +17,6 @@ pub trait StateMachine: Sized {
 
     /// Whether an entry has shown that the log was written against another state than this one. Nothing more is applied.
     fn has_forked(&self) -> bool {
-        false
-    }
-
-    /// The entry that is applied next is the first of an [era](tollgate_topology::era): the group may have forgotten
-    /// entries that it had committed.
-    fn begin_era(&mut self) {}
-
-    /// It follows [`StateMachine::begin_era`] if this log lacks the era before. A loss was accepted then too, and the group may
-    /// have gone on without entries that this log had released.
-    fn note_missed_era(&mut self) {}
-
-    /// The entry that is applied next is committed only by a later era, and no other voter is known to have stored it. The lost
-    /// history may have replaced it without leaving a mark, so the machine must undo it unless it can confirm it.
-    fn note_lone_entry(&mut self) {}
-
-    /// Whether it has yet to decide which entries from before the era it keeps.
-    fn doubts_old_tail(&self) -> bool {
-        false
-    }
-
-    /// Whether its last split is from before an era, and may not be part of the history that goes on. The new shard waits meanwhile.
-    fn doubts_split(&self) -> bool {
-        false
-    }
-
-    /// Whether the split that made this machine repeated one that its source had forgotten. The group that the first one made
-    /// may still exist.
-    fn is_made_again(&self) -> bool {
         false
     }
 
@@ -71,13 +30,8 @@ pub trait StateMachine: Sized {
     /// applied. When it stops, its outstanding proposals may or may not commit.
     fn lead(&mut self, now: Now, leading: bool);
 
-    /// Whether its answers wait for their entries to be released. If not, every applied entry counts as released.
-    fn holds_answers(&self) -> bool {
-        true
-    }
-
-    /// Called after each entry is applied, and at the end of each poll.
-    fn release(&mut self, _now: Now, _progress: Release) {}
+    /// Called at the end of each poll. A stalled leader has waited long for its witnesses, and should refuse requests.
+    fn set_stalled(&mut self, _is_stalled: bool) {}
 
     /// Upper bounds that will still hold once `unapplied`, the next of this machine's entries in the log, are applied. They may be
     /// any leader's. A leader calls it for every mark, and so for nearly every entry once, whether or not it serves yet.

@@ -5,11 +5,10 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use protobuf::Message as _;
 use raft::eraftpb::{self, MessageType};
-use tollgate_topology::{GroupId, Incarnation, LogHash, Membership, ReplicaId, Slowness};
+use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 use tollgate_witness_rules::WitnessId;
 
-use crate::archive_contact::ArchiveReach;
-use crate::disk::{Cursor, Lineage, Piece, Position};
+use crate::disk::{Cursor, Piece, Position};
 use crate::replica::HashedPosition;
 use crate::starts::{ReplicaStarts, Start};
 
@@ -47,7 +46,6 @@ impl ReplicaMessage {
 }
 
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every message is an envelope")]
 pub(crate) enum MessageBody {
     Hello {
         nonce: u64,
@@ -56,25 +54,10 @@ pub(crate) enum MessageBody {
         nonce: u64,
     },
     Envelope(Envelope),
-    /// A starting replica, or a leader, tells a node outside its group which members it knows of, and asks the same.
-    MembershipQuery(Membership),
-    /// The reply to a query by the start `asker`. The membership is empty if the node knows none.
-    MembershipHint {
-        asker: Incarnation,
-        membership: Membership,
-    },
-    /// A replica shows its history to a node that may have another, and asks the same.
-    LineageQuery(Box<Ancestry>),
-    LineageReply(Box<Ancestry>),
-}
-
-/// The membership that a replica has applied, and the outline of the log that led to it.
-#[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ancestry {
-    pub membership: Membership,
-    pub lineage: Lineage,
-    /// A replay has made its shard again, and the first one may still exist.
-    pub is_provisional: bool,
+    /// A replica without a leader asks a node outside its group which members that knows of.
+    MembershipQuery,
+    /// The reply. It is empty if the node knows none.
+    MembershipHint(Membership),
 }
 
 /// From one replica to another, between one start of each of their nodes.
@@ -89,24 +72,10 @@ pub(crate) struct Envelope {
     pub starts: ReplicaStarts,
     /// The slowness of the sender's node, or `None` if the sender could not take over as the leader.
     pub slowness: Option<Slowness>,
-    pub reach: ArchiveReach,
-    /// An entry of the sender's log, which the recipient of a Raft message compares with its own. With an answer to a rejoin, it
-    /// is the last one.
+    /// The sender holds all that a leader must, and reaches its witnesses.
+    pub is_fit_to_lead: bool,
+    /// An entry of the sender's log, which the recipient of a Raft message compares with its own.
     pub compared: Option<HashedPosition>,
-    /// If the sender is fenced, the last entries of the voters that were ahead of it.
-    pub reported: Vec<HashedPosition>,
-    /// An operator has accepted the loss of the group's marks up to this position.
-    pub excused: Position,
-    /// The last entry that the sender has released, if it leads.
-    pub released: Option<HashedPosition>,
-    /// If it leads, the hash of the starts with which the group last had the shortcut.
-    pub marked_starts: Option<LogHash>,
-    /// A term in which the sender has helped to elect nobody but the recipient.
-    pub testimony: Option<u64>,
-    /// The sender's count of breaks between the voters' runs.
-    pub breaks: u64,
-    /// The highest entry that the sender knows a replica to have given up.
-    pub overwritten: Position,
     pub payload: Payload,
 }
 
@@ -155,14 +124,11 @@ pub(crate) enum Payload {
 #[derive(Debug, Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecoveryState {
     pub term: u64,
+    /// No candidate whose log ends before this has its vote.
     pub last: Position,
     pub committed: Position,
     /// The newest membership that it has heard of, or else an empty one.
     pub membership: Membership,
-    /// Learners that entries not yet applied would make voters.
-    pub promoted: Vec<ReplicaId>,
-    /// It has rejoined and reached its fence, and its log holds no change of membership that may be uncommitted.
-    pub is_settled: bool,
 }
 
 #[derive(Debug, Clone, PartialEq)]

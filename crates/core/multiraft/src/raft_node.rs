@@ -1,6 +1,6 @@
 //! The only module that reaches inside the `raft` crate.
 //!
-//! `RawNode` is the interface that `raft` intends for its users, but its field `raft` is public too, and rejoining
+//! `RawNode` is the interface that `raft` intends for its users, but its field `raft` is public too, and the held commit
 //! cannot be built without it. [`RaftNode`] hides that field. Its methods come in three groups: those that forward to
 //! `RawNode`, those that only read the internals, and those that change them. Each of the last says why Raft stays safe.
 //! Check those arguments again when upgrading `raft`.
@@ -22,8 +22,6 @@ const KEPT_UNSTABLE_ENTRIES: usize = 256;
 
 pub(crate) struct RaftNode<D: Disk> {
     raw: RawNode<RaftLog<D>>,
-    /// The group has witnesses, so as a leader it commits only in [`Self::commit_marked`].
-    holds_commit: bool,
 }
 
 /// The supported interface of `RawNode`.
@@ -35,7 +33,6 @@ impl<D: Disk> RaftNode<D> {
         log: RaftLog<D>,
         applied: Position,
         membership: &Membership,
-        holds_commit: bool,
     ) -> Self {
         let config = raft::Config {
             id: saved.id.to_raft(),
@@ -59,7 +56,7 @@ impl<D: Disk> RaftNode<D> {
             HardState { term, vote, commit: saved.commit.max(applied.index), ..HardState::default() };
         let (log, logger) =
             (log.starting_with(hard_state, membership), slog::Logger::root(slog::Discard, slog::o!()));
-        Self { raw: RawNode::new(&config, log, &logger).expect("the tuning is valid"), holds_commit }
+        Self { raw: RawNode::new(&config, log, &logger).expect("the tuning is valid") }
     }
 
     pub fn store(&self) -> &RaftLog<D> {
@@ -308,7 +305,7 @@ impl<D: Disk> RaftNode<D> {
 
 /// Changing the internals.
 impl<D: Disk> RaftNode<D> {
-    /// Makes a call, and takes back whatever a leader with witnesses has committed in it.
+    /// Makes a call, and takes back whatever a leader has committed in it. It commits only in [`Self::commit_marked`].
     ///
     /// Safe because nobody has seen that commit index, so it is as if the acknowledgements were yet to be counted. `raft` computes
     /// it afresh each time.
@@ -316,7 +313,7 @@ impl<D: Disk> RaftNode<D> {
         let before = self.commit_index();
         call(&mut self.raw);
         let has_committed = self.role() == StateRole::Leader && self.commit_index() > before;
-        if self.holds_commit && has_committed && !planted(Bug::CommitUnmarked) {
+        if has_committed && !planted(Bug::CommitUnmarked) {
             self.raw.raft.raft_log.committed = before;
             self.raw.raft.msgs.iter_mut().for_each(|message| message.commit = message.commit.min(before));
         }
@@ -435,8 +432,7 @@ impl<D: Disk> RaftNode<D> {
     /// Drops the entries from `index` on, unless one is known to be committed or has yet to be handed to the disk. Returns whether
     /// it did.
     ///
-    /// They may be committed all the same, so this is safe only if a leader that has sealed lacks them. Without witnesses, an operator
-    /// must have accepted their loss, and this replica must not have taken part in a later term.
+    /// They may be committed all the same, so this is safe only if a leader that has sealed lacks them.
     pub fn drop_uncommitted_from(&mut self, index: u64) -> bool {
         let log = &mut self.raw.raft.raft_log;
         let may_drop = index > log.committed && log.unstable.entries.is_empty();

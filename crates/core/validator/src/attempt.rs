@@ -17,9 +17,7 @@
 //! chain of payments would advance by only one payment for each round of Raft.
 
 use smallvec::SmallVec;
-use tollgate_ledger::{
-    FenceToken, MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write,
-};
+use tollgate_ledger::{MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write};
 use tollgate_payment::{
     CoinId, Input, Payment, PaymentId, RejectReason, Rejection, Retry, RetryReason, Verdict,
 };
@@ -30,8 +28,6 @@ use tollgate_topology::Timestamp;
 pub trait AttemptContext {
     /// A ticket that this validator does not remember using.
     fn ticket(&mut self) -> Ticket;
-    /// A guess at the token of the payment's home. A wrong guess costs a ticket.
-    fn fence_token(&self, payment: &PaymentId) -> FenceToken;
     /// A guess at whether one shard has both IDs. A wrong guess costs time and nothing else.
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool;
     /// Whether the payment's first attempt should offer its Commit. Either answer is safe.
@@ -85,8 +81,6 @@ pub enum Effect {
 pub struct Attempt {
     payment: Payment,
     ticket: Ticket,
-    /// It changes only when the ticket is given up, so no claim is older than the token that is sent with it.
-    token: FenceToken,
     /// True if the ticket's Commit went out with its Claims.
     is_offered: bool,
     /// The ticket under which the payment first met a rival. It is the payment's priority for a contested coin.
@@ -140,7 +134,6 @@ impl Attempt {
     pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), AttemptStage::Claiming);
         let mut attempt = Self {
-            token: world.fence_token(&payment.id()),
             payment,
             ticket,
             is_offered: false,
@@ -255,10 +248,6 @@ impl Attempt {
                     next if obstacle.is_final() => self.let_go(next, world),
                     next => self.abort(next, world),
                 }
-            }
-            (CallKind::Commit(_) | CallKind::DryRun { .. }, ShardReply::WrongToken(token), _) => {
-                self.token = token;
-                self.abort(Next::Again(None), world);
             }
             (CallKind::Commit(_), ShardReply::Busy(reason), _) => self.abort(retry(reason), world),
             (CallKind::Commit(_) | CallKind::DryRun { .. }, ShardReply::Dead { .. }, _) => {
@@ -435,7 +424,7 @@ impl Attempt {
     /// The Commit that names as claimed the inputs that are in this state.
     fn commit(&self, claimed: Hold) -> Write {
         let (payment, claimed) = (self.payment.clone(), self.inputs_that_are(claimed).collect());
-        Write::Commit { payment, ticket: self.ticket, claimed, after: self.after, token: self.token }
+        Write::Commit { payment, ticket: self.ticket, claimed, after: self.after }
     }
 
     fn claim(&mut self, input: u16, empty_handed: bool, world: &mut impl AttemptContext) {

@@ -17,4 +17,4 @@ mod validator;
 pub use archive_queries::ArchiveAnswer;
 pub use attempt::{Attempt, AttemptContext, CallKind, Effect};
 pub use shard_client::Dispatch;
-pub use validator::{FenceOutcome, Validator, ValidatorOutput, ValidatorTuning};
+pub use validator::{Validator, ValidatorOutput, ValidatorTuning};

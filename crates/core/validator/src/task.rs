@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_ledger::{FenceToken, Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
+use tollgate_ledger::{Op, Read, ShardReply, StaleTicket, Ticket, Waiting, Write};
 use tollgate_payment::{
     self as payment, ClientResponse, CoinId, CoinStatus, Payment, PaymentId, PaymentStatus, RetryReason,
 };
@@ -16,7 +16,7 @@ use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::shard_client::{Call, ShardClient};
 use crate::tickets::TicketClock;
-use crate::{Attempt, AttemptContext, CallKind, Effect, FenceOutcome};
+use crate::{Attempt, AttemptContext, CallKind, Effect};
 
 /// A shard is always allowed to wait this long, however near the deadline is. Otherwise the last moments before the
 /// deadline would be spent on a rapid series of attempts.
@@ -46,7 +46,6 @@ pub(crate) enum TaskKind {
         ticket: Ticket,
         coins: BTreeSet<CoinId>,
     },
-    Fence(FenceOutcome),
     /// See [`crate::Validator::ask_shard`].
     Direct {
         tag: u64,
@@ -105,10 +104,6 @@ impl TaskKind {
                 return false;
             }
             (_, ShardReply::Busy(reason)) => return self.give_up(reason, world),
-            (Self::Fence(outcome), ShardReply::Fenced { end }) => {
-                outcome.end = Some(end);
-                return true;
-            }
             (Self::Direct { reply: outcome, .. }, reply) => {
                 *outcome = Some(reply);
                 return true;
@@ -174,7 +169,7 @@ impl TaskKind {
             Self::Coin | Self::Holder(_) => {
                 world.answer = Some(ClientResponse::Coin(CoinStatus::Unavailable(retry_later(reason))))
             }
-            Self::Resolve { .. } | Self::Fence(_) | Self::Direct { .. } => {}
+            Self::Resolve { .. } | Self::Direct { .. } => {}
         }
         true
     }
@@ -214,10 +209,6 @@ fn first_parent(payment: &Payment) -> Option<PaymentId> {
 impl AttemptContext for TaskContext<'_> {
     fn ticket(&mut self) -> Ticket {
         self.tickets.draw(self.now)
-    }
-
-    fn fence_token(&self, payment: &PaymentId) -> FenceToken {
-        self.tickets.fence_token(payment.prefix())
     }
 
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {

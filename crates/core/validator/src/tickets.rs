@@ -1,8 +1,6 @@
-//! The clock from which tickets are drawn, and the fence tokens that go with them.
+//! The clock from which tickets are drawn.
 
-use std::collections::BTreeMap;
-
-use tollgate_ledger::{FenceToken, Ticket};
+use tollgate_ledger::Ticket;
 use tollgate_topology::{Now, Timestamp};
 
 /// How far past a shard's floor the clock jumps, so that its tickets do not fall under the next floor at once.
@@ -13,23 +11,12 @@ pub(crate) struct TicketClock {
     validator: u64,
     offset_us: u64,
     last_us: u64,
-    /// By the start of the home's range. It is empty until a shard has replayed the archive.
-    tokens: BTreeMap<u32, FenceToken>,
 }
 
 impl TicketClock {
     pub fn new(now: Now, wall_clock: Timestamp, validator: u64) -> Self {
         let offset_us = wall_clock.0.saturating_sub(now.as_micros() as u64);
-        Self { validator, offset_us, last_us: 0, tokens: BTreeMap::new() }
-    }
-
-    /// The new shard of a split inherits the token of its source, which lies below it.
-    pub fn fence_token(&self, prefix: u32) -> FenceToken {
-        self.tokens.range(..=prefix).next_back().map(|(_, token)| *token).unwrap_or_default()
-    }
-
-    pub fn learn_fence_token(&mut self, home: u32, token: FenceToken) {
-        self.tokens.insert(home, token);
+        Self { validator, offset_us, last_us: 0 }
     }
 
     pub fn draw(&mut self, now: Now) -> Ticket {

@@ -50,20 +50,8 @@ pub struct ValidatorOutput {
     pub responses: Vec<(u64, ClientResponse)>,
     /// Coins that a payment wanted and found spent, each with its spender.
     pub contested: Vec<(CoinId, PaymentId)>,
-    pub fences: Vec<FenceOutcome>,
     /// The tag of each [request to a shard](Validator::ask_shard) that has ended, with its reply if it has succeeded.
     pub shard_replies: Vec<(u64, Option<ShardReply>)>,
-}
-
-/// How a [fence](Validator::fence) has ended.
-#[derive(Debug, Clone, Copy)]
-pub struct FenceOutcome {
-    /// The shard that wanted it, and when.
-    pub asker: GroupId,
-    pub asked: Now,
-    pub home: u32,
-    /// The end of the home's stream, unless it has refused or been silent.
-    pub end: Option<u64>,
 }
 
 pub struct Validator {
@@ -161,21 +149,6 @@ impl Validator {
         }
     }
 
-    /// Has the shard whose range begins at `home` refuse every claim that has been granted so far. Exactly one outcome follows.
-    pub fn fence(&mut self, now: Now, asker: GroupId, home: u32) {
-        self.start(now, None, ClientId(0), |world| {
-            let ticket = world.ticket();
-            world.emit(Effect::Ask {
-                call: CallKind::Abort(ticket),
-                op: Op::Write(Write::Fence { home, ticket }),
-                empty_handed: true,
-                seniority: None,
-                is_slowed: false,
-            });
-            TaskKind::Fence(FenceOutcome { asker, asked: now, home, end: None })
-        });
-    }
-
     /// Sends one request to the shard that it is for. Exactly one outcome follows.
     pub fn ask_shard(&mut self, now: Now, tag: u64, client: ClientId, op: Op) {
         self.start(now, None, client, |world| {
@@ -240,10 +213,8 @@ impl Validator {
                 self.note_wait_for_rival(call);
             }
             let Some((purpose, op)) = self.shard_client.take_reply(now, call, &reply) else { continue };
-            match reply {
-                ShardReply::Dead { floor } => self.tickets.pass(now, floor),
-                ShardReply::WrongToken(token) => self.tickets.learn_fence_token(group.first(), token),
-                _ => {}
+            if let ShardReply::Dead { floor } = reply {
+                self.tickets.pass(now, floor);
             }
             if is_wanted(&self.tasks, &purpose) {
                 if reply == ShardReply::Busy(RetryReason::Overloaded) {
@@ -307,7 +278,7 @@ impl Validator {
             shard_client,
             commit_order,
             tickets,
-            output: ValidatorOutput { contested, responses, fences, shard_replies },
+            output: ValidatorOutput { contested, responses, shard_replies },
             ..
         } = self;
         let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
@@ -356,7 +327,6 @@ impl Validator {
                         "one task resolves a ticket"
                     )
                 }
-                TaskKind::Fence(outcome) => fences.push(outcome),
                 TaskKind::Direct { tag, reply } => shard_replies.push((tag, reply)),
                 _ => {}
             }
@@ -548,51 +518,6 @@ mod tests {
     #[test]
     fn a_payment_that_waits_only_for_its_own_copy_blames_no_rival() {
         assert_eq!(reason_at_the_deadline(ShardReply::ParkedBehindCopy), Some(RetryReason::Overloaded));
-    }
-
-    #[test]
-    fn a_fence_token_is_sent_only_with_claims_that_were_asked_for_after_it_was_learnt() {
-        let output =
-            Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
-        let (mut validator, token) = (beside_one_shard(), tollgate_ledger::FenceToken(7));
-        let submit = |validator: &mut Validator, nonce| {
-            let coin = Draft::mint(nonce, vec![output]).seal().unwrap().spend(0);
-            let payment = Draft::transfer(vec![coin], vec![output]).seal().unwrap();
-            validator.ask(Now::ZERO, nonce, ClientId(1), ClientRequest::Submit(payment));
-        };
-        let sent = |validator: &mut Validator| {
-            let mut sent = Vec::new();
-            validator.dispatch(Now::ZERO, None, |_, dispatch| {
-                if let Dispatch::Requests { requests, .. } = dispatch {
-                    sent.extend(requests);
-                }
-            });
-            sent
-        };
-        let reply = |validator: &mut Validator, call, reply| {
-            validator.take_replies(Now::ZERO, GroupId::shard(0, 0), vec![(call, reply)]);
-            sent(validator).pop().expect("the attempt goes on")
-        };
-        let token_in = |op| match op {
-            Op::Write(Write::Commit { token, .. }) => token,
-            other => panic!("{other:?} is no Commit"),
-        };
-        let claimed = ShardReply::Claimed { watermark: Timestamp::ZERO };
-        let [first, second] = [1, 2].map(|nonce| {
-            submit(&mut validator, nonce);
-            let call = sent(&mut validator)[0].call;
-            let stray = ShardReply::Refused { input: 0, obstacle: tollgate_ledger::Obstacle::Stray };
-            reply(&mut validator, call, stray).call
-        });
-
-        let commit = reply(&mut validator, first, claimed);
-        let abort = reply(&mut validator, commit.call, ShardReply::WrongToken(token));
-        assert!(matches!(abort.op, Op::Write(Write::Abort { .. })));
-        assert_eq!(token_in(reply(&mut validator, second, claimed).op), Default::default());
-        submit(&mut validator, 3);
-        assert_eq!(token_in(sent(&mut validator).remove(0).op), token);
-        let again = reply(&mut validator, abort.call, ShardReply::Dead { floor: Default::default() });
-        assert_eq!(token_in(again.op), token);
     }
 
     #[test]

@@ -67,10 +67,6 @@ pub struct Audit {
     pub minted: u128,
     #[serde(with = "as_text")]
     pub redeemed: u128,
-    /// What archived payments have spent of parents that a restore has lost. The ledger holds that much more than was minted,
-    /// and the audit fails unless this is zero.
-    #[serde(with = "as_text")]
-    pub unbacked: u128,
     #[serde(with = "as_text")]
     pub unspent: u128,
     pub coins: u64,
@@ -90,24 +86,6 @@ pub struct Audit {
     /// Of the coins and the accepted payments. If two audits give the same, the ledger did not change between them.
     #[serde(default)]
     pub digest: String,
-}
-
-/// One start of a node.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeStart {
-    pub id: u32,
-    /// A random number in hex, which the node draws at each start.
-    pub incarnation: String,
-}
-
-/// See [`tollgate_directory::DirectoryCommand::Vouch`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Vouch {
-    /// As `GET /v1/admin/starts` lists them.
-    pub starts: Vec<NodeStart>,
-    pub seconds: u32,
 }
 
 /// A credential without its token.
@@ -184,16 +162,4 @@ mod as_text {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u128, D::Error> {
         String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
-}
-
-/// A vouch for the disk of the node that receives it.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub struct VouchHere {
-    /// A name as the status shows it, or `directory`. Without one, the vouch is for the whole disk.
-    #[serde(default)]
-    pub shard: Option<String>,
-    pub seconds: u32,
-    /// Covers even the replicas that the node has reason to think are behind.
-    #[serde(default)]
-    pub accept_loss: bool,
 }

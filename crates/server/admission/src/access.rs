@@ -5,8 +5,8 @@ use std::time::SystemTime;
 use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied, Scope};
-use tollgate_directory::{Credential, TokenPrefix, View, token_prefix};
-use tollgate_topology::{ClientId, NodeId};
+use tollgate_directory::{Credential, View};
+use tollgate_topology::ClientId;
 
 use crate::rate_limit::RateLimit;
 
@@ -63,8 +63,6 @@ pub struct Keyring {
     ever_known: HashSet<[u8; 32]>,
     /// The tokens that the archive or any view has listed as revoked, whatever the latest credentials say.
     banned: HashSet<[u8; 32]>,
-    /// The clients that each of these peers lacks, in a view of another history that may be the true one.
-    disputed: HashMap<NodeId, HashSet<ClientId>>,
 }
 
 impl Keyring {
@@ -74,7 +72,6 @@ impl Keyring {
             return;
         }
         self.version = Some(*version);
-        self.disputed.clear();
         let credentials =
             Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&it.token_sha256)));
         self.clients = credentials.iter().copied().map(client_id).collect();
@@ -99,20 +96,6 @@ impl Keyring {
         }
         self.by_token.retain(|hash, _| !self.banned.contains(hash));
         self.clients = self.by_token.values().map(client_id).collect();
-    }
-
-    /// Takes a peer's answer to the view of this `version`. It lists its own tokens if it disputes that view.
-    pub fn note_dispute(&mut self, peer: NodeId, version: u64, theirs: Option<&[TokenPrefix]>) {
-        self.disputed.remove(&peer);
-        if let Some(theirs) = theirs.filter(|_| self.version == Some(version)) {
-            let theirs = HashSet::<_>::from_iter(theirs.iter().copied());
-            let lacking = self.by_token.values().filter(|it| !theirs.contains(&token_prefix(it)));
-            self.disputed.insert(peer, lacking.map(client_id).collect());
-        }
-    }
-
-    pub fn is_disputed(&self, client: ClientId) -> bool {
-        self.disputed.values().any(|clients| clients.contains(&client))
     }
 
     pub fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {

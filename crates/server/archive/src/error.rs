@@ -45,13 +45,6 @@ pub enum Error {
     OnlyInNewStore { name: String },
     #[error("other nodes have not confirmed that a store of the archive is the one that they use")]
     Untrusted,
-    #[error("a store of the archive has lost marks, and they have yet to be written again")]
-    MarksMissing,
-    /// The process must exit unless another store has them. A new start would wait, as for any marks that are missing.
-    #[error(
-        "a store has lost marks of this node that this process never wrote, so its machine may have been reverted"
-    )]
-    WentBack,
     #[error("the split that began this shard's stream is not archived yet")]
     SplitPending,
     /// What the shard has dropped already is in no store. The caller must drop nothing more, and raise an alarm.
@@ -73,7 +66,6 @@ impl Error {
                 | Self::Slow { .. }
                 | Self::Busy
                 | Self::Untrusted
-                | Self::MarksMissing
                 | Self::SplitPending
                 | Self::Unconfirmed { .. }
         )

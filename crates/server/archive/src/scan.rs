@@ -53,6 +53,14 @@ impl Survey {
 }
 
 impl Archive {
+    /// The origins of the epoch's first streams.
+    pub fn roots(&self) -> Vec<StreamCursor> {
+        let epoch = self.epoch();
+        let origin =
+            |it: &crate::Root| StreamCursor::origin(self.ledger(), epoch.number, it.range, it.serial);
+        epoch.roots.iter().map(origin).collect()
+    }
+
     /// Every epoch that the store has now.
     pub async fn epochs(&self) -> Result<Vec<Epoch>> {
         Ok(Self::describe(&self.store).await?.1)

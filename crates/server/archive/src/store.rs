@@ -134,18 +134,6 @@ impl Store {
         self.put(name, bytes, PutMode::Create).await
     }
 
-    /// Creates a small file unless the name is taken. It must not matter who creates it, or how late.
-    pub(crate) async fn ensure(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.with_second_request(|| async {
-            // S3 also calls a name taken while another request is creating it, and that one may yet fail.
-            let is_there = self.create(name, bytes.clone()).await?
-                || self.is_directory()
-                || self.stamp(name).await?.is_some();
-            if is_there { Ok(()) } else { Err(Error::Busy) }
-        })
-        .await
-    }
-
     /// A request can hang on a connection that has broken silently, while the store works. So a second one is made beside a late
     /// one, and is replaced whenever it is late itself. The first is kept, since the store may just be slow. Over HTTP, a third
     /// is made like the second but on a [new connection](crate::connections), since all idle ones may have broken.

@@ -1,16 +1,16 @@
 //! The state that the archiver's tasks share.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tokio::sync::{Mutex, Semaphore, watch};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tollgate_archive::Lookup;
 use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
 use tollgate_payment::PaymentId;
 use tollgate_storage::Storage;
-use tollgate_topology::{ClientId, Marks, NodeId};
+use tollgate_topology::{ClientId, NodeId};
 
 use crate::health::ArchiveFigures;
 use crate::ration::{ReadRation, SharedReads};
@@ -19,8 +19,6 @@ use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, sett
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
 const UPLOADS_AT_ONCE: usize = 4;
-/// Reads of other shards' streams. They have their own bound, since they wait for uploads and must not hold those up.
-const REPLAY_READS_AT_ONCE: usize = 4;
 /// Each reads an index of 16 KiB at a time.
 const WITNESSING_AT_ONCE: usize = 64;
 /// This makes 2,000 reads a second at most.
@@ -38,11 +36,8 @@ pub struct Archiver {
     pub(crate) peers: Peers,
     /// Only for reading the pages of spools.
     pub(crate) storage: Storage,
-    /// For each store, what it has been given of this node's marks.
-    pub(crate) marks: Vec<Mutex<OwnMarks>>,
     pub(crate) uploads: Semaphore,
     pub(crate) large_uploads: Spacing,
-    pub(crate) replay_reads: Semaphore,
     pub(crate) witnessing: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
     pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
@@ -50,14 +45,6 @@ pub struct Archiver {
     pub(crate) spool_reads: ReadRation<NodeId>,
     /// How far the exports are behind, if that is too far.
     pub(crate) export_lag: parking_lot::Mutex<Option<Duration>>,
-}
-
-#[derive(Default)]
-pub(crate) struct OwnMarks {
-    pub marks: Marks,
-    pub written: Marks,
-    /// The store has the marks of this moment.
-    pub as_of: Option<Instant>,
 }
 
 impl Archiver {
@@ -69,7 +56,6 @@ impl Archiver {
         peers: Peers,
         storage: Storage,
     ) -> Self {
-        let count = archive.stores.stores().len();
         Self {
             settings,
             archive,
@@ -77,10 +63,8 @@ impl Archiver {
             lanes,
             peers,
             storage,
-            marks: (0..count).map(|_| Mutex::default()).collect(),
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
             large_uploads: Spacing::default(),
-            replay_reads: Semaphore::new(REPLAY_READS_AT_ONCE),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
             look_ups: SharedReads::new(),

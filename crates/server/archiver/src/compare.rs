@@ -1,10 +1,10 @@
 //! Comparing the stores' listings for ever, so that a file which one has lost is restored before another loses it too.
 //!
 //! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
-//! the first shard compare them all, and the revocations and the marks.
+//! the first shard compare them all, and the revocations.
 //!
 //! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
-//! file that a known store lacks or contradicts, and once it has been given every node's marks.
+//! file that a known store lacks or contradicts.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -57,7 +57,6 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
             let revocations = stores.restore_revocations().await?;
             health.note_restored(revocations.restored);
             sleep(PAUSE_PER_REQUEST * revocations.requests as u32).await;
-            sleep(PAUSE_PER_REQUEST * stores.restore_marks().await? as u32).await;
             match stores.restore(&names::epoch(epoch)).await {
                 Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
                 Err(error) if error.is_transient() => return Err(error),

@@ -238,7 +238,7 @@ impl ArchiveHealth {
             |it: &&Trouble| !it.is_mismatch && (!it.is_transient || it.since.elapsed() >= PATIENCE);
         if let Some(Trouble { message, .. }) = troubles.values().find(is_lasting) {
             let message = format!(
-                "{me} cannot use the archive: {message}. Shards go on while every voter stays up, and their payments wait on disk"
+                "{me} cannot use the archive: {message}. Shards go on, and their payments wait on disk"
             );
             raise(AlarmKind::ArchiveUnusable, None, message);
         } else if let Some(FailedRead { why, .. }) = failed_read {

@@ -2,11 +2,11 @@
 
 use futures::future::BoxFuture;
 use tollgate_lane::{
-    ArchiveAnswer, LocateCaller, RecordPlace, ReplayOutcome, ReplicaStats, RoundOutcome, SealOutcome,
-    SpoolTail, UploadOutcome, WitnessRequest,
+    ArchiveAnswer, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SpoolTail, UploadOutcome,
+    WitnessRequest,
 };
 use tollgate_payment::PaymentId;
-use tollgate_topology::{GroupId, Marks, NodeId, Now};
+use tollgate_topology::GroupId;
 
 /// No method blocks. Those that return nothing report the outcome of work that a lane has handed out.
 pub trait ArchivingLanes: Send + Sync {
@@ -22,12 +22,8 @@ pub trait ArchivingLanes: Send + Sync {
     fn finish_upload(&self, group: GroupId, outcome: UploadOutcome);
     fn finish_seal(&self, group: GroupId, outcome: SealOutcome);
     fn finish_spool_read(&self, group: GroupId, caller: LocateCaller, place: RecordPlace);
-    fn finish_replay_read(&self, group: GroupId, asked: Now, outcome: ReplayOutcome);
     fn bear_witness(&self, request: WitnessRequest);
     fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer);
-    fn give_marks(&self, lane: usize, of: NodeId, marks: Option<Marks>);
-    fn excuse_round(&self, lane: usize);
-    fn finish_round(&self, lane: usize, outcome: Result<RoundOutcome, Marks>);
 
     /// A node that cannot archive must not lead while others can.
     fn set_unfit_to_lead(&self, is_unfit: bool);

@@ -1,14 +1,13 @@
 //! A node's work on the archive: uploading, reading, checking, and serving the [feed].
 //!
 //! Lanes only hand out work, which runs on a runtime of its own, so that neither a slow archive nor
-//! the work of encoding delays a payment. A node starts and serves whether or not the archive answers, unless
-//! its replicas need the marks to rejoin. It uses each store only while other nodes see the same one, and writes nothing
+//! the work of encoding delays a payment. A node starts and serves whether or not the archive answers.
+//! It uses each store only while other nodes see the same one, and writes nothing
 //! unless it can write to all.
 //!
 //! The archiver reaches the rest of its node through [`ArchivingLanes`], and other nodes through [`Peers`].
 
 mod archiver;
-mod awaited_stores;
 mod compare;
 mod export_lag;
 pub mod feed;
@@ -16,14 +15,12 @@ mod health;
 mod known_stores;
 mod lanes;
 mod location;
-mod marks;
 mod node_archive;
 mod party_queues;
 mod peers;
 mod ration;
 mod reads;
 mod records;
-mod replay;
 mod revocations;
 mod scrub;
 mod seal;
@@ -41,12 +38,10 @@ pub use self::archiver::Archiver;
 pub use self::health::ArchiveFigures;
 pub use self::lanes::ArchivingLanes;
 pub use self::location::ArchiveLocation;
-pub use self::marks::{RoundTask, start_mark_read, start_round};
 pub use self::node_archive::{ARCHIVE_THREAD, NodeArchive};
 pub use self::peers::{ArchiveCall, Peers, SpoolQuery};
 pub use self::reads::start_query;
 pub use self::records::{find_record, start_spool_read};
-pub use self::replay::start_replay_read;
 pub use self::revocations::{read_revocations, record_revocation, record_revocations_of_views};
 pub use self::seal::start_seal;
 pub use self::settings::ArchiverSettings;
@@ -58,9 +53,6 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
         archiver.spawn(sharing::keep_confirming(archiver.clone(), number, genesis.clone()));
     }
     if !archiver.archive.discards() {
-        for number in 0..archiver.marks.len() {
-            archiver.spawn(marks::keep_recording(archiver.clone(), number));
-        }
         archiver.spawn(verify::run(archiver.clone()));
         archiver.spawn(scrub::run(archiver.clone()));
         archiver.spawn(export_lag::run(archiver.clone()));

@@ -3,7 +3,7 @@
 use std::future::Future;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures::future::join_all;
@@ -14,7 +14,6 @@ use tokio::time::timeout;
 use tollgate_archive::{Archive, ArchiveLimits, Error, Mirrors, Store};
 use tollgate_directory::Genesis;
 
-use crate::awaited_stores::AwaitedStores;
 use crate::health::ArchiveHealth;
 use crate::known_stores::KnownStores;
 use crate::location::{self, ArchiveLocation};
@@ -34,7 +33,6 @@ pub struct NodeArchive {
     /// Empty if the cluster discards its payments.
     pub(crate) locations: Vec<ArchiveLocation>,
     pub(crate) known: KnownStores,
-    pub(crate) awaited: AwaitedStores,
     runtime: Handle,
     /// One store for each location, or else one that discards.
     pub(crate) stores: Mirrors,
@@ -89,7 +87,6 @@ impl NodeArchive {
         let archive = Arc::new(Self {
             locations,
             known,
-            awaited: AwaitedStores::new(count),
             runtime: runtime.handle().clone(),
             stores: Mirrors::new(count),
             opening: (0..count).map(|_| Arc::new(Semaphore::new(1))).collect(),
@@ -103,12 +100,6 @@ impl NodeArchive {
 
     pub(crate) fn discards(&self) -> bool {
         self.locations.is_empty()
-    }
-
-    /// Whether some store seems to work, and only has to be confirmed.
-    pub(crate) fn awaits_a_store(&self) -> bool {
-        let (mut stores, now) = (self.stores.stores().iter().enumerate(), Instant::now());
-        stores.any(|(number, store)| store.needs_confirming() && self.awaited.is_awaited(number, now))
     }
 
     /// Runs a task on the archive's runtime, where every call to the archive belongs.

@@ -11,7 +11,7 @@
 //! believed only when the whole panel uses it and it [has no file of its own](crate::compare). A node that has used no store
 //! learns of such a replacement from the panel's answers.
 //!
-//! The whole panel may have mounted copies too. So in a cluster with witnesses, a store is replaced only while some store is an
+//! The whole panel may have mounted copies too. So a store is replaced only while some store is an
 //! [original](tollgate_archive::Archive::declare_original).
 //!
 //! Dead nodes stay on the panel, since one of them may be alone in having the true stores. But they do not take a store from
@@ -22,7 +22,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, FuturesUnordered, StreamExt};
@@ -53,8 +53,7 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
-    let NodeArchive { stores, locations, known, awaited, health, .. } = &*archiver.archive;
-    awaited.begin(number, Instant::now());
+    let NodeArchive { stores, locations, known, health, .. } = &*archiver.archive;
     let (mut pause, mut was_alone) = (FIRST_RETRY, false);
     loop {
         let (result, is_alone) = check(&archiver, number, &genesis, pause == LONGEST_RETRY).await;
@@ -70,7 +69,6 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
             pause = (pause * 3 / 2).min(LONGEST_RETRY);
             continue;
         }
-        awaited.note_passed(number);
         health.note_over(Work::Connect(number));
         if stores.are_all_confirmed() {
             known.save(locations);
@@ -96,10 +94,8 @@ async fn check(
     };
     let slow = |_| Err(Error::Slow { name: "a probe".into(), limit: PROBE_WITHIN });
     let probed = timeout(PROBE_WITHIN, probing).await.unwrap_or_else(slow);
-    archiver.archive.awaited.note_probe(number, probed.is_ok(), Instant::now());
     let is_new = || probed.as_ref().is_ok_and(|left| archiver.archive.known.is_new(number, &left.identity));
     let probe = probed.as_ref().ok().map(|left| left.probe);
-    archiver.archive.awaited.note_answer(number, archiver.settings.node, is_new(), Instant::now());
     let answers = match archiver.archive.discards() {
         true => Answers { size: 1, seeing: 1, ..Answers::default() },
         false => ask_panel(archiver, number, probe, is_new()).await,
@@ -108,14 +104,9 @@ async fn check(
         archiver.archive.known.note_reported_new(number);
     }
     let is_replaced = is_new();
-    archiver.archive.awaited.note_answer(number, archiver.settings.node, is_replaced, Instant::now());
     let result = match probed {
         Ok(left) if answers.is_confirmed() => {
-            // Without witnesses, refusing the archive would stop payments too.
-            if is_replaced
-                && !genesis.witness_disks.is_empty()
-                && let Err(error) = find_an_original(&archiver.archive).await
-            {
+            if is_replaced && let Err(error) = find_an_original(&archiver.archive).await {
                 store.distrust();
                 return (Err(error), false);
             }
@@ -259,24 +250,15 @@ fn panel(nodes: &[NodeRecord]) -> Vec<&NodeRecord> {
 async fn ask_panel(archiver: &Archiver, number: usize, probe: Option<Probe>, needs_all: bool) -> Answers {
     let view = archiver.view.borrow().clone();
     let mut asked = FuturesUnordered::new();
-    let (panel, awaited) = (panel(&view.nodes), &archiver.archive.awaited);
-    awaited.note_panel(number, |id| id == archiver.settings.node || panel.iter().any(|it| it.id == id));
-    for peer in panel {
+
+    for peer in panel(&view.nodes) {
         let answer = ask(archiver, peer, number, probe);
-        asked.push(async move { (peer.id, peer.profile.name.clone(), answer.await) });
+        asked.push(async move { (peer.profile.name.clone(), answer.await) });
     }
     let mut answers = Answers { size: asked.len(), ..Answers::default() };
     while (needs_all || !answers.is_confirmed())
-        && let Some((id, name, answer)) = asked.next().await
+        && let Some((name, answer)) = asked.next().await
     {
-        if id != archiver.settings.node {
-            awaited.note_answer(
-                number,
-                id,
-                matches!(answer, Some(None | Some(Sight::Blind))),
-                Instant::now(),
-            );
-        }
         let answer = answer.flatten();
         answers.is_new_to_some |= answer == Some(Sight::SeesInNewStore);
         match answer {
@@ -301,7 +283,6 @@ async fn ask_everybody(archiver: &Archiver, number: usize, probe: Probe) -> bool
     let asked = Vec::from_iter(peers.into_iter().map(|peer| ask(archiver, peer, number, Some(probe))));
     let mut answers = stream::iter(asked).buffer_unordered(OTHERS_AT_ONCE);
     while let Some(answer) = answers.next().await.map(Option::flatten) {
-        archiver.archive.awaited.note_progress(number, Instant::now());
         seeing += usize::from(matches!(answer, Some(Sight::Sees | Sight::SeesInNewStore)));
         if answer == Some(Sight::SeesInConfirmedStore) || (is_known && 2 * seeing > size) {
             return true;
@@ -332,7 +313,7 @@ pub enum Sight {
     Blind,
     Sees,
     SeesInConfirmedStore,
-    /// The store has replaced one that this node knew, and may lack marks or be a fork.
+    /// The store has replaced one that this node knew, and may be a fork.
     SeesInNewStore,
 }
 

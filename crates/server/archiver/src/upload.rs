@@ -48,9 +48,6 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
     let Some(records) = load_records(archiver, group, upload.slice).await else {
         return Ok(UploadOutcome::Failed);
     };
-    if !records.is_empty() {
-        crate::marks::record_everywhere(archiver).await?;
-    }
     let writer = Writer { node: archiver.settings.node, group };
     let (outcome, archived) = match stores.append(writer, (from, upload.horizon), records, watermark).await? {
         Appended::TrimTo(end) => (UploadOutcome::Stored { start: from, end }, end.serial - from.serial),

@@ -25,7 +25,7 @@ use tollgate_topology::NodeId;
 use crate::handshake_thread;
 
 /// Covers the messages inside frames too: raise it whenever any of them changes.
-pub const WIRE_VERSION: u16 = 23;
+pub const WIRE_VERSION: u16 = 24;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
 const MAX_REPLY_BYTES: u32 = 64 << 20;
 /// Long enough for a resolver to give up on one server and ask the next.

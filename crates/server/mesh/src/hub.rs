@@ -1,6 +1,6 @@
 //! What the mesh's tasks share, and the flusher: the task that writes the rounds that no lane does.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{net::IpAddr, sync::Arc};
 
 use hashbrown::HashMap;
@@ -32,8 +32,6 @@ pub struct Hub {
     pub identity: Identity,
     pub handler: Arc<dyn Handler>,
     pub inbox: Inbox,
-    /// How many links have come up, which numbers them.
-    pub links_read: AtomicU64,
     pub chooser: RoutingChooser,
     /// How long to wait for an echo through the relays before a direct link is dialled instead.
     pub echo_timeout: AdaptiveTimeout,
@@ -71,7 +69,6 @@ impl Hub {
         Self {
             identity,
             handler,
-            links_read: AtomicU64::new(0),
             inbox: Inbox::new(),
             chooser: RoutingChooser::new(config.tuning),
             echo_timeout: AdaptiveTimeout::new(ECHO_TIMEOUT),

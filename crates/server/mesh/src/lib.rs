@@ -63,8 +63,6 @@ pub struct MeshMessage {
     pub relayed: bool,
     /// If true, it was sent as urgent and not to be relayed.
     pub is_replication: bool,
-    /// The link on which it came. A link that has come up later has a higher number.
-    pub link: u64,
     pub lane_key: u8,
     /// The mesh stops reading while 64 MiB of payloads are alive, so a queue of messages needs no bound
     /// of its own. Decode a payload and drop it; never keep a slice of it.

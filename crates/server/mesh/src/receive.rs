@@ -1,6 +1,5 @@
 //! The receive path: reads frames from a link, and delivers them to the handler or relays them.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::{convert::Infallible, io, mem, pin::pin, sync::Arc};
 
 use bytes::Bytes;
@@ -63,7 +62,6 @@ pub async fn receive(
     mut socket: OwnedReadHalf,
 ) -> io::Result<Infallible> {
     let (mut pending, mut frames, mut messages) = (Vec::new(), Vec::new(), Vec::new());
-    let number = hub.links_read.fetch_add(1, Relaxed);
     link.decrypt(&[], &mut pending)?;
     loop {
         let end = frame::parse(&pending, &mut frames).map_err(invalid)?;
@@ -73,7 +71,7 @@ pub async fn receive(
         if end > 0 {
             let rest = pending.split_off(end);
             let burst = hub.inbox.take_in(mem::replace(&mut pending, rest), link).await;
-            sort(hub, peer, number, &burst, frames.drain(..), &mut messages);
+            sort(hub, peer, &burst, frames.drain(..), &mut messages);
             {
                 let mut stats = hub.stats.lock();
                 stats.bytes_received += end as u64;
@@ -92,7 +90,6 @@ pub async fn receive(
 fn sort(
     hub: &Hub,
     peer: NodeId,
-    link: u64,
     burst: &Bytes,
     frames: impl Iterator<Item = Frame>,
     messages: &mut Vec<MeshMessage>,
@@ -114,7 +111,6 @@ fn sort(
                     from,
                     relayed: from != peer,
                     is_replication: header.kind == FrameKind::Replication,
-                    link,
                     lane_key,
                     payload: burst.slice(payload),
                 });

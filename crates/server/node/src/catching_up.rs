@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_directory::View;
 use tollgate_lane::{LaneStats, Phase, ReplicaStatus};
-use tollgate_operator::{AdminLanes, CLOSE_BEHIND, Readiness, awaited};
+use tollgate_operator::{AdminLanes, CLOSE_BEHIND, Readiness};
 use tollgate_topology::{GroupId, NodeId};
 
 use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
@@ -68,7 +68,7 @@ impl Progress {
         let (mut backlogs, mut last_busy) = (BTreeMap::<GroupId, Backlog>::new(), Instant::now());
         loop {
             let mut is_ready = !self.is_being_rebuilt() && !self.is_out_of_touch(&stats);
-            for ReplicaStatus { group, phase, route, applied, lag, is_in_doubt, .. } in
+            for ReplicaStatus { group, phase, route, applied, lag, has_caught_up, .. } in
                 stats.replicas.iter().map(|it| &it.status)
             {
                 is_ready &= match phase {
@@ -79,11 +79,11 @@ impl Progress {
                             last_busy = Instant::now();
                         }
                         // A short backlog may still hold what an old disk had forgotten.
-                        !remains && !is_in_doubt
+                        !remains && *has_caught_up
                     }
                     // A replica that is being added here is not yet part of its group, so readiness does not wait for it.
                     Phase::Receiving { .. } => route.is_none(),
-                    Phase::Following | Phase::Rejoining { .. } => false,
+                    Phase::Following | Phase::Starting => false,
                 };
             }
             if is_ready {
@@ -117,16 +117,13 @@ impl Progress {
 
     async fn explain_wait(&self) -> String {
         let stats = self.lanes.stats_if_loaded().await;
-        let view = self.view.borrow().clone();
-        match awaited(&view, &stats.replicas) {
-            Some(names) => format!("the node's replicas cannot rejoin until they hear from {names}"),
-            None if self.is_being_rebuilt() => {
-                "the replicas of the node's earlier disk have yet to be rebuilt".into()
-            }
-            None if self.is_out_of_touch(&stats) => {
-                "the node has yet to hear from the directory, or from a node that knows where it is".into()
-            }
-            None => "some of the node's replicas have yet to catch up".into(),
+
+        if self.is_being_rebuilt() {
+            "the replicas of the node's earlier disk have yet to be rebuilt".into()
+        } else if self.is_out_of_touch(&stats) {
+            "the node has yet to hear from the directory, or from a node that knows where it is".into()
+        } else {
+            "some of the node's replicas have yet to catch up".into()
         }
     }
 }

@@ -92,15 +92,6 @@ impl State {
         Self { answers, saved_version, started: now, archive_read_at: None, awake_since: now, last_tick: now }
     }
 
-    /// A voter's last confirmation lasts for its lease, unless the voter `disputes` this node's tokens.
-    fn note_answer(&mut self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
-        if let Some(answer) = confirming {
-            self.answers.insert(voter, answer);
-        } else if disputes {
-            self.answers.remove(&voter);
-        }
-    }
-
     /// Whether the archive, or every voter but this one, has been asked since this one started.
     fn has_checked(&self, me: NodeId, voters: &[NodeId], (voter, started): (NodeId, Instant)) -> bool {
         let has_answered = |other| self.answers.get(other).is_some_and(|it| it.asked_at >= started);
@@ -132,8 +123,8 @@ impl Confirmation {
         self.state.send_modify(|state| state.saved_version = version);
     }
 
-    pub fn note_answer(&self, voter: NodeId, confirming: Option<Answer>, disputes: bool) {
-        self.state.send_modify(|state| state.note_answer(voter, confirming, disputes));
+    pub fn note_answer(&self, voter: NodeId, confirming: Option<Answer>) {
+        self.state.send_modify(|state| state.answers.extend(confirming.map(|answer| (voter, answer))));
     }
 
     /// Notes that the process is running, and forgets the answers of all but these voters.
@@ -264,18 +255,5 @@ mod tests {
         assert_eq!(has_checked(TICK, false), [false; 3]);
         assert_eq!(has_checked(TICK, true), [true; 3]);
         assert_eq!(has_checked(TRY_FOR, false), [true; 3], "the archive may be out");
-    }
-
-    #[test]
-    fn a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does() {
-        let (mut state, voter, now) = (State::new(0), NodeId(1), Instant::now());
-        let mut counts_after = |confirming, disputes| {
-            state.note_answer(voter, confirming, disputes);
-            state.answers.contains_key(&voter)
-        };
-        let answer = Answer { asked_at: now, saved_version: 0, start: (Incarnation(1), now) };
-        assert!(counts_after(Some(answer), false));
-        assert!(counts_after(None, false), "the voter is only silent, or ahead");
-        assert!(!counts_after(None, true));
     }
 }

@@ -108,7 +108,13 @@ impl DataDir {
             self.pair(name).mend(VERSION)?;
         }
         drop(lock);
-        Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))
+        let storage = Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))?;
+        if storage.may_lack_last_write() {
+            tracing::error!(
+                "the log's last write is damaged together with its copy, so this disk may have forgotten it"
+            );
+        }
+        Ok(storage)
     }
 
     /// Lets a stopped node keep data that has moved here. The caller answers for there being no other copy in use.

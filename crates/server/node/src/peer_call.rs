@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive::Probe;
 use tollgate_archiver::{ArchiveCall, SpoolQuery};
-use tollgate_directory::{NodeProfile, ViewLabel};
+use tollgate_directory::NodeProfile;
 use tollgate_payment::LedgerId;
 use tollgate_topology::{Membership, NodeId};
 
@@ -45,11 +45,10 @@ pub struct JoinRequest {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewQuery {
     pub ledger: LedgerId,
-    pub label: ViewLabel,
+    pub version: u64,
     /// With `directory`, all that decides whose tokens the asker takes.
     pub credentials_digest: [u8; 32],
     pub directory: Membership,
-    pub revoked_digest: [u8; 32],
     pub wants: Wanted,
     /// The asker, and the peer address in its settings.
     pub asker: (NodeId, String),

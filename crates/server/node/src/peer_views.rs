@@ -2,7 +2,7 @@
 //!
 //! It is a call, which needs an address but no node ID. So it also reaches a node whose disk has been replaced since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,11 +12,11 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
-use tollgate_directory::{NodeRecord, Revision, TokenPrefix, View, token_prefix};
+use tollgate_directory::{NodeRecord, View};
 use tollgate_mesh::{CallSession, Mesh};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
-use tollgate_topology::{Incarnation, NodeId, Route};
+use tollgate_topology::{Incarnation, NodeId};
 
 use crate::peer_call::{PeerCall, ViewQuery, Wanted};
 use crate::{lanes::Lanes, tokens::Access, view::SharedView};
@@ -57,9 +57,6 @@ impl PeerViews {
 #[derive(Default)]
 pub struct DirectorySearch {
     has_compared_views: AtomicBool,
-    /// Whether the directory was answering every lane when the search last looked.
-    hears_directory: AtomicBool,
-    hinted_addresses: RwLock<BTreeMap<NodeId, String>>,
     /// Where members say that they are, if the view has another address. The directory may need them for a majority, and so
     /// be unable to record that. They count until it answers.
     moved: RwLock<BTreeMap<NodeId, String>>,
@@ -74,65 +71,19 @@ impl DirectorySearch {
     pub fn address_of(&self, member: &NodeRecord) -> String {
         self.moved.read().get(&member.id).unwrap_or(&member.profile.peer_address).clone()
     }
-
-    /// Addresses from peers whose views this node cannot take. They count for nodes that its own lacks, until the directory answers.
-    pub fn hinted_addresses(&self) -> BTreeMap<NodeId, String> {
-        self.hinted_addresses.read().clone()
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewAnswer {
     pub node: NodeId,
     pub incarnation: Incarnation,
-    /// Whether the node has a newer view, or one of another history, with other credentials or other members of the directory.
+    /// Whether the node has a newer view with other credentials or other members of the directory.
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
-    revision: Revision,
     view: Option<View>,
-    /// In place of a view that is not sent. Whichever history is the true one, these tokens are revoked.
-    revoked: BTreeSet<[u8; 32]>,
-    /// The node's tokens, if they differ from the asker's and its view [disputes](tollgate_directory::ViewLabel::disputes) the asker's, or is
-    /// of another history that the voters confirm.
-    pub rival_tokens: Option<Vec<TokenPrefix>>,
-    /// For an asker that searches for the directory and cannot take the view.
-    directions: Option<Directions>,
     /// For an asker that searches: this node's own address, and those of the members that it knows to have moved.
     addresses: BTreeMap<NodeId, String>,
-}
-
-/// All that a node needs of a view to reach the directory, which then sends it the rest.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Directions {
-    directory: Route,
-    addresses: BTreeMap<NodeId, String>,
-}
-
-impl Directions {
-    fn of(view: &View) -> Self {
-        let members = view.nodes.iter().filter(|it| !it.lifecycle.is_retired());
-        let addresses = members.map(|it| (it.id, it.profile.peer_address.clone())).collect();
-        Self { directory: view.directory.clone(), addresses }
-    }
-
-    fn follow(self, peers: &PeerViews) {
-        // Otherwise the lanes find the leader by themselves, and the route may be that of a lost history.
-        let needs_route = self.directory.membership.nodes().any(|id| peers.view.current().node(id).is_none());
-        let mut has_news = false;
-        for (id, address) in self.addresses {
-            let is_unknown = peers.view.current().node(id).is_none();
-            has_news |= is_unknown
-                && peers.search.hinted_addresses.write().insert(id, address.clone()) != Some(address);
-        }
-        // The task that follows the view also writes the address book.
-        if has_news {
-            peers.view.touch();
-        }
-        if needs_route {
-            peers.lanes.redirect(&self.directory);
-        }
-    }
 }
 
 /// `None` for a node of another ledger. `caller` is the name in its certificate.
@@ -140,36 +91,15 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
     // Read first, so that the view is no older than what is said to be saved.
     let saved_version = peers.access.confirmation.saved_version();
     let view = peers.view.current();
-    let label = view.label();
     let has_other_tokens = credentials_digest(&view) != query.credentials_digest;
     let has_access_changed =
-        !query.label.contains(&label) && (has_other_tokens || view.directory.membership != query.directory);
+        view.version > query.version && (has_other_tokens || view.directory.membership != query.directory);
     let is_wanted = match query.wants {
         Wanted::Never => false,
         Wanted::IfAccessHasChanged => has_access_changed,
         Wanted::IfNewer => true,
     };
-    // The asker's view may have retired the directory's members, or have other nodes under their IDs. No directions help then.
-    let has_given_it_up = || label.is_ahead_by_an_era(&query.label) && is_served(peers);
-    let sends_view = is_wanted && (label.supersedes(&query.label) || has_given_it_up());
-    let revoked = if sends_view || digest(&view.revoked) == query.revoked_digest {
-        BTreeSet::new()
-    } else if is_wanted {
-        view.revoked.clone()
-    } else {
-        // An asker with the same credentials counts this answer as confirming them. There are usually none of these.
-        view.credentials.iter().map(|it| it.token_sha256).filter(|it| view.revoked.contains(it)).collect()
-    };
-    let disputes = label.disputes(&query.label);
-    // The history that the voters confirm is in use, even if the asker's has a later era.
-    let is_rival = || {
-        disputes
-            || (!query.label.contains(&label)
-                && !label.supersedes(&query.label)
-                && peers.access.confirmation.is_confirmed_by_voters())
-    };
-    let sends_directions =
-        query.wants == Wanted::IfNewer && disputes && label.provenance.may_replace(&query.label.provenance);
+    let sends_view = is_wanted && view.version > query.version;
     let ((asker, address), mut addresses) = (&query.asker, BTreeMap::new());
     if query.wants == Wanted::IfNewer && query.ledger == peers.ledger {
         if view.node(*asker).is_some_and(|it| it.profile.name == caller) {
@@ -183,30 +113,14 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
         incarnation: peers.incarnation,
         has_access_changed,
         saved_version,
-        revision: label.revision(),
         view: sends_view.then(|| View::clone(&view)),
-        revoked,
-        rival_tokens: (has_other_tokens && is_rival())
-            .then(|| view.credentials.iter().map(token_prefix).collect()),
-        directions: sends_directions.then(|| Directions::of(&view)),
         addresses,
     })
 }
 
-/// Whether a running directory serves this node, which none does if it has lost the node's era. Unlike the lanes' count of
-/// unanswered reports, the voters' confirmation also runs out during a pause.
-fn is_served(peers: &PeerViews) -> bool {
-    peers.search.hears_directory.load(Ordering::Relaxed) && peers.access.confirmation.is_confirmed_by_voters()
-}
-
-/// A token's credential never changes.
+/// A token's credential never changes. Tokens' hashes are random, so their XOR tells two sets apart.
 fn credentials_digest(view: &View) -> [u8; 32] {
-    digest(view.credentials.iter().map(|it| &it.token_sha256))
-}
-
-/// Tokens' hashes are random, so their XOR tells two sets apart.
-fn digest<'a>(hashes: impl IntoIterator<Item = &'a [u8; 32]>) -> [u8; 32] {
-    hashes.into_iter().fold([0; 32], |sum, hash| std::array::from_fn(|at| sum[at] ^ hash[at]))
+    view.credentials.iter().fold([0; 32], |sum, it| std::array::from_fn(|at| sum[at] ^ it.token_sha256[at]))
 }
 
 /// Asks the node at `address`, and takes its view if it sends one. `session` keeps the connection for the next time.
@@ -217,13 +131,11 @@ pub async fn ask(
     wants: Wanted,
 ) -> Option<ViewAnswer> {
     let ours = peers.view.current();
-    let label = ours.label();
     let query = ViewQuery {
         ledger: peers.ledger,
-        label: label.in_brief(),
+        version: ours.version,
         credentials_digest: credentials_digest(&ours),
         directory: ours.directory.membership.clone(),
-        revoked_digest: digest(&ours.revoked),
         wants,
         asker: (peers.id, peers.peer_address.clone()),
     };
@@ -238,25 +150,15 @@ pub async fn ask(
         Result::<_>::Ok(answer)
     };
     let mut answer = timeout(ANSWER_WITHIN, call).await.ok()?.ok()??;
-    peers.view.publish_revocations(&answer.revoked);
-    // The peer has merely been away for longer than the query could show.
-    if label.has_had(answer.revision) {
-        answer.rival_tokens = None;
-    }
     if let Some(view) = answer.view.take() {
         peers.view.publish(&view);
         peers.lanes.redirect(&view.directory);
-        peers.lanes.set_view_version(view.version);
-        answer.has_access_changed = !peers.view.current().label().contains(&view.label());
+        answer.has_access_changed = false;
     }
     answer.addresses.iter().for_each(|(&id, address)| peers.note_address(id, address));
-    if let Some(directions) = answer.directions.take() {
-        directions.follow(peers);
-    }
     // The caller may rely on this answer at once, so the keyring cannot wait for the task that follows the view.
     let newest = peers.view.current();
     peers.access.update_keyring(&newest);
-    peers.access.note_dispute(answer.node, ours.version, answer.rival_tokens.as_deref());
     Some(answer)
 }
 
@@ -267,11 +169,9 @@ pub async fn search_for_directory(peers: Arc<PeerViews>, seeds: Vec<String>, mes
     for turn in peers.id.0 as usize.. {
         sleep(SEARCH_EVERY).await;
         let is_silent = peers.lanes.stats().await.is_directory_silent;
-        peers.search.hears_directory.store(!is_silent, Ordering::Relaxed);
         if !is_silent {
-            let hints = std::mem::take(&mut *peers.search.hinted_addresses.write());
             let moved = std::mem::take(&mut *peers.search.moved.write());
-            if !hints.is_empty() || !moved.is_empty() {
+            if !moved.is_empty() {
                 peers.view.touch();
             }
             continue;

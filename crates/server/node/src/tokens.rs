@@ -7,9 +7,9 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use tollgate_admission::{ANYONE, Keyring, client_of, refusal_of_unknown};
 use tollgate_api::{Caller, Denied, Scope};
 use tollgate_archiver::{Archiver, record_revocation};
-use tollgate_directory::{TokenPrefix, View};
+use tollgate_directory::View;
 use tollgate_operator::{Certainty, Tokens};
-use tollgate_topology::{GroupId, NodeId};
+use tollgate_topology::GroupId;
 
 use crate::confirmation::{Confirmation, LEASE};
 use crate::lanes::Lanes;
@@ -37,11 +37,6 @@ impl Access {
         keyring.follow(view);
     }
 
-    /// See [`Keyring::note_dispute`].
-    pub fn note_dispute(&self, peer: NodeId, version: u64, theirs: Option<&[TokenPrefix]>) {
-        self.keyring.write().note_dispute(peer, version, theirs);
-    }
-
     /// Refuses the tokens that any store lists. Returns whether enough stores have answered for that to be all of them.
     pub async fn read_revocations(self: Arc<Self>) -> bool {
         let archiver = self.archiver.clone();
@@ -59,16 +54,7 @@ impl Access {
     /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,
     /// the retry is told that.
     pub fn can_stand_by(&self, caller: Caller) -> bool {
-        !self.are_required()
-            || self.confirmation.has_tried()
-                && self.keyring.read().knows(caller.client)
-                && !self.is_in_dispute(caller)
-    }
-
-    /// Whether a peer's history of the directory lacks the token, and the directory's voters have not confirmed this node's.
-    fn is_in_dispute(&self, caller: Caller) -> bool {
-        let is_disputed = self.keyring.read().is_disputed(caller.client);
-        is_disputed && !self.confirmation.is_confirmed()
+        !self.are_required() || self.confirmation.has_tried() && self.keyring.read().knows(caller.client)
     }
 }
 
@@ -88,7 +74,6 @@ impl Tokens for Access {
                 // The token may have arrived with the confirmation.
                 authenticate().or(Err(refusal))
             }
-            (Ok(caller), _) if self.is_in_dispute(caller) => Err(Denied::Unconfirmed),
             (caller, _) => caller,
         }
     }
@@ -110,7 +95,7 @@ impl Tokens for Access {
     fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>> {
         let view = self.confirmation.view.borrow().clone();
         Box::pin(async move {
-            if !self.are_required() || view.witnesses.all.is_empty() {
+            if !self.are_required() {
                 return Ok(());
             }
             let shards =

@@ -94,8 +94,7 @@ impl ViewFollower {
             !it.lifecycle.is_retired()
                 || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
         });
-        let hints = self.search.hinted_addresses().into_iter().filter(|&(id, _)| view.node(id).is_none());
-        self.mesh.set_addresses(members.map(|it| (it.id, self.search.address_of(it))).chain(hints));
+        self.mesh.set_addresses(members.map(|it| (it.id, self.search.address_of(it))));
         self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
             id: it.id,
             name: it.profile.name.clone(),

@@ -19,7 +19,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// Keeps one task asking each of the directory's other voters.
 pub async fn follow_voters(peers: Arc<PeerViews>) {
     if peers.access.confirmation.policy.trusts_saved {
-        tracing::warn!("`trust_saved_credentials` is set, so a revoked admin may be able to vouch here");
+        tracing::warn!(
+            "`trust_saved_credentials` is set, so a revoked admin may be able to read payments here"
+        );
     }
     let mut tasks = BTreeMap::<NodeId, AbortHandle>::new();
     loop {
@@ -63,8 +65,7 @@ async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
             let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
             Answer { asked_at, saved_version: answer.saved_version, start }
         });
-        let disputes = answer.as_ref().is_some_and(|answer| answer.rival_tokens.is_some());
-        peers.access.confirmation.note_answer(voter, confirming, disputes);
+        peers.access.confirmation.note_answer(voter, confirming);
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }
 }

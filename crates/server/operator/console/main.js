@@ -11,7 +11,7 @@ const ALARMS_SHOWN_OF_A_KIND = 3;
 /** Longer than an election. The node itself waits much longer for the directory. */
 const LATE_AFTER_MS = 3000;
 /** These stop payments. The others only leave less to spare. */
-const GRAVE = ["no_witness_quorum", "awaiting_witnesses", "rejoin_stalled", "no_leader"];
+const GRAVE = ["no_witness_quorum", "awaiting_witnesses", "two_histories", "no_leader"];
 
 const charts = [
   new Chart($("#throughput"), { milliseconds: false }, [

@@ -94,14 +94,13 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         ranges.push(books.range);
         audit.minted += books.minted;
         audit.redeemed += books.redeemed;
-        audit.unbacked += books.unbacked;
         audit.unspent += books.unspent;
         audit.coins += books.coins;
         audit.claims += books.claims;
     }
 
     audit.digest = format!("{digest:016x}");
-    let Audit { minted, redeemed, unbacked, unspent, claims, .. } = audit;
+    let Audit { minted, redeemed, unspent, claims, .. } = audit;
     if !cover_every_id_once(&ranges) {
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
     }
@@ -109,15 +108,8 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         audit.problems.push(format!("{claims} claims are left"));
         audit.unsettled += 1;
     }
-    if unbacked > 0 {
-        let cause = "archived payments have spent outputs of payments that a restore has lost";
-        audit.problems.push(format!("the ledger holds {unbacked} more than was minted: {cause}"));
-    }
-    if minted + unbacked != redeemed + unspent {
-        let and_unbacked = if unbacked > 0 { format!(" and unbacked {unbacked}") } else { String::new() };
-        audit
-            .problems
-            .push(format!("minted {minted}{and_unbacked} less redeemed {redeemed} is not unspent {unspent}"));
+    if minted != redeemed + unspent {
+        audit.problems.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
         audit.unsettled += 1;
     }
     audit
@@ -143,8 +135,7 @@ mod tests {
     fn audit_after(spoil: impl FnOnce(&mut Vec<(Route, VoterReports)>)) -> Audit {
         let (lower, upper) = IdRange::ALL.split(1 << 31).unwrap();
         let shard = |range: IdRange, minted, redeemed, unspent| {
-            let books =
-                Books { range, coins: 1, claims: 0, unspent, minted, redeemed, unbacked: 0, digest: 7 };
+            let books = Books { range, coins: 1, claims: 0, unspent, minted, redeemed, digest: 7 };
             let (group, nodes) = (GroupId::shard(range.first, 0), [1, 2, 3].map(NodeId));
             let route =
                 Route { group, range, membership: Membership::founding(nodes), term: 1, leader: None };
@@ -203,8 +194,6 @@ mod tests {
         assert!(problems(|it| (it[0].1[1].1, it[0].1[2].1) = (None, None)).contains("came from n2, n3"));
         assert!(problems(|it| it[0].1[1].1.as_mut().unwrap().audit.digest = 8).contains("but n2 has"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.unspent += 1)).contains("is not unspent"));
-        let create_money = |books: &mut Books| (books.unspent, books.unbacked) = (books.unspent + 5, 5);
-        assert!(problems(|it| on_every_replica(&mut it[1], create_money)).contains("5 more than was minted"));
         assert!(problems(|it| on_every_replica(&mut it[1], |it| it.claims = 2)).contains("2 claims"));
         assert!(
             problems(|it| on_every_replica(&mut it[1], |it| it.range.last -= 1)).contains("cover every ID")

@@ -24,7 +24,7 @@ pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Reques
     judge_again(&*tokens, Certainty::Confirmed, request, next).await
 }
 
-/// For a vouch. It goes inside [`tollgate_api::require`], which has read the body, so the sender cannot hold that back until
+/// For an abandonment. It goes inside [`tollgate_api::require`], which has read the body, so the sender cannot hold that back until
 /// after a revocation.
 pub async fn if_confirmed_afresh(
     State(tokens): State<Arc<dyn Tokens>>,

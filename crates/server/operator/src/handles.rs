@@ -5,15 +5,13 @@ use std::time::Instant;
 use futures::future::BoxFuture;
 use tollgate_api::{Caller, Denied};
 use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
-use tollgate_lane::{Inspection, LaneStats, Vouch};
+use tollgate_lane::{Inspection, LaneStats};
 use tollgate_topology::{GroupId, NodeId};
 use tollgate_witness_rules::Abandonment;
 
 pub trait AdminLanes: Send + Sync {
     /// Empty while the lanes are loading, since they could not respond.
     fn stats_if_loaded(&self) -> BoxFuture<'_, LaneStats>;
-
-    fn stats_once_loaded(&self) -> BoxFuture<'_, LaneStats>;
 
     fn command(&self, command: DirectoryCommand) -> BoxFuture<'_, CommandOutcome>;
 
@@ -23,8 +21,6 @@ pub trait AdminLanes: Send + Sync {
 
     /// Returns true once every lane of that node has the statement. It may be lost, so the caller needs a timeout.
     fn abandon(&self, node: NodeId, abandonment: Abandonment) -> BoxFuture<'_, bool>;
-
-    fn vouch(&self, vouch: Vouch);
 }
 
 /// How sure a node must be that it has heard of every revocation.

@@ -17,7 +17,7 @@ mod routes;
 mod traces;
 mod witnesses;
 
-pub use alarms::{RaisedAlarms, awaited, names, replica_alarms};
+pub use alarms::{RaisedAlarms, names, replica_alarms};
 pub use handles::{AdminLanes, Certainty, Readiness, Tokens};
 pub use operator::{Gauges, Operator};
 pub use restartable::{CLOSE_BEHIND, sound_replicas};

@@ -191,7 +191,7 @@ impl Snapshot {
     }
 
     fn encode_replicas(&self, page: &mut Page) -> fmt::Result {
-        let phases = ["leading", "following", "receiving", "rejoining"].map(|phase| {
+        let phases = ["leading", "following", "receiving", "starting"].map(|phase| {
             (phase, ConstGauge::new(self.sum(|it| (phase_label(&it.status.phase) == phase).into())))
         });
         page.family("replicas", "Replicas on this node", "phase", phases)?;
@@ -303,7 +303,6 @@ impl Snapshot {
             queries.map(counted),
         )?;
         let kinds = [
-            ("answers_held", AlarmKind::AnswersHeld),
             ("mismatch", AlarmKind::ArchiveMismatch),
             ("damaged", AlarmKind::ArchiveDamaged),
             ("disk_nearly_full", AlarmKind::DiskNearlyFull),
@@ -458,6 +457,6 @@ fn phase_label(phase: &Phase) -> &'static str {
         Phase::Leading => "leading",
         Phase::Following => "following",
         Phase::Receiving { .. } => "receiving",
-        Phase::Rejoining { .. } => "rejoining",
+        Phase::Starting => "starting",
     }
 }

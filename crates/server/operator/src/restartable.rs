@@ -41,7 +41,7 @@ pub enum Restart {
 pub struct SoundReplicas {
     /// The process at a node's address may have joined under a new ID.
     node: NodeId,
-    /// The replicas that have rejoined and caught up. None unless the node is ready.
+    /// The replicas that have caught up. None unless the node is ready.
     replicas: Vec<SoundReplica>,
 }
 

@@ -2,17 +2,15 @@
 
 use std::{collections::HashSet, fmt::Display, sync::Arc, time::Duration};
 
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
-use axum::extract::{Path, Query, State};
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde::Deserialize;
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats, Removed,
-    Vouch, VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStats, Removed, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -22,10 +20,10 @@ use tollgate_directory::{
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{Incarnation, NodeId};
+use tollgate_topology::NodeId;
 use tollgate_trace::Span;
 
-use crate::alarms::{awaited, names, waits};
+use crate::alarms::{names, waits};
 use crate::metrics::Snapshot;
 use crate::operator::Operator;
 use crate::restartable::Restart;
@@ -37,7 +35,6 @@ const VIEW_WITHIN: Duration = Duration::from_secs(3);
 type ThisNode = State<Arc<Operator>>;
 type JsonParam<T> = std::result::Result<Json<T>, JsonRejection>;
 type Param<T> = std::result::Result<Path<T>, PathRejection>;
-type QueryParam<T> = std::result::Result<Query<T>, QueryRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
@@ -53,16 +50,12 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
-        .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh.clone()))
+        .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh))
         .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
         .route("/v1/admin/credentials/{name}", delete(revoke))
-        .route("/v1/admin/starts", get(all_starts))
-        .route("/v1/admin/starts/{node}", get(start_of))
-        .route("/v1/admin/vouch", post(vouch).layer(confirmed_afresh.clone()))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
-        .route("/v1/node/spans", post(spans).layer(confirmed))
-        .route("/v1/node/vouch", post(vouch_here).layer(confirmed_afresh));
+        .route("/v1/node/spans", post(spans).layer(confirmed));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
@@ -122,20 +115,15 @@ async fn ask_status(node: &Operator, command: DirectoryCommand) -> Result<Cluste
         Ok(CommandReply::Status(status)) => Ok(*status),
         Err(CommandError::Revoked) => Err(Denied::Revoked.into()),
         Ok(other) => unreachable!("{other:?} answers another command"),
-        Err(_) => Err(directory_unavailable(explain_silence(node).await)),
+        Err(_) => Err(directory_unavailable(explain_silence(node))),
     }
 }
 
 /// Explains in one sentence why the directory may not be answering. [`alarms`] gives more detail.
-async fn explain_silence(node: &Operator) -> String {
+fn explain_silence(node: &Operator) -> String {
     let view = node.view.borrow().clone();
     let members = names(&view, view.directory.membership.nodes());
-    let witnesses = if view.witnesses.all.is_empty() { "" } else { ", and a quorum of its witnesses" };
-    let silence = format!("the directory does not answer; it needs a majority of {members}{witnesses}");
-    let replicas = node.lanes.stats_if_loaded().await.replicas;
-    let Some(awaited) = awaited(&view, &replicas) else { return silence };
-    let me = node.identity.certificate().name;
-    format!("{silence}. {me} has started, and waits to hear from {awaited}: see `tollgate vouch --help`")
+    format!("the directory does not answer; it needs a majority of {members}, and a quorum of its witnesses")
 }
 
 async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
@@ -170,27 +158,10 @@ async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Res
     order(&node, &headers, DirectoryCommand::Undrain(find(&node, &param(name)?).await?)).await
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct RemoveQuery {
-    /// The names of shards, separated by commas.
-    #[serde(default)]
-    accept_loss: String,
-}
-
 /// A name stands for every ID that has had it, since they share the certificate.
-async fn remove(
-    node: ThisNode,
-    headers: HeaderMap,
-    name: Param<String>,
-    query: QueryParam<RemoveQuery>,
-) -> Result<Json<Removed>> {
-    let (name, view) = (param(name)?, node.view.borrow().clone());
-    let Query(query) = query.map_err(|rejection| ApiError::bad_request(rejection.body_text()))?;
-    let named = HashSet::<_>::from_iter(query.accept_loss.split(','));
-    let groups = view.routes().map(|route| route.group);
-    let accept_loss = groups.filter(|group| named.contains(group.to_string().as_str())).collect();
-    let command = DirectoryCommand::Remove { nodes: find_all(&node, &name)?, accept_loss };
+async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result<Json<Removed>> {
+    let name = param(name)?;
+    let command = DirectoryCommand::Remove(find_all(&node, &name)?);
     tracing::info!(?command, "an admin gives a command");
     match node.lanes.command(by_admin(&node, &headers, command)).await {
         Ok(CommandReply::Removed { namesakes }) => {
@@ -201,8 +172,7 @@ async fn remove(
             let groups = CommandError::list(&groups);
             let message = format!(
                 "nothing was removed: without {name}, there is no majority up and serving for {groups}. Start it, or \
-                 its partners, with the disks that they had. A removal cannot be undone, and THE COINS OF THESE \
-                 SHARDS MAY THEN BE LOST FOR GOOD. Only if the disk no longer exists, add `--accept-loss {groups}`"
+                 its partners, with the disks that they had. If those disks no longer exist, see docs/upgrade-and-restore.md"
             );
             Err(ApiError::new(StatusCode::CONFLICT, "data_needed", message))
         }
@@ -242,72 +212,6 @@ async fn await_view(node: &Operator, witness: &str, is_changed: fn(WitnessLifecy
         view.witnesses.all.iter().any(|it| it.profile.name == witness && is_changed(it.lifecycle))
     });
     let _ = tokio::time::timeout(VIEW_WITHIN, changed).await;
-}
-
-async fn all_starts(node: ThisNode) -> Result<Json<Vec<NodeStart>>> {
-    list_starts(&node, None).await
-}
-
-async fn start_of(node: ThisNode, name: Param<String>) -> Result<Json<Vec<NodeStart>>> {
-    list_starts(&node, Some(find(&node, &param(name)?).await?)).await
-}
-
-async fn list_starts(node: &Operator, of: Option<NodeId>) -> Result<Json<Vec<NodeStart>>> {
-    let listed = node.lanes.command(DirectoryCommand::ListStarts(of)).await.map_err(refused)?;
-    let CommandReply::Starts(starts) = listed else { unreachable!("that answers another command") };
-    let describe =
-        |(NodeId(id), Incarnation(number))| NodeStart { id, incarnation: format!("{number:016x}") };
-    Ok(Json(starts.into_iter().map(describe).collect()))
-}
-
-async fn vouch(node: ThisNode, vouch: JsonParam<Vouch>) -> Result<Json<Vec<String>>> {
-    let Vouch { starts, seconds } = read(vouch)?;
-    tracing::warn!(?starts, seconds, "an admin vouches for disks");
-    let parse = |NodeStart { id, incarnation }| match u64::from_str_radix(&incarnation, 16) {
-        Ok(number) => Ok((NodeId(id), Incarnation(number))),
-        Err(error) => Err(ApiError::bad_request(error).at_field("starts")),
-    };
-    let command =
-        DirectoryCommand::Vouch { starts: starts.into_iter().map(parse).collect::<Result<_>>()?, seconds };
-    let CommandReply::Vouched(ids) = node.lanes.command(command).await.map_err(refused)? else {
-        unreachable!("that answers another command")
-    };
-    let view = node.view.borrow();
-    Ok(Json(ids.into_iter().filter_map(|id| Some(view.node(id)?.profile.name.clone())).collect()))
-}
-
-async fn vouch_here(node: ThisNode, vouch: JsonParam<VouchHere>) -> Result {
-    let VouchHere { shard, seconds, accept_loss } = read(vouch)?;
-    // The node's own replicas are searched, since its map may be out of date while the directory is stalled.
-    let mut replicas =
-        Vec::from_iter(node.lanes.stats_once_loaded().await.replicas.into_iter().map(|it| it.status));
-    let mut group = None;
-    if let Some(shard) = &shard {
-        replicas.retain(|it| it.group.to_string() == *shard);
-        let unknown = format!("this node has no replica of {shard}");
-        let replica = replicas.first().ok_or(ApiError::new(StatusCode::NOT_FOUND, "not_found", unknown))?;
-        group = Some(replica.group);
-    }
-    tracing::warn!(?shard, seconds, accept_loss, "an admin vouches for this node's disk");
-    let duration = Duration::from_secs(seconds.into());
-    node.lanes.vouch(tollgate_lane::Vouch { group, duration, accepts_loss: accept_loss });
-
-    let in_doubt = Vec::from_iter(replicas.iter().filter(|it| it.is_in_doubt).map(|it| it.group.to_string()));
-    if !accept_loss && !in_doubt.is_empty() {
-        let taken = match group {
-            Some(_) => String::new(),
-            None => {
-                format!("the vouch is in force for {seconds} s for every replica that is not in doubt, but ")
-            }
-        };
-        let message = format!(
-            "{taken}the node takes no vouch for replicas whose disk may be old; see \"A disk in doubt\" in the runbook. \
-             They are: {}",
-            in_doubt.join(",")
-        );
-        return Err(ApiError::new(StatusCode::CONFLICT, "disk_in_doubt", message));
-    }
-    Ok(StatusCode::NO_CONTENT)
 }
 
 async fn credentials(node: ThisNode) -> Json<Vec<CredentialInfo>> {

@@ -13,9 +13,7 @@ use bytes::Bytes;
 use clap::Parser;
 use hdrhistogram::Histogram;
 use procfs::{CurrentSI, KernelStats};
-use tollgate_multiraft::disk::{
-    CheckpointHeader, Disk, DiskDone, DiskJob, Entry, Lineage, LogHashes, LogWrite, Piece, Position,
-};
+use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskDone, DiskJob, Entry, LogWrite, Piece, Position};
 use tollgate_storage::{Storage, StorageOptions};
 use tollgate_topology::{GroupId, IdRange, Membership};
 
@@ -96,17 +94,14 @@ fn write(storage: &Storage, lane: u8, args: &Args) -> Histogram<u64> {
             let position = Position { term: 1, index };
             let header = CheckpointHeader {
                 position,
-                hashes: LogHashes::starting_at(position),
-                birth: 0,
-                last_removed: None,
+                hash: Default::default(),
                 range: IdRange::ALL,
                 membership: Membership::default(),
-                lineage: Lineage::starting_at(Position::default()),
                 open_split: None,
                 horizon: Default::default(),
                 authors: Default::default(),
                 pages: 0..0,
-                roster: None,
+                roster: tollgate_multiraft::disk::Roster::founding([]),
             };
             disk.submit(DiskJob::BeginCheckpoint(group, header));
         } else if step == CHECKPOINT_JOBS - 1 {

@@ -10,7 +10,7 @@
 
 use std::{
     collections::{BTreeSet, HashMap},
-    fs, io,
+    fs,
     ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
@@ -30,33 +30,13 @@ use crate::{
     small_file,
 };
 
+#[derive(BorshSerialize, BorshDeserialize)]
 struct CheckpointSummary {
     group: GroupId,
     header: CheckpointHeader,
     pieces: Vec<Range<u64>>,
     history_edition: u64,
     page_set: PageSet,
-}
-
-impl BorshSerialize for CheckpointSummary {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.group, &self.header, &self.pieces, self.history_edition, self.page_set).serialize(writer)?;
-        self.header.write_tail(writer)
-    }
-}
-
-impl BorshDeserialize for CheckpointSummary {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (group, header, pieces, history_edition, page_set) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self {
-            group,
-            header: CheckpointHeader::with_tail(header, reader)?,
-            pieces,
-            history_edition,
-            page_set,
-        })
-    }
 }
 
 pub struct CheckpointFile {

@@ -19,7 +19,6 @@ use crate::{
 
 const ROWS_PER_PIECE: usize = (1 << 20) / HistoryRow::BYTES;
 
-#[expect(clippy::large_enum_variant, reason = "nearly every task is a job")]
 pub enum FileTask {
     /// Any job but [`DiskJob::Log`]. The rows of a [`DiskJob::WriteRows`] are already in the lane's buffer.
     Job(DiskJob, OnDone),

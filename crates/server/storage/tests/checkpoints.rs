@@ -110,16 +110,14 @@ fn the_room_of_a_replaced_checkpoint_comes_back() {
 }
 
 #[test]
-fn a_header_is_read_back_with_or_without_its_roster() {
-    for roster in [None, Some(Roster::founding([(WitnessId(1), DiskId(2))]))] {
-        let hash = roster.as_ref().map(|_| LogHash(3));
-        let open_split = Some(OpenSplit { at: 4, position: Default::default(), hash });
-        let (dir, header) =
-            (tempdir().unwrap(), CheckpointHeader { roster, open_split, ..header(5, IdRange::ALL) });
-        let node = TestStorage::open(dir.path()).unwrap();
-        node.host(shard(0));
-        node.checkpoint(shard(0), header.clone(), &[state(1, 10)]).unwrap();
-        drop(node);
-        assert_eq!(TestStorage::open(dir.path()).unwrap().disk.stored().unwrap()[0].checkpoint, Some(header));
-    }
+fn a_header_is_read_back_with_its_roster() {
+    let (roster, hash) = (Roster::founding([(WitnessId(1), DiskId(2))]), LogHash(3));
+    let open_split = Some(OpenSplit { at: 4, position: Default::default(), hash });
+    let (dir, header) =
+        (tempdir().unwrap(), CheckpointHeader { roster, open_split, ..header(5, IdRange::ALL) });
+    let node = TestStorage::open(dir.path()).unwrap();
+    node.host(shard(0));
+    node.checkpoint(shard(0), header.clone(), &[state(1, 10)]).unwrap();
+    drop(node);
+    assert_eq!(TestStorage::open(dir.path()).unwrap().disk.stored().unwrap()[0].checkpoint, Some(header));
 }

@@ -182,17 +182,15 @@ fn the_copies_of_another_log_are_not_believed() {
     assert_eq!(open(dir.path()).err().map(|failure| failure.kind), Some(FailureKind::Corrupt));
 }
 
-/// A start either fails, or has the last vote of [`vote_last`], or is in doubt.
+/// A start either fails, or has the last vote of [`vote_last`], or warns that it may lack that.
 fn assert_no_vote_is_lost_unnoticed(dir: &Path) {
-    for _start in 0..2 {
-        on_new_thread(|| match open(dir) {
-            Ok(node) => {
-                let has_vote = node.disk.stored().unwrap()[0].state == [2];
-                assert!(has_vote || node.storage.doubts() > 0, "an older vote passes for the latest");
-            }
-            Err(failure) => assert_eq!(failure.kind, FailureKind::Corrupt),
-        });
-    }
+    on_new_thread(|| match open(dir) {
+        Ok(node) => {
+            let has_vote = node.disk.stored().unwrap()[0].state == [2];
+            assert!(has_vote || node.storage.may_lack_last_write(), "an older vote passes for the latest");
+        }
+        Err(failure) => assert_eq!(failure.kind, FailureKind::Corrupt),
+    });
 }
 
 /// These are the three places that the disk wrote last.
@@ -268,7 +266,7 @@ fn a_last_write_that_is_damaged_in_both_places_after_a_power_cut_does_not_pass_f
     let is_noticed = on_new_thread(|| {
         open(dir.path())
             .ok()
-            .is_none_or(|it| it.disk.stored().unwrap()[0].state == [2] || it.storage.doubts() > 0)
+            .is_none_or(|it| it.disk.stored().unwrap()[0].state == [2] || it.storage.may_lack_last_write())
     });
     assert!(is_noticed, "an older vote passes for the latest");
 }
@@ -280,10 +278,11 @@ fn start_after(dir: &Path, harm: impl FnOnce(&Path)) -> (u8, Vec<GroupId>, bool)
     harm(copy.path());
     let start = || {
         let node = open(copy.path()).unwrap();
-        (node.disk.stored().unwrap()[0].state[0], node.dropped(), node.storage.doubts() > 0)
+        (node.disk.stored().unwrap()[0].state[0], node.dropped(), node.storage.may_lack_last_write())
     };
     let found = on_new_thread(start);
-    assert_eq!(on_new_thread(start), found, "a restart has changed it");
+    let (vote, dropped, _) = on_new_thread(start);
+    assert_eq!((vote, &dropped), (found.0, &found.1), "a restart has changed it");
     found
 }
 

@@ -109,8 +109,11 @@ impl Log {
             let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
             let count =
                 catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
-            let outcome =
-                if node.storage.doubts() == 0 { StartOutcome::Entries } else { StartOutcome::InDoubt };
+            let outcome = if node.storage.may_lack_last_write() {
+                StartOutcome::InDoubt
+            } else {
+                StartOutcome::Entries
+            };
             Ok(outcome(count.expect("it was never so")))
         };
         on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {

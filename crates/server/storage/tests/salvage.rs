@@ -13,7 +13,7 @@ use tollgate_multiraft::disk::{
 };
 use tollgate_payment::PaymentId;
 use tollgate_storage::{Failure, FailureKind, StorageOptions};
-use tollgate_topology::{GroupId, IdRange, Incarnation};
+use tollgate_topology::{GroupId, IdRange};
 
 use crate::harness::*;
 
@@ -87,7 +87,10 @@ fn assert_only_one_is_dropped(dir: &TempDir) {
                 dropped_at: Some(Position { term: 7, index: 3 }),
             };
             let stored = node.disk.stored().unwrap();
-            assert_eq!((&stored[0], stored[1].dropped_at, node.storage.doubts()), (&dropped, None, 0));
+            assert_eq!(
+                (&stored[0], stored[1].dropped_at, node.storage.may_lack_last_write()),
+                (&dropped, None, false)
+            );
             read(&node, SPARED).unwrap();
             // No look-up meets the damage again.
             node.count_held(&rows_of(HIT));
@@ -230,7 +233,7 @@ fn damage_that_a_second_reading_does_not_confirm_costs_nothing() {
 
 #[test]
 fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
-    for name in ["format", "doubts", "checkpointed", "synced", "last-write-0", "history/manifest"] {
+    for name in ["format", "checkpointed", "synced", "last-write-0", "history/manifest"] {
         let dir = two_shards();
         flip(&dir.path().join(name), 5);
         on_new_thread(|| {
@@ -242,7 +245,7 @@ fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
 
 #[test]
 fn a_lost_file_that_belongs_to_no_replica_costs_no_vote() {
-    for name in ["format", "doubts", "checkpointed", "history/manifest"] {
+    for name in ["format", "checkpointed", "history/manifest"] {
         let dir = two_shards();
         fs::remove_file(dir.path().join(name)).unwrap();
         let votes = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().len()));
@@ -252,33 +255,18 @@ fn a_lost_file_that_belongs_to_no_replica_costs_no_vote() {
 
 #[test]
 fn a_small_file_and_its_spare_may_be_lost_in_turn_at_no_cost() {
-    let (dir, spares) =
-        (two_shards(), ["format-spare", "doubts-spare", "checkpointed-spare", "manifest-spare"]);
-    open(dir.path()).unwrap().disk.doubt(Incarnation(1));
+    let (dir, spares) = (two_shards(), ["format-spare", "checkpointed-spare", "manifest-spare"]);
     for is_deleted in [false, true] {
-        for names in [["format", "doubts", "checkpointed", "history/manifest"], spares] {
+        for names in [["format", "checkpointed", "history/manifest"], spares] {
             for path in names.map(|name| dir.path().join(name)) {
                 if is_deleted { fs::remove_file(path) } else { fs::write(path, [0; 8192]) }.unwrap();
             }
             on_new_thread(|| {
                 let node = open(dir.path()).unwrap();
                 [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
-                assert_eq!(node.storage.doubts(), 1);
             });
         }
     }
-}
-
-/// A crash has come between the writes of the two files.
-#[test]
-fn an_older_spare_is_not_believed_once_a_start_has_used_the_newer_file() {
-    let dir = two_shards();
-    let older = fs::read(dir.path().join("doubts-spare")).unwrap();
-    open(dir.path()).unwrap().disk.doubt(Incarnation(1));
-    fs::write(dir.path().join("doubts-spare"), older).unwrap();
-    assert_eq!(open(dir.path()).unwrap().storage.doubts(), 1);
-    fs::remove_file(dir.path().join("doubts")).unwrap();
-    assert_eq!(open(dir.path()).unwrap().storage.doubts(), 1);
 }
 
 #[test]

@@ -17,7 +17,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
             ticket: Ticket::default(),
             claimed: vec![0],
             after: Default::default(),
-            token: Default::default(),
         };
         ShardRequest { call: 1, client: ClientId(1), waiting: Waiting::default(), op: Op::Write(write) }
     };

@@ -80,10 +80,8 @@ impl World {
             in_turn(newcomers.iter().filter_map(|&node| self.server_of(node)).collect()),
         ];
         let answers = asked.into_iter().flatten().filter_map(|other| self.view_by_call(server, other));
-        let Some(newer) = answers
-            .filter(|view| view.label().supersedes(&ours.label()))
-            .max_by_key(|view| view.version)
-            .cloned()
+        let Some(newer) =
+            answers.filter(|view| view.version > ours.version).max_by_key(|view| view.version).cloned()
         else {
             return;
         };

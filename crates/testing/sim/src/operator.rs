@@ -104,10 +104,9 @@ impl World {
         let deaths = self.servers.iter().filter(|server| server.destroyed.is_some()).count();
         for server in 0..self.servers.len() {
             match &self.servers[server] {
-                &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => self.command(
-                    IGNORED_TAG,
-                    DirectoryCommand::Remove { nodes: vec![node], accept_loss: Vec::new() },
-                ),
+                &Server { destroyed: Some(node), .. } if intervenes && deaths > 1 => {
+                    self.command(IGNORED_TAG, DirectoryCommand::Remove(vec![node]))
+                }
                 &Server { node: Some(node), .. } if intervenes && self.rng.chance(0.1) => {
                     self.command(IGNORED_TAG, DirectoryCommand::Undrain(node))
                 }

@@ -10,8 +10,8 @@ use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
 use crate::{
-    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStart,
-    NodeStats, Removed, Settings, Vouch, VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats,
+    Removed, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -137,13 +137,7 @@ impl Admin {
 
     /// Refused with the code `data_needed` while some shard has no serving majority without the node.
     pub async fn remove(&self, node: &str) -> Result<Removed, Error> {
-        self.remove_accepting_loss(node, &[]).await
-    }
-
-    /// Removes the node even if that leaves these shards without a majority for good.
-    pub async fn remove_accepting_loss(&self, node: &str, shards: &[String]) -> Result<Removed, Error> {
-        let path = format!("/v1/admin/nodes/{node}?accept_loss={}", shards.join(","));
-        fetch(self.request(Method::DELETE, &path)).await
+        fetch(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
     }
 
     /// The node asks every witness. It needs no directory.
@@ -163,22 +157,6 @@ impl Admin {
     /// Makes a witness leave. It is removed once the status no longer lists it.
     pub async fn remove_witness(&self, name: &str) -> Result<(), Error> {
         act(self.request(Method::DELETE, &format!("/v1/admin/witnesses/{name}"))).await
-    }
-
-    /// The start that is running on one node, given by name or ID, or on every node that this one can reach.
-    pub async fn starts(&self, node: Option<&str>) -> Result<Vec<NodeStart>, Error> {
-        let path = node.map_or("/v1/admin/starts".into(), |node| format!("/v1/admin/starts/{node}"));
-        fetch(self.request(Method::GET, &path)).await
-    }
-
-    /// Returns the names of the nodes that accepted.
-    pub async fn vouch(&self, vouch: &Vouch) -> Result<Vec<String>, Error> {
-        fetch(self.request(Method::POST, "/v1/admin/vouch").json(vouch)).await
-    }
-
-    /// Vouches for this node's own disk. The vouch ends with the node's process.
-    pub async fn vouch_here(&self, vouch: &VouchHere) -> Result<(), Error> {
-        act(self.request(Method::POST, "/v1/node/vouch").json(vouch)).await
     }
 
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {

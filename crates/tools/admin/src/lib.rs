@@ -1,14 +1,14 @@
 //! The operator's side of a node's API: the JSON that its routes take and give, and a client for them.
 //!
 //! [`Admin`] talks to one node. Any node answers for the whole cluster, and only [`Admin::stats`], [`Admin::is_ready`],
-//! [`Admin::own_alarms`] and [`Admin::vouch_here`] are about the node itself.
+//! and [`Admin::own_alarms`] are about the node itself.
 
 mod client;
 
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStart, NodeStats,
-    OldClaimReport, Removed, Vouch, VouchHere, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStats, OldClaimReport,
+    Removed, WitnessList,
 };
 pub use tollgate_directory::{
     Alarm, AlarmKind, ClusterStatus, NodeState, NodeStatus, Settings, ShardStatus, TrafficStatus,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tollgate_directory::{
-    Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport, View,
+    Agent, AgentEvent, CommandError, CommandReply, Credential, Directory, DirectoryCommand, LaneReport,
 };
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::PublicKey;
@@ -103,102 +103,10 @@ fn all_credentials_together_have_a_bound() {
     issue(&mut model, Credential::new("heir", [Scope::Admin], "heir")).unwrap();
 }
 
-/// The sixth node has the newest view. It is down while the directory goes back, revokes a token, and makes so many more
-/// changes. The other nodes have seen `seen` of the 20 pairs of changes that were lost.
-fn go_back_and_revoke(seen: usize, changes_after: usize) {
-    let mut model = SimulatedCluster::new(6);
-    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
-    let backup = model.copy_directory();
-    let change = |model: &mut SimulatedCluster, pairs| {
-        for _ in 0..pairs {
-            issue(model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
-            model.command(DirectoryCommand::Revoke("shop".into())).unwrap();
-        }
-        model.run(2);
-    };
-    change(&mut model, seen);
-    (1..6).for_each(|node| model.stop(node));
-    let older_views = model.saved_views.clone();
-    (1..6).for_each(|node| model.start(node));
-    change(&mut model, 20 - seen);
-    (1..=6).for_each(|node| model.stop(node));
-    model.saved_views.extend(older_views);
-    model.restore_directory(backup);
-    (1..6).for_each(|node| model.start(node));
-
-    let Ok(CommandReply::Revoked { .. }) = model.command(DirectoryCommand::Revoke("leaked".into())) else {
-        panic!("it is not revoked")
-    };
-    change(&mut model, changes_after);
-    model.start(6);
-    model.run(10);
-    for (node, lanes) in &model.agents {
-        assert!(lanes.iter().all(|it| it.view().credential("leaked").is_none()), "{node} takes the token");
-    }
-}
-
 #[test]
-fn a_revocation_reaches_nodes_whose_views_are_ahead_of_a_directory_that_has_gone_back() {
-    go_back_and_revoke(20, 0);
-    go_back_and_revoke(0, 0);
-}
-
-#[test]
-fn a_revocation_reaches_a_node_that_was_further_ahead_than_the_others_and_returns_late() {
-    go_back_and_revoke(1, 25);
-}
-
-#[test]
-fn a_revocation_reaches_a_node_that_alone_was_ahead_and_returns_late() {
-    go_back_and_revoke(0, 25);
-}
-
-/// The sixth node alone keeps a view from between the two losses. Nodes take a peer's view if it supersedes their own.
-#[test]
-fn a_lost_view_does_not_bring_a_revoked_token_back_after_the_directory_has_gone_back_twice() {
-    let mut model = SimulatedCluster::new(6);
-    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
-    model.run(2);
-    let (first, second) = (model.copy_directory(), model.copy_directory());
-    (1..6).for_each(|node| model.stop(node));
-    let older_views = model.saved_views.clone();
-    (1..6).for_each(|node| model.start(node));
-    for name in ["a", "b", "c", "d", "e", "f", "g", "h"] {
-        issue(&mut model, Credential::new(name, [Scope::Pay], name)).unwrap();
-    }
-    model.run(2);
-    model.restore_directory(first);
-    model.run(10);
-    (1..=6).for_each(|node| model.stop(node));
-    model.saved_views.extend(older_views);
-    model.restore_directory(second);
-    (1..6).for_each(|node| model.start(node));
-    model.command(DirectoryCommand::Revoke("leaked".into())).unwrap();
-    model.run(2);
-
-    let (lost, informed) = (&model.saved_views[&NodeId(6)], model.agents[&NodeId(5)][0].view());
-    assert!(lost.credential("leaked").is_some() && informed.credential("leaked").is_none());
-    assert!(!lost.label().supersedes(&informed.label()), "the token is back");
-}
-
-#[test]
-fn a_node_takes_a_peers_view_that_has_passed_its_own() {
-    let mut model = SimulatedCluster::new(6);
-    let backup = model.copy_directory();
-    issue(&mut model, Credential::new("lost", [Scope::Admin], "lost")).unwrap();
-    model.run(2);
-    model.stop(6);
-    model.restore_directory(backup);
-    model.run(10);
-    let (lost, informed) = (model.saved_views[&NodeId(6)].label(), model.view().label());
-    assert!(!informed.contains(&lost) && informed.supersedes(&lost));
-}
-
-#[test]
-fn a_revocation_can_be_repeated_and_every_lane_keeps_it_though_the_directory_loses_it() {
+fn a_revocation_can_be_repeated_and_every_lane_keeps_it() {
     let (mut model, revoke) = (SimulatedCluster::new(6), DirectoryCommand::Revoke("shop".into()));
     assert_eq!(model.command(revoke.clone()), Err(CommandError::UnknownCredential("shop".into())));
-    let backup = model.copy_directory();
     for token in ["first", "second"] {
         issue(&mut model, Credential::new("shop", [Scope::Pay], token)).unwrap();
         for _ in 0..2 {
@@ -210,8 +118,6 @@ fn a_revocation_can_be_repeated_and_every_lane_keeps_it_though_the_directory_los
         }
     }
     model.run(2);
-    model.restore_directory(backup);
-    model.run(10);
     let revoked = ["first", "second"].map(Credential::hash).into();
     assert!(model.agents.values().flatten().all(|it| it.view().revoked == revoked));
 }
@@ -234,69 +140,6 @@ fn a_former_member_that_leads_on_an_old_disk_cannot_bring_a_revoked_token_back()
         exchange(&mut now, (node, agent), (former, &mut fork));
         assert!(agent.view().credential("leaked").is_none(), "the token is back");
     }
-}
-
-#[test]
-fn a_token_that_was_issued_in_lost_changes_is_void_everywhere() {
-    let mut model = SimulatedCluster::new(6);
-    let backup = model.copy_directory();
-    issue(&mut model, Credential::new("lost", [Scope::Admin], "lost")).unwrap();
-    model.run(2);
-    model.restore_directory(backup);
-    model.run(10);
-    for (node, lanes) in &model.agents {
-        assert!(lanes.iter().all(|it| it.view().credential("lost").is_none()), "{node} takes the token");
-    }
-}
-
-/// A node that has missed the directory's move still takes a former member for its leader, and is ahead of that one's old
-/// disk. Returns that node's view once the former member has passed it, and the true view.
-fn follow_a_former_member() -> (SimulatedCluster, Directory, View) {
-    let mut model = SimulatedCluster::new(9);
-    issue(&mut model, Credential::new("leaked", [Scope::Admin], "leaked")).unwrap();
-    let (mut fork, former) = (model.copy_directory(), model.view().directory.leader.unwrap());
-    issue(&mut model, Credential::new("shop", [Scope::Pay], "shop")).unwrap();
-    model.run(2);
-    let members = model.view().directory.membership.clone();
-    let absent = *model.agents.keys().rfind(|&&node| members.on(node).is_none()).unwrap();
-    let mut agent = model.agents.remove(&absent).unwrap().remove(0);
-    model.command(DirectoryCommand::Drain(former)).unwrap();
-    while model.view().directory.membership.on(former).is_some() {
-        model.run(1);
-    }
-    model.command(DirectoryCommand::Revoke("leaked".into())).unwrap();
-    model.run(2);
-
-    let mut now = model.now;
-    fork.lead(now, true);
-    (0..10).for_each(|_| exchange(&mut now, (absent, &mut agent), (former, &mut fork)));
-    assert!(agent.view().version > model.view().version, "the script needs the fork to be ahead");
-    (model, fork, agent.view().clone())
-}
-
-#[test]
-fn a_former_member_that_has_passed_the_true_version_cannot_bring_a_revoked_token_back() {
-    let (mut model, mut fork, _) = follow_a_former_member();
-    let (former, mut now) = (fork.view().directory.leader.unwrap(), model.now + Duration::from_secs(10));
-    let (&node, lanes) = model.agents.iter_mut().find(|(node, _)| **node != former).unwrap();
-    for _ in 0..10 {
-        exchange(&mut now, (node, &mut lanes[0]), (former, &mut fork));
-        assert!(lanes[0].view().credential("leaked").is_none(), "the token is back");
-    }
-}
-
-#[test]
-fn a_view_from_a_former_member_spreads_to_no_peer_and_the_true_directory_replaces_it() {
-    let (mut model, _, forked) = follow_a_former_member();
-    assert!(!forked.label().supersedes(&model.view().label()));
-    assert!(!forked.label().contains(&model.view().label()), "its node would count itself as confirmed");
-
-    let absent = (1..=9).map(NodeId).find(|node| !model.agents.contains_key(node)).unwrap();
-    model.saved_views.insert(absent, forked.clone());
-    model.start(absent.0);
-    model.run(20);
-    assert!(model.view().label().supersedes(&forked.label()));
-    assert!(model.agents.values().flatten().all(|it| it.view().credentials == model.view().credentials));
 }
 
 /// A second passes, and the agent reports and gets its answer.

@@ -58,17 +58,13 @@ fn the_only_replica_is_not_removed() {
 }
 
 #[test]
-fn a_loss_must_be_accepted_for_every_shard_at_stake() {
+fn a_refusal_names_every_shard_at_stake() {
     let mut model = SimulatedCluster::new(6);
     [4, 5].into_iter().for_each(|node| model.stop(node));
     model.run(5);
     let Err(CommandError::DataNeeded(at_stake)) = model.remove(4) else { panic!("it was not refused") };
     assert_eq!(at_stake.len(), 12);
-    let remove =
-        |groups: &[_]| DirectoryCommand::Remove { nodes: vec![NodeId(4)], accept_loss: groups.into() };
-    assert_needed(model.command(remove(&at_stake[1..])));
-    model.command(remove(&at_stake)).unwrap();
-    assert!(model.view().revoked_names().eq(["node-4"]));
+    assert_eq!(model.view().revoked_names().count(), 0);
 }
 
 #[test]
@@ -76,7 +72,7 @@ fn a_command_that_waits_for_evidence_holds_up_no_other() {
     let mut model = SimulatedCluster::new(6);
     [4, 5].into_iter().for_each(|node| model.stop(node));
     model.run(5);
-    let remove = DirectoryCommand::Remove { nodes: vec![NodeId(4)], accept_loss: Vec::new() };
+    let remove = DirectoryCommand::Remove(vec![NodeId(4)]);
     let began = model.now;
     model.agents.get_mut(&NodeId(2)).unwrap()[0].command(began, 0, remove);
     model.run(1);
@@ -88,7 +84,7 @@ fn a_command_that_waits_for_evidence_holds_up_no_other() {
 fn a_partner_that_has_yet_to_rejoin_does_not_count() {
     let mut model = SimulatedCluster::new(6);
     model.stop(4);
-    model.rejoining.insert(NodeId(5), NodeId(4));
+    model.rejoining.insert(NodeId(5));
     model.run(6);
     assert_needed(model.remove(4));
     assert_needed(discard(&mut model, 4));
@@ -211,16 +207,4 @@ fn no_alarm_advises_removing_a_node_that_a_shard_needs() {
     for alarm in model.status().alarms {
         assert!(!alarm.message.contains("node remove"), "{}", alarm.message);
     }
-}
-
-#[test]
-fn no_alarm_says_that_a_disk_is_gone_when_it_may_only_be_unmounted() {
-    let mut model = SimulatedCluster::new(6);
-    model.stop(4);
-    model.join(profile(4, 0)).unwrap();
-    model.run(2);
-    model.rejoining.insert(NodeId(5), NodeId(4));
-    model.run(2);
-    let advice = model.status().alarms.remove(0).message;
-    assert!(advice.contains("unmounted or set aside") && !advice.contains("gone for good"), "{advice}");
 }

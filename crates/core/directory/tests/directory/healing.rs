@@ -1,7 +1,7 @@
 //! Nodes that die, and nodes that only seem to.
 
 use tollgate_directory::{AlarmKind, DirectoryCommand, NodeLifecycle, NodeState};
-use tollgate_topology::{GroupId, NodeId, Route};
+use tollgate_topology::NodeId;
 
 use crate::{
     growing::assert_even_and_still,
@@ -147,17 +147,6 @@ fn a_node_that_dies_while_it_receives_is_planned_around() {
 }
 
 #[test]
-fn a_stalled_shard_says_whom_it_waits_for_and_what_to_do() {
-    let mut model = SimulatedCluster::new(6);
-    model.stop(4);
-    model.rejoining.insert(NodeId(5), NodeId(4));
-    model.run(6);
-    let alarm = model.status().alarms.remove(0);
-    assert_eq!((alarm.kind, alarm.node), (AlarmKind::RejoinStalled, Some(NodeId(5))));
-    assert!(alarm.message.contains("without node-4"));
-}
-
-#[test]
 fn a_spare_node_replaces_a_dead_one() {
     let mut model = SimulatedCluster::new(16);
     assert_eq!(model.status().nodes[15].replicas, 0);
@@ -237,7 +226,7 @@ fn a_replaced_disk_counts_as_gone_at_once() {
 fn nobody_is_told_to_start_a_node_whose_disk_is_gone() {
     let mut model = SimulatedCluster::new(6);
     model.stop(4);
-    model.rejoining.insert(NodeId(5), NodeId(4));
+    model.rejoining.insert(NodeId(5));
     model.run(6);
     model.join(profile(4, 0)).unwrap();
     let advice = model.status().alarms.remove(0).message;
@@ -269,39 +258,4 @@ fn a_dead_machine_that_has_had_two_node_ids_is_no_outage() {
     assert_eq!(lifecycles(&model), [NodeLifecycle::GivenUp; 2]);
     model.settle();
     assert_eq!(alarms(&mut model), [AlarmKind::NodeDown]);
-}
-
-/// The shard has left the nodes on which a restored directory knows it, for nodes that have joined since.
-#[test]
-fn a_shard_that_none_of_its_known_nodes_holds_raises_an_alarm() {
-    let mut model = SimulatedCluster::new(3);
-    let lost = model.view().shards.routes()[0].clone();
-    model.groups.remove(&lost.group);
-    let restored = model.copy_directory();
-    model.restore_directory(restored);
-    model.run(1);
-    assert_eq!(alarms(&mut model), [], "a new leader of the directory must give the shards time to report");
-    model.run(10);
-    assert_unserved(&mut model, lost.group, lost.range.first, lost.range.last);
-}
-
-/// The shard has split since the directory's backup, and has a member that has joined since. So its route is not recorded.
-#[test]
-fn a_range_that_its_known_shard_has_split_off_raises_an_alarm_if_the_split_cannot_be_recorded() {
-    let mut model = SimulatedCluster::new(3);
-    let Route { group, range, .. } = model.view().shards.routes()[0];
-    let route = &mut model.groups.get_mut(&group).unwrap().route;
-    let follower = route.membership.members.iter_mut().find(|it| Some(it.id.node) != route.leader).unwrap();
-    follower.id.node = NodeId(4);
-    route.membership.version += 3;
-    route.range.last = range.first + 15;
-    model.run(10);
-    assert_unserved(&mut model, group, range.first + 16, range.last);
-}
-
-fn assert_unserved(model: &mut SimulatedCluster, group: GroupId, first: u32, last: u32) {
-    let alarms = model.status().alarms;
-    let alarm = alarms.iter().find(|it| it.kind == AlarmKind::NoLeader && it.group == Some(group));
-    let message = &alarm.expect("no alarm is raised").message;
-    assert!(message.contains(&format!("the IDs from {first:08x} to {last:08x}")), "{message}");
 }

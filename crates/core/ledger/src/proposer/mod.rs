@@ -27,7 +27,7 @@ use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClientId, IdRange, Now, timeouts};
+use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
 
 use self::backlog::Backlog;
 pub(crate) use self::capacity::{Capacity, Ceiling};
@@ -39,8 +39,8 @@ use self::offered::Offerer;
 use self::pace::LogPace;
 use self::parking::{Awaited, Parked, Parking};
 use self::spenders::Spenders;
+use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
-use self::timekeeper::{EntryTime, Timekeeper};
 use self::turn::ScreeningProgress;
 use crate::bounds::Rise;
 use crate::state::WriteTags;
@@ -134,7 +134,7 @@ pub(crate) struct Proposer {
     /// Writes in log order: those in entries, then those that wait for one.
     queue: VecDeque<PendingWrite>,
     /// For each unapplied entry, the time that it begins with, how many queued writes it holds, and what it adds to a mark.
-    entries: VecDeque<(Option<EntryTime>, usize, Rise)>,
+    entries: VecDeque<(Option<Timestamp>, usize, Rise)>,
     /// The sum of those counts.
     proposed: usize,
     queued_bytes: usize,
@@ -162,10 +162,8 @@ pub(crate) struct Proposer {
     pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
     pub capacity: Capacity,
-    /// This state lacks or may lack archived payments, so no answer may rest on it.
+    /// This state lacks archived payments, so no answer may rest on it.
     pub has_diverged: bool,
-    /// It has every payment whose home it is, although others may have spent coins that it still holds.
-    pub knows_its_payments: bool,
 }
 
 impl Proposer {
@@ -197,7 +195,6 @@ impl Proposer {
             closed_reads: Vec::new(),
             capacity,
             has_diverged: false,
-            knows_its_payments: false,
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
         }
@@ -211,7 +208,7 @@ impl Proposer {
         request: ShardRequest,
     ) {
         let caller = ReplyTo(request.op.expects_reply().then_some((from, request.call)));
-        if self.has_diverged && !(self.knows_its_payments && needs_no_coin(&request.op)) {
+        if self.has_diverged {
             return caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::ArchiveUnavailable));
         }
         let ShardRequest { client, waiting, op, .. } = request;
@@ -411,7 +408,7 @@ impl Proposer {
             Some((input, spender)) if payment_of(write) != Some(spender) => {
                 Err(ShardReply::Refused { input, obstacle: Obstacle::Spent { spender: Some(spender) } })
             }
-            // Only the home's record shows that a payment is accepted, since an accepted loss may have given it up.
+            // Only the home's record shows that a payment is accepted.
             Some((_, spender)) if state.read(&Read::Status(spender)) == ShardReply::Accepted => {
                 Err(ShardReply::Accepted)
             }
@@ -472,11 +469,6 @@ impl Proposer {
         self.queue.push_back(pending);
     }
 
-    /// Whether every write that a replay has given has been applied. Validators' writes must not hold a replay up.
-    pub fn has_applied_replay(&self) -> bool {
-        !self.queue.iter().any(|it| matches!(it.write, Write::Replay(_) | Write::TrimSpool(_)))
-    }
-
     pub fn has_proposal(&self) -> bool {
         self.proposed < self.queue.len() || self.timekeeper.wants_entry()
     }
@@ -494,12 +486,12 @@ impl Proposer {
         }
         let count = writes.len();
         self.proposed += count;
-        let time = self.timekeeper.take_time(count > 0);
-        let (first, mut rise) = (time.map(EntryTime::writes).unwrap_or_default(), Rise::default());
-        let writes = first.iter().flatten().chain(writes).inspect(|write| rise = rise.with(write));
+        let time = self.timekeeper.take_time();
+        let (first, mut rise) = (time.map(Write::AdvanceTime), Rise::default());
+        let writes = first.iter().chain(writes).inspect(|write| rise = rise.with(write));
         let entry = entry::encode(writes, bytes);
         self.entries.push_back((time, count, rise));
-        entry::assert_decodable(&entry, first.iter().flatten().count() + count);
+        entry::assert_decodable(&entry, first.iter().count() + count);
         (entry, count)
     }
 
@@ -522,7 +514,7 @@ impl Proposer {
         self.proposed -= count;
         self.pace.note_applied();
         if let Some(time) = time {
-            time.writes().iter().flatten().for_each(|write| _ = state.apply(write));
+            state.apply(&Write::AdvanceTime(time));
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
                 self.take_read(state, caller, read);
             }
@@ -564,8 +556,7 @@ impl Proposer {
     ) -> ShardReply {
         if let Write::Settle { coin } = write {
             self.settling.remove(coin);
-            // Until a replay has ended, the claim may be an old one that was released before another payment spent the coin.
-            if let Some(spender) = state.holder(coin).filter(|_| !state.is_replaying()) {
+            if let Some(spender) = state.holder(coin) {
                 self.spenders.remember(*coin, spender);
             }
         }
@@ -626,9 +617,8 @@ impl Proposer {
         }
     }
 
-    /// `held_for` is how long the oldest reply has waited for its entry to be released.
-    pub fn expire(&mut self, now: Now, held_for: Duration) {
-        self.pace.tick(now, !self.queue.is_empty(), held_for);
+    pub fn expire(&mut self, now: Now) {
+        self.pace.tick(now, !self.queue.is_empty());
         self.drain.tick(now, self.queued_bytes);
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
@@ -708,17 +698,6 @@ impl Proposer {
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
         (self.queued_bytes, self.parking.bytes() + self.backlog.bytes() + self.offers.bytes())
     }
-}
-
-/// Whether the request neither takes a coin nor asks about one.
-fn needs_no_coin(op: &Op) -> bool {
-    matches!(
-        op,
-        Op::Read(Read::Status(_))
-            | Op::Write(
-                Write::Abort { .. } | Write::Settle { .. } | Write::Release { .. } | Write::Fence { .. }
-            )
-    )
 }
 
 /// The coins in `range` that a Claim or a Commit would take, each with its position among the inputs.

@@ -1,7 +1,5 @@
 //! How quickly a leader's log is moving, which a dry run reports to its attempt.
 
-use std::time::Duration;
-
 use tollgate_payment::RetryReason;
 use tollgate_topology::Now;
 use tollgate_topology::timeouts::{LOG_HUNG_AFTER, LOG_SLOW_AFTER, LOG_SLOW_FOR};
@@ -16,10 +14,9 @@ pub(super) struct LogPace {
 }
 
 impl LogPace {
-    pub fn tick(&mut self, now: Now, has_writes: bool, held_for: Duration) {
+    pub fn tick(&mut self, now: Now, has_writes: bool) {
         let is_slow = has_writes && *self.stalled_since.get_or_insert(now) + LOG_SLOW_AFTER <= now;
-        // A holder cannot tell a reply that is held from one whose entry is late.
-        if is_slow || held_for >= LOG_SLOW_AFTER {
+        if is_slow {
             self.slow_until = now + LOG_SLOW_FOR;
         }
     }

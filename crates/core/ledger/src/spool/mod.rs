@@ -6,8 +6,7 @@
 //!
 //! Invariants:
 //! 1. The pages are consecutive, and hold every record from the last trim on.
-//! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica. If payments are
-//!    [taken back](Spool::pop_payment), a full page keeps its contents, and only its summary ends earlier.
+//! 2. Only the log decides where a page ends, so a page has the same number and contents on every replica.
 //! 3. The spool is trimmed only to the end of a segment that the archive holds.
 //! 4. While the front stays where it is, at most one [cut](SpoolCut) is made, so every upload from there is the same.
 
@@ -257,23 +256,6 @@ impl Spool {
             self.unwritten_bytes += self.open.summary.size_bytes;
             self.add_page(self.open.summary);
             self.open.summary = PageSummary::empty_at(self.end());
-        }
-    }
-
-    /// Takes back the last record, which is this payment and lies beyond the front.
-    pub(crate) fn pop_payment(&mut self, payment: &Payment) {
-        let end = SpoolPlace { position: self.end().position - 1, serial: self.end().serial - 1 };
-        if self.open.summary.start.position < end.position {
-            self.open.pop_payment(payment.submission());
-            self.open.summary.shorten_to(end);
-        } else {
-            self.open = OpenPage::empty_at(end);
-        }
-        let longer = self.pages.iter_mut().rev().take_while(|page| page.end.position > end.position);
-        longer.for_each(|page| page.shorten_to(end));
-        self.cut.take_if(|cut| cut.end.position > end.position);
-        if end == self.front.place() {
-            self.drop_pages_before(end.position);
         }
     }
 

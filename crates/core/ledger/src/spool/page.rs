@@ -32,14 +32,6 @@ pub(crate) struct PageSummary {
 }
 
 impl PageSummary {
-    /// Leaves out the records after `end`. Those that take their places may have earlier timestamps.
-    pub fn shorten_to(&mut self, end: SpoolPlace) {
-        self.end = end;
-        if self.start.position >= end.position {
-            (self.start, self.watermark_before, self.lowest_expiry) = (end, 0, None);
-        }
-    }
-
     pub fn empty_at(start: SpoolPlace) -> Self {
         Self { start, end: start, size_bytes: 0, watermark_before: u64::MAX, lowest_expiry: None }
     }
@@ -63,12 +55,6 @@ impl OpenPage {
         self.summary.end.serial += 1;
         self.summary.lowest_expiry =
             Some(self.summary.lowest_expiry.map_or(id.expiry(), |it| it.min(id.expiry())));
-    }
-
-    pub fn pop_payment(&mut self, submission: &[u8]) {
-        assert!(self.bytes.ends_with(submission), "only the last payment is taken back");
-        self.bytes.truncate(self.bytes.len() - RECORD_HEADER_BYTES - submission.len());
-        self.summary.size_bytes = self.bytes.len() as u64;
     }
 
     /// Leaves the payments before `position` out of the lowest expiry. A page can stay open for minutes, and would

@@ -43,15 +43,6 @@ pub(super) struct SlicePage {
 }
 
 impl SpoolSlice {
-    /// Leaves out the records after `end`, where the watermark was `watermark`.
-    pub(crate) fn up_to(mut self, end: SpoolPlace, watermark: u64) -> Self {
-        if self.end.position < end.position {
-            return Self { watermark: self.watermark.min(watermark), ..self };
-        }
-        self.pages.retain(|page| self.from.is_before(end) && page.start.position < end.position);
-        Self { end, watermark, ..self }
-    }
-
     /// The pages that the caller must read from the shard's disk, each with the place to put it. A page that is no
     /// longer there has been archived, or the replica has left the node.
     pub fn pages_on_disk(&mut self) -> impl Iterator<Item = (u64, &mut Option<Bytes>)> {
@@ -65,7 +56,7 @@ impl SpoolSlice {
             let end = self.pages.get(number + 1).map_or(self.end, |next| next.start);
             let mut place = page.start;
             for (record, after) in page::records(page.bytes.as_ref()?, page.start) {
-                // The last page may have grown since its end was chosen, and any may hold payments that were taken back.
+                // The last page may have grown since its end was chosen.
                 if after.position > end.position {
                     break;
                 }

@@ -137,16 +137,6 @@ impl Uploader {
         Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice }))
     }
 
-    /// Makes the records that are in the spool overdue, since a replay waits for them.
-    pub fn hurry(&mut self, spool: &Spool) {
-        self.overdue_before = spool.end().position;
-    }
-
-    /// Forgets an upload that was never handed out.
-    pub fn abandon(&mut self) {
-        (self.is_under_way, self.began) = (false, None);
-    }
-
     /// Returns the trim to be logged, if there is one.
     pub fn finish(
         &mut self,

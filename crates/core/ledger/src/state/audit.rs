@@ -16,8 +16,6 @@ pub struct ShardAudit {
     /// The amounts minted and redeemed. Only their sums over all shards mean anything.
     pub minted: u128,
     pub redeemed: u128,
-    /// What archived payments have spent of parents that were lost. The ledger holds that much more than was minted.
-    pub unbacked: u128,
     /// A digest of the unspent coins and the IDs of the accepted payments.
     pub digest: u64,
 }
@@ -35,7 +33,6 @@ impl<H> ShardState<H> {
             unspent: table.amount,
             minted,
             redeemed,
-            unbacked: self.unbacked.values().map(|amount| u128::from(amount.get())).sum(),
             digest: table.digest.wrapping_add(self.totals.accepted_digest),
         }
     }

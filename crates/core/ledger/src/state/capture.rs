@@ -8,9 +8,9 @@ use tollgate_topology::ClientId;
 
 use super::reservations::Reservation;
 use super::{ShardState, Totals};
-use crate::{StreamRead, Ticket, spool::SpoolPiece};
+use crate::{Ticket, spool::SpoolPiece};
 
-/// Claims, abort records, unbacked coins, revoked clients or reservations in one piece.
+/// Claims, abort records, revoked clients or reservations in one piece.
 const ROWS_PER_PIECE: usize = 4096;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -20,8 +20,6 @@ enum StateChunk {
     Aborts(Vec<(PaymentId, Ticket)>),
     Coins(CoinChunk),
     Spool(SpoolPiece),
-    Unbacked(Vec<(CoinId, Amount)>),
-    Unread(Vec<StreamRead>),
     Revoked(Vec<ClientId>),
     Reserved(Vec<Reservation>),
 }
@@ -47,18 +45,11 @@ impl<H: History> ShardState<H> {
         let aborts: Vec<_> = self.aborts.iter().map(|&(ticket, payment)| (payment, ticket)).collect();
         let claims = claims.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Claims(rows.to_vec()));
         let aborts = aborts.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Aborts(rows.to_vec()));
-        let unbacked = Vec::from_iter(self.unbacked.iter().map(|(&coin, &amount)| (coin, amount)));
-        let unbacked = unbacked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Unbacked(rows.to_vec()));
         let revoked = Vec::from_iter(self.revoked.iter().copied());
         let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
         let reserved = self.reservations.capture();
         let reserved = reserved.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Reserved(rows.to_vec()));
-        let rows = claims
-            .chain(aborts)
-            .chain(unbacked)
-            .chain(revoked)
-            .chain(reserved)
-            .chain(self.unread.clone().map(StateChunk::Unread));
+        let rows = claims.chain(aborts).chain(revoked).chain(reserved);
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -83,10 +74,8 @@ impl<H: History> ShardState<H> {
             StateChunk::Aborts(rows) => {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
-            StateChunk::Unbacked(rows) => self.unbacked.extend(rows),
             StateChunk::Revoked(rows) => self.revoked.extend(rows),
             StateChunk::Reserved(rows) => self.reservations.restore(rows),
-            StateChunk::Unread(streams) => self.unread = Some(streams),
             StateChunk::Coins(coins) => self.coins.restore(&coins),
         }
     }

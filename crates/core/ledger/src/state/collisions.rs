@@ -24,7 +24,6 @@ fn commit(payment: &Payment) -> Write {
         ticket: TICKET,
         claimed: Vec::new(),
         after: Timestamp::default(),
-        token: Default::default(),
     }
 }
 

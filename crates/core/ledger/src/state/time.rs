@@ -8,7 +8,7 @@
 //! Invariants:
 //! 1. Neither value ever falls, and a split's new shard inherits both.
 //! 2. The watermark is at least the ledger time, and at least the timestamp of every payment in the range.
-//! 3. Only [`Write::AdvanceTime`](crate::Write::AdvanceTime) and a replay's `Resume` move the ledger time. Were
+//! 3. Only [`Write::AdvanceTime`](crate::Write::AdvanceTime) moves the ledger time. Were
 //!    timestamps to move it, one shard with wrong clocks would expire payments on all the others.
 //! 4. No payment's timestamp is past its expiry.
 
@@ -30,10 +30,6 @@ pub(super) struct ShardTime {
 impl ShardTime {
     pub fn advance(&mut self, to: Timestamp) {
         self.ledger_time = self.ledger_time.max(to);
-        self.watermark = self.watermark.max(to);
-    }
-
-    pub fn raise_watermark(&mut self, to: Timestamp) {
         self.watermark = self.watermark.max(to);
     }
 

@@ -25,8 +25,8 @@ proptest! {
             for ((expiry, after), nonce) in commits.into_iter().zip(&mut nonces) {
                 let payment = Draft::mint(nonce, vec![mint(0).output(0)]).expiring(Expiry(expiry)).seal().unwrap();
                 ids.push(payment.id());
-                let (after, claimed, token) = (Timestamp(after * 1_000_000), Vec::new(), Default::default());
-                leader.send(Op::Write(Write::Commit { payment, ticket: ticket(1), claimed, after, token }), true);
+                let (after, claimed) = (Timestamp(after * 1_000_000), Vec::new());
+                leader.send(Op::Write(Write::Commit { payment, ticket: ticket(1), claimed, after }), true);
             }
             log.push(Bytes::from(leader.shard.take_proposal()));
         }

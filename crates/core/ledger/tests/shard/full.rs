@@ -69,7 +69,6 @@ impl FullShard {
             ticket: ticket(1),
             claimed: (0..elsewhere).collect(),
             after: Default::default(),
-            token: Default::default(),
         })
     }
 

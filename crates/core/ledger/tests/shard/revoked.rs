@@ -50,7 +50,6 @@ fn a_revocation_reaches_followers_checkpoints_and_new_shards() {
     leader.client = THIEF;
     let answer_of = |shard: Shard<_>| {
         leader.shard = shard;
-        release_all(&mut leader.shard, 0);
         leader.shard.lead(Duration::ZERO, true);
         leader.call(commit(&mint(1), 2))
     };

@@ -121,7 +121,6 @@ fn a_shard_that_is_split_from_one_on_a_full_disk_refuses_payments_before_its_fir
     leader.shard.tick_spool(Duration::ZERO, true);
     leader.shard = leader.shard.split(1 << 16);
     leader.shard.lead(Duration::ZERO, true);
-    release_all(&mut leader.shard, 0);
     assert_eq!(leader.call(commit(&mint(0), 6)), Some(ShardReply::Busy(RetryReason::LedgerFull)));
 }
 
@@ -152,7 +151,6 @@ fn a_new_leader_uploads_the_same_records_as_the_one_before() {
     let mut successor = Shard::new(IdRange::ALL, TAG_KEY, MemoryHistory::default(), small_spool());
     leader.log.iter().for_each(|entry| successor.apply(Duration::ZERO, entry, false));
     successor.lead(Duration::ZERO, true);
-    release_all(&mut successor, 0);
     let second = successor.tick_spool(Duration::ZERO, false).unwrap().slice;
     assert_eq!((second.records(), second.watermark), (first.records(), first.watermark));
 }

@@ -7,7 +7,6 @@ use tollgate_ledger::{
     LedgerTuning, Op, Requester, Shard, ShardReply, ShardRequest, StaleTicket, TagKey, Ticket, VoterClocks,
     Waiting, Write,
 };
-use tollgate_multiraft::Release;
 use tollgate_multiraft::StateMachine;
 use tollgate_multiraft::disk::{Author, Authors, History, HistoryRecord};
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, PublicKey};
@@ -55,14 +54,6 @@ pub struct TestLeader {
     replies: Vec<Option<ShardReply>>,
 }
 
-/// Tells a shard that it has applied its log up to this index, and that all of it is released.
-pub fn release_all(shard: &mut Shard<MemoryHistory>, applied: u64) {
-    shard.release(
-        Duration::ZERO,
-        Release { applied, released: applied, is_stalled: false, is_old_tail_contested: false },
-    );
-}
-
 impl TestLeader {
     pub fn new() -> Self {
         Self::with(LedgerTuning::default())
@@ -72,7 +63,6 @@ impl TestLeader {
         let history = MemoryHistory::default();
         let mut shard = Shard::new(IdRange::ALL, TAG_KEY, history.clone(), tuning);
         shard.lead(Duration::ZERO, true);
-        release_all(&mut shard, 0);
         Self {
             shard,
             history,
@@ -118,7 +108,6 @@ impl TestLeader {
         if self.shard.has_proposal() {
             self.log.push(self.shard.take_proposal());
             self.shard.apply(self.now, self.log.last().unwrap(), true);
-            release_all(&mut self.shard, self.log.len() as u64);
         }
         if self.shard.close_reads() {
             self.shard.answer_reads(self.now);
@@ -189,7 +178,6 @@ pub fn commit(payment: &Payment, time_us: u64) -> Op {
         ticket: ticket(time_us),
         claimed: Vec::new(),
         after: Default::default(),
-        token: Default::default(),
     })
 }
 

@@ -15,8 +15,7 @@ impl<M: StateMachine> FoundingGroup<M> {
     pub fn store(self, node: NodeId, roster: Roster, mut run: impl FnMut(DiskJob)) {
         let (group, token, membership) = (self.route.group, 0, self.route.membership);
         let id = membership.on(node).expect("the node is a founding member").id;
-        let mut state = AppliedState::new(self.machine, self.route.range, membership, FOUNDED_AT);
-        state.roster = Some(roster);
+        let mut state = AppliedState::new(self.machine, self.route.range, membership, roster, FOUNDED_AT);
         run(DiskJob::BeginCheckpoint(group, state.header()));
         state.machine.begin_capture();
         while let Some(piece) = state.machine.capture_piece(PIECE_BYTES) {

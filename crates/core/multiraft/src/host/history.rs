@@ -20,17 +20,15 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
     }
 
-    /// Stops replicas whose ranges overlap and whose logs have forked. One of them has entries that its group has lost, and the
-    /// lane must not serve one range from two histories. Ranges overlap only while a source shard lags behind one that was split from it.
+    /// Stops the replicas whose ranges overlap that of one which has forked, since the lane must not serve one range from two
+    /// histories. Ranges overlap only while a source shard lags behind one that was split from it.
     pub(super) fn stop_overlapping_forks(&mut self) {
         let shards = self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
         let mut states = shards.filter_map(|replica| Some((replica, replica.state()?)));
         let mut forked = Vec::new();
         while let Some((source, own)) = states.next() {
-            for (other, theirs) in states.clone().take_while(|(_, it)| it.range.overlaps(&own.range)) {
-                // Lineages do not show a fork within one term, for which the source may have stopped.
-                let is_fork = source.is_kept_for_fork() || source.has_forked_from(&self.io, &theirs.lineage);
-                if is_fork && !planted(Bug::ShareForkedHistory) {
+            for (other, _) in states.clone().take_while(|(_, it)| it.range.overlaps(&own.range)) {
+                if source.is_kept_for_fork() && !planted(Bug::ShareForkedHistory) {
                     forked.extend([source.group, other.group]);
                 }
             }

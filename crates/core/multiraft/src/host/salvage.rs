@@ -12,7 +12,7 @@ use tollgate_witness_rules::Mark;
 use super::recover::{FOUNDED_AT, FoundingGroup};
 use super::replay::REPLAY_BYTES;
 use crate::StateMachine;
-use crate::disk::{Author, Authors, Corrupt, Disk, StoredGroup};
+use crate::disk::{Author, Authors, Corrupt, Disk, Roster, StoredGroup};
 use crate::hashes::Stamp;
 use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica};
 
@@ -71,7 +71,14 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
         for FoundingGroup { route, mut machine } in founding {
             if salvage.stored.contains_key(&route.group) {
                 machine.open_history(Authors::default(), salvage.new_author());
-                let state = AppliedState::new(machine, route.range, route.membership, FOUNDED_AT);
+                // A salvaged state commits nothing more, so it needs no witnesses.
+                let state = AppliedState::new(
+                    machine,
+                    route.range,
+                    route.membership,
+                    Roster::founding([]),
+                    FOUNDED_AT,
+                );
                 salvage.first_states.insert(route.group, state);
             }
         }
@@ -94,7 +101,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
             None => first_state.expect("it has one or the other"),
         };
 
-        let (applied, hash) = (state.applied, state.hashes.last());
+        let (applied, hash) = (state.applied, state.hash);
         let stamp_at = |index| {
             let entries = self.disk.entries(group, index, index + 1, 0);
             Stamp::of(&entries[0]).expect("a stored entry has a stamp")
@@ -123,8 +130,9 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
                     Some(GroupEntry::Split { at, .. }) => {
                         let (lower, upper) = state.range.split(at).expect("the leader checked the split");
                         let (machine, members) = (state.machine.split(at), state.membership.clone());
-                        let mut new = AppliedState::new(machine, upper, members, state.applied);
-                        (state.range, new.hashes) = (lower, state.hashes.clone());
+                        let mut new =
+                            AppliedState::new(machine, upper, members, state.roster.clone(), state.applied);
+                        (state.range, new.hash) = (lower, state.hash);
                         self.first_states.insert(group.new_shard_at(at), new);
                     }
                     Some(_) => {}

@@ -1,9 +1,9 @@
 //! Checking that this process has not been superseded, before one of its replicas outranks another start.
 //!
-//! Each group [orders the starts](crate::starts) of its members by itself. A process that has hung may wake and rejoin a
+//! Each group [orders the starts](crate::starts) of its members by itself. A process that has hung may wake and join a
 //! new shard, which outranks its stand-in there, while its older groups already refuse it. Both would then exit.
 //!
-//! So a replica that is about to outrank an unknown start first stays silent, while the replicas here that have rejoined ask
+//! So a replica that is about to outrank an unknown start first stays silent, while the replicas here that have joined ask
 //! their voters once more. A voter that knows of a higher start says so, and the process exits alone. Safety does not depend on
 //! any of this, so the wait is bounded: those other groups may have no majority.
 

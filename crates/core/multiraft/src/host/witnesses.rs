@@ -5,22 +5,23 @@ use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, S
 
 use super::MultiRaft;
 use crate::disk::Disk;
-use crate::witnessing::{Answer, Contacts};
+use crate::witnessing::Answer;
 use crate::{StateMachine, WitnessContact};
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Call it after each poll. It gives at most one request for each witness.
     pub fn take_mark_requests(&mut self, lane: u8) -> impl Iterator<Item = (WitnessId, MarkRequest)> {
         let asker = Asker { node: self.io.node, lane, incarnation: self.io.incarnation };
-        let batches = self.io.witnesses.iter_mut().flat_map(Contacts::take_batches);
+        let batches = self.io.witnesses.take_batches();
         batches.map(move |(witness, number, slots)| (witness, MarkRequest { asker, number, slots }))
     }
 
     pub fn take_mark_reply(&mut self, now: Now, reply: MarkReply) {
         self.io.now = now;
-        let is_ours = reply.asker.incarnation == self.io.incarnation;
-        let Some(contacts) = self.io.witnesses.as_mut().filter(|_| is_ours) else { return };
-        contacts.hear(reply.number, reply.from, reply.standing);
+        if reply.asker.incarnation != self.io.incarnation {
+            return;
+        }
+        self.io.witnesses.hear(reply.number, reply.from, reply.standing);
         for Slot { group, token, mark } in reply.slots {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(
@@ -33,20 +34,18 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
 
     /// Names the spares that may stand in for each witness, the best first.
     pub fn set_spare_witnesses(&mut self, spares: StandIns) {
-        if let Some(contacts) = &mut self.io.witnesses {
-            contacts.set_spares(spares);
-        }
+        self.io.witnesses.set_spares(spares);
     }
 
     /// It lasts until the next one, until this process ends, or until an abandoned witness answers.
     pub fn abandon_witnesses(&mut self, now: Now, abandonment: Abandonment) {
         self.io.now = now;
-        if self.io.witnesses.as_mut().is_some_and(|contacts| contacts.abandon(abandonment)) {
+        if self.io.witnesses.abandon(abandonment) {
             self.replicas.values_mut().for_each(|replica| replica.stand_again_if_witnesses_are_few(&self.io));
         }
     }
 
     pub fn witness_contacts(&self) -> Vec<WitnessContact> {
-        self.io.witnesses.iter().flat_map(|contacts| contacts.statuses(self.io.now)).collect()
+        self.io.witnesses.statuses(self.io.now).collect()
     }
 }

@@ -24,15 +24,6 @@ impl Disk for NoDisk {
     fn submit(&self, _: DiskJob) {
         unreachable!()
     }
-    fn run(&self) -> u64 {
-        unreachable!()
-    }
-    fn doubts(&self) -> u64 {
-        unreachable!()
-    }
-    fn doubt(&self, _: Incarnation) {
-        unreachable!()
-    }
 }
 
 /// A leader of term 2 with this many entries, and its follower's ID.
@@ -43,7 +34,7 @@ fn leader_with(entries: u64) -> (RaftNode<NoDisk>, u64) {
         .starting_with(HardState { term: 1, ..HardState::default() }, &members);
     let logger = slog::Logger::root(slog::Discard, slog::o!());
     let raw = RawNode::new(&raft::Config::new(ids[0]), log, &logger).unwrap();
-    let mut leader = RaftNode { raw, holds_commit: false };
+    let mut leader = RaftNode { raw };
     leader.raw.raft.become_candidate();
     leader.raw.raft.become_leader();
     (1..entries).for_each(|_| leader.propose(vec![0]).unwrap());

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId, era};
+use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
 use tollgate_witness_rules::{Roster, Seat};
 
 use super::{AppliedState, Replica};
@@ -19,7 +19,7 @@ use crate::timeouts::ALIVE_FOR;
 pub(crate) enum GroupEntry {
     Split {
         at: u32,
-        /// The leader's table. These are the starts that need not rejoin the new shard.
+        /// The leader's table. These starts join the new shard without asking their partners.
         starts: ReplicaStarts,
     },
     /// The new shard of the open split has committed an entry.
@@ -53,19 +53,9 @@ impl<M: StateMachine> AppliedState<M> {
     /// Counts the entry as applied. The caller must then carry it out.
     pub fn advance_to(&mut self, entry: &Entry) {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
-        let before = std::mem::replace(&mut self.applied, Position { term: entry.term, index: entry.index });
-        self.lineage.note_entry(entry);
-        if self.membership.follow_era(before.term, self.applied) {
-            self.machine.begin_era();
-            if era(entry.term) > era(before.term) + 1 {
-                self.machine.note_missed_era();
-            }
-            self.lineage.note_change(&self.membership);
-        }
-        self.hashes.push(entry);
-        if self.roster.is_some() {
-            self.hashes.release(entry.index);
-        }
+        let stamp = Stamp::of(entry).expect("a stored entry has a stamp");
+        assert_eq!(stamp.previous, self.hash, "a log has one history");
+        (self.applied, self.hash) = (Position { term: entry.term, index: entry.index }, stamp.hash);
         self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
     }
 
@@ -100,11 +90,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 return;
             }
             let change = GroupEntry::of(entry);
-            let (is_ours, is_lone) = (self.is_serving(), self.is_lone(entry));
+            let is_ours = self.is_serving();
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
-            if is_lone {
-                state.machine.note_lone_entry();
-            }
             state.advance_to(entry);
             io.recent_log_bytes += entry.data.len() as f64;
             state.machine.note_sync(self.sync_times.apply(entry.index));
@@ -112,7 +99,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,
                 Some(GroupEntry::Witnesses(seats)) => {
-                    state.roster = Some(Roster { number: entry.index, seats });
+                    state.roster = Roster { number: entry.index, seats };
                     // The earlier witnesses may be gone by the next start.
                     self.save(io);
                 }
@@ -120,7 +107,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 None => state.apply_writes((self.group, &io.disk), io.now, entry, is_ours),
             }
             self.raft.advance_apply_to(entry.index);
-            self.tell_machine(io);
         }
         let applied = self.raft.applied_index();
         let copied = self.slowest_follower(io, ALIVE_FOR).unwrap_or(applied);
@@ -144,18 +130,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         match change {
             GroupEntry::AddLearner { .. } => reached("move: a learner added"),
             GroupEntry::Promote(_) => reached("move: a learner promoted"),
-            GroupEntry::Remove(id) => state.last_removed = Some(id.node),
             _ => {}
         }
-        let (was_joint, voters) = (state.membership.is_joint(), state.membership.voters().count());
         let conf_change = changed(&mut state.membership, change, state.applied);
         let membership = state.membership.clone();
-        state.lineage.note_change(&membership);
-        if membership.voters().count() != voters {
-            self.note_new_voters(!was_joint && membership.voters().count() < voters);
-        }
         self.learn_membership(io, &membership);
-        self.kin.is_dispensable = self.is_removed();
         if !self.is_removed() {
             self.raft.apply_conf_change(&conf_change);
             // Save now. Otherwise a restart would bring back the old members, who may no longer have a majority.

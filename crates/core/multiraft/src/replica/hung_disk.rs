@@ -2,7 +2,7 @@
 //!
 //! A leader applies only what it has synced, so it would stall a group that has a majority without it. It cannot always
 //! [hand over](super::slow_leader), which needs a quick follower and no pending change, so it steps down. A learner would
-//! never catch up and never be removed, and a voter that restarts would wait for its answer. So it falls silent.
+//! never catch up and never be removed. So it falls silent.
 //! Both change only timing. A follower needs no rule, since nothing waits for it while its group has a majority.
 //!
 //! A vote may take longer to sync than any election timeout. So a voter says that its vote will follow, and the candidate

@@ -7,8 +7,8 @@
 //!       +-----------------------------> Removed <--------------+
 //! ```
 //!
-//! Two other things vary independently of this, and have their own types: how far the replica has got in rejoining
-//! ([`super::rejoin::Recovery`]), and whether it is writing a checkpoint ([`CheckpointJob`]).
+//! Two other things vary independently of this, and have their own types: how far the replica has got in starting
+//! ([`crate::witnessing::Startup`]), and whether it is writing a checkpoint ([`CheckpointJob`]).
 
 use tollgate_topology::{Membership, Now};
 
@@ -27,8 +27,7 @@ pub(super) enum Lifecycle<M> {
     Following(AppliedState<M>),
     /// It leads, has applied an entry of its own term, and serves its state machine.
     Leading(AppliedState<M>, Serving),
-    /// The committed membership `by` has removed it. It takes no more part in Raft, and the host will destroy it
-    /// once [that loses nothing](super::kin).
+    /// The committed membership `by` has removed it. It takes no more part in Raft, and the host will destroy it.
     Removed { by: Membership, state: Option<AppliedState<M>> },
 }
 
@@ -65,11 +64,6 @@ impl<M: StateMachine> Lifecycle<M> {
             Self::Leading(..) => panic!("a leader steps down before it is removed"),
             Self::Removed { .. } => panic!("a replica is removed only once"),
         }
-    }
-
-    /// Undoes a removal that turns out to be another history's.
-    pub fn reinstate(self) -> Self {
-        if let Self::Removed { state: Some(state), .. } = self { Self::Following(state) } else { self }
     }
 
     pub fn state(&self) -> Option<&AppliedState<M>> {

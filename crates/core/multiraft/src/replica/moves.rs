@@ -15,7 +15,7 @@ use super::{Lifecycle, Replica};
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
-use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT, LONGEST_SPLIT_PAUSE};
+use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
 
 /// A member this few entries behind the commit index counts as caught up.
 pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
@@ -23,8 +23,8 @@ pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
         // It may wait long for a witness, and must not hold up a move meanwhile.
-        if let (ChangeKind::Witnesses { from, to }, Some(witnessing)) = (order.step, &mut self.witnessing) {
-            return witnessing.take_order(io.now, from, to);
+        if let ChangeKind::Witnesses { from, to } = order.step {
+            return self.witnessing.take_order(io.now, from, to);
         }
         self.stop_serving_if_deposed(io);
         self.keep_order(order, io.now);
@@ -50,48 +50,27 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.hand_over(io, &membership);
         } else if let Some((order, since)) = serving.order.take().filter(|(order, _)| current(order)) {
             let is_done = self.carry_out(io, (order.step, since), &membership);
-            let may_wait = match self.may_pause_for(order.step) {
-                true => io.now < since + LONGEST_SPLIT_PAUSE && !self.is_stalled(io),
-                false => io.now < since + ALIVE_FOR || self.is_in_round(),
-            };
-            if !is_done && may_wait {
+            if !is_done && io.now < since + ALIVE_FOR {
                 self.keep_order(order, since);
             }
         } else if let Some(learner) = membership.learner() {
             self.advance_learner(io, learner, &membership);
         } else if membership.leaving == Some(self.id) {
-            if self.has_fresh_round(io) && !self.stays_for_old_tail(io) {
-                self.hand_over(io, &membership);
-            }
-        } else if let Some(leaving) = membership.leaving
-            && self.has_fresh_round(io)
-        {
+            self.hand_over(io, &membership);
+        } else if let Some(leaving) = membership.leaving {
             // A joint membership needs two majorities, so leave it as soon as possible.
             reached("move: a member removed");
             self.propose_change(GroupEntry::Remove(leaving));
         }
     }
 
-    fn may_pause_for(&self, step: ChangeKind) -> bool {
-        matches!(step, ChangeKind::Split(_)) && self.open_split().is_none()
-    }
-
-    /// Whether this leader holds back its writes, so that all are released and it can propose a [split](super::split).
-    pub(super) fn pauses_for_split(&self) -> bool {
-        let order = self.lifecycle.serving().and_then(|serving| serving.order);
-        order.is_some_and(|(order, _)| self.may_pause_for(order.step))
-    }
-
-    /// Returns false if the step has to wait for a round, or to hear from somebody.
+    /// Returns false if the step has to wait for a split to close, or to hear from somebody.
     fn carry_out(
         &mut self,
         io: &mut HostContext<D>,
         (step, since): (ChangeKind, Now),
         membership: &Membership,
     ) -> bool {
-        if matches!(step, ChangeKind::Move { .. } | ChangeKind::Drop(_)) && !self.may_change_members(io) {
-            return false;
-        }
         let replica_on = |node| membership.on(node).map(|member| member.id);
         let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
         let silent_voter_on =
@@ -132,22 +111,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                     self.propose_change(GroupEntry::Remove(dead));
                 }
             }
-            ChangeKind::Lead(_) if self.stays_for_old_tail(io) => {}
             ChangeKind::Lead(node) => {
                 if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
-                    // Nobody can inherit the shortcut from a term that has released nothing.
-                    if self.would_lead_without_archive(io, successor)
-                        && self.released().term < self.raft.term()
-                    {
-                        return false;
-                    }
                     self.raft.transfer_leader(successor);
                 }
             }
             ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
-                if self.released().index < self.raft.last_index() {
-                    return false;
-                }
                 reached("split: proposed");
                 self.propose_change(GroupEntry::Split { at, starts: self.starts.clone() })
             }
@@ -162,17 +131,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     fn advance_learner(&mut self, io: &HostContext<D>, learner: &Member, membership: &Membership) {
         let Some(serving) = self.lifecycle.serving_mut() else { return };
         serving.heard.entry(learner.id).or_insert(io.now);
-        // A restarted learner must hear from every voter, and one may be dead. A newly added learner need not.
+        // A learner that has restarted may be on another disk, so the planner begins the move again.
         let restarted =
             io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
         if restarted || !serving.heard_within(learner.id, io.now, LEARNER_TIMEOUT) {
-            if self.may_change_members(io) {
-                reached("move: undone");
-                self.propose_change(GroupEntry::Remove(learner.id));
-            }
+            reached("move: undone");
+            self.propose_change(GroupEntry::Remove(learner.id));
         } else if self.is_caught_up(io, learner.id)
             && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
-            && self.has_fresh_round(io)
         {
             // The next learner needs a newer checkpoint, so stop retaining the one that this learner fetched.
             self.retain_checkpoint_until = io.now;

@@ -7,11 +7,9 @@ use raft::{ReadState, StateRole};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{GroupChange, Now, Position, ReplicaId};
 
-use super::release::MAX_UNRELEASED_ENTRIES;
 use super::{Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
-use crate::witnessing::Witnessing;
 use crate::{ReplicaTuning, StateMachine};
 
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
@@ -30,15 +28,11 @@ pub(super) struct Serving {
 struct ReadBatch {
     /// It is never used twice, even across restarts, so a late reply to an earlier batch cannot confirm this one.
     context: Vec<u8>,
-    /// Drawn when the batch was closed.
-    token: u64,
-    asked: Now,
     /// What was committed then. It is set once a majority has confirmed the batch.
     index: Option<u64>,
     /// The last entry of this term that a confirming follower has. A leader that was reverted with its memory may have
-    /// committed and released that entry, and forgotten so.
+    /// committed that entry, and forgotten so.
     followers_last: u64,
-    confirmed_by: Vec<ReplicaId>,
 }
 
 impl Serving {
@@ -48,32 +42,15 @@ impl Serving {
         }
     }
 
-    /// `raft` reports only a majority, and the [shortcut](super::release) needs every voter.
-    pub fn count_confirmation(&mut self, from: ReplicaId, message: &Message, last: Option<Position>) {
+    /// Takes a member's message, and the `last` entry that it names.
+    pub fn note_confirmation(&mut self, message: &Message, last: Option<Position>) {
         let is_reply = message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.term;
         if let Some(batch) = self.read.as_mut().filter(|batch| is_reply && batch.context == message.context)
-            && !batch.confirmed_by.contains(&from)
-        {
-            batch.confirmed_by.push(from);
-            if let Some(last) =
+            && let Some(last) =
                 last.filter(|last| last.term == self.term && !planted(Bug::ReadBehindFollower))
-            {
-                batch.followers_last = batch.followers_last.max(last.index);
-            }
+        {
+            batch.followers_last = batch.followers_last.max(last.index);
         }
-    }
-
-    /// Has a heartbeat ask for a confirmation that is still missing. `raft` stops asking once it has a majority.
-    pub fn ask_again(&self, heartbeat: &mut Message) {
-        let to = ReplicaId::from_raft(heartbeat.to);
-        if let Some(batch) = self.read.as_ref().filter(|batch| !batch.confirmed_by.contains(&to)) {
-            heartbeat.context = batch.context.clone().into();
-        }
-    }
-
-    /// The token and the time of a batch of reads that a majority has confirmed, and that still waits.
-    pub fn read_asked(&self) -> Option<(u64, Now)> {
-        self.read.as_ref().filter(|batch| batch.index.is_some()).map(|batch| (batch.token, batch.asked))
     }
 
     /// A member that this leader has never heard counts as heard when it began to serve.
@@ -90,7 +67,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn serve(&mut self, io: &mut HostContext<D>) {
         let is_answerable = |batch: &ReadBatch| {
             batch.index.is_some_and(|index| index.max(batch.followers_last) <= self.raft.applied_index())
-                && self.may_answer_reads(io, batch.token, &batch.confirmed_by)
+                && self.witnessing.confirms_read(self.raft.applied_index())
         };
         let may_answer = self.lifecycle.serving().and_then(|it| it.read.as_ref()).is_some_and(is_answerable);
         let may_propose =
@@ -112,29 +89,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let token = io.token();
             let context = encode(&(if planted(Bug::ReuseRead) { 0 } else { token }, io.incarnation));
             self.raft.read_index(context.clone());
-            self.witnessing.iter_mut().for_each(Witnessing::begin_read);
-            serving.read = Some(ReadBatch {
-                context,
-                token,
-                asked: io.now,
-                index: None,
-                followers_last: 0,
-                confirmed_by: Vec::new(),
-            });
+            self.witnessing.begin_read();
+            serving.read = Some(ReadBatch { context, index: None, followers_last: 0 });
         }
     }
 
     /// When the leader may make its next entry, if it has one to make and room for it.
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
-        // While a store is down, nothing is released until a voter's new start has acknowledged an entry that was made for it.
-        let is_full = state.applied.index - self.released().index >= MAX_UNRELEASED_ENTRIES;
-        let may_hold_more =
-            !(is_full || self.pauses_for_split()) || self.raft.last_index() < self.first_entry_of_starts();
-        let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries
-            && may_hold_more;
-        // Propose nothing while a change of membership is pending. Each entry after a promotion then tells the new
-        // voter that the promotion is committed. Rejoining relies on that to find every committed entry.
+        let room = self.raft.last_index() - self.raft.commit_index() < tuning.max_uncommitted_entries;
+        // A mark stops at a change of the group, so the entries after one could not commit any sooner.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal()).then_some(serving.next_proposal)
     }
@@ -144,9 +108,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if let Lifecycle::Following(state) = &self.lifecycle
             && self.raft.role() == StateRole::Leader
             && state.applied.term == term
-            // One that the marks had stopped may have entries left that its machine no longer knows of.
             && state.applied.index == self.raft.last_index()
-            && !self.is_refused_by_marks()
         {
             tracing::info!(group = %self.group, term, "leading");
             let serving = Serving {
@@ -158,7 +120,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 order: None,
             };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
-            self.begin_releasing(io);
         }
     }
 

@@ -92,7 +92,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
     /// that has not said counts as slow, or the planner could choose a slow one that a new leader has yet to hear from.
-    /// So does one that [lacks the archive](super::outage).
     pub fn slow_voters(&self, io: &HostContext<D>) -> Vec<NodeId> {
         let (Some(membership), Some(own), true) = (self.membership(), io.slowness, self.is_serving()) else {
             return Vec::new();
@@ -104,7 +103,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let is_unfit = |id: ReplicaId| {
             let stated = self.slowness.current.get(&id.node).filter(|_| id != self.id);
             stated.is_some_and(|&(it, _)| Duration::from(it) > TOO_SLOW_TO_TAKE_OVER)
-                || self.would_lead_without_archive(io, id)
         };
         let is_slow =
             |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);
@@ -118,7 +116,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return self.slowness.hand_over_at = None;
         }
         let due = *self.slowness.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
-        if io.now < due || self.raft.is_changing() || self.stays_for_old_tail(io) {
+        if io.now < due || self.raft.is_changing() {
             return;
         }
         // The choice is random, so that a node with many shards does not give them all to one other.

@@ -2,7 +2,7 @@
 //!
 //! The leader only offers a snapshot. The receiver pulls piece after piece at its own pace, writing each to its next
 //! checkpoint and loading it into a new machine. A checkpoint is committed state, so it stays valid if the leader
-//! changes. But if the group has since lost it, the replica must not give up later entries for it, so a fetch ends when the
+//! changes. But the replica must not give up entries that it has acknowledged since, so a fetch ends when the
 //! log grows. Once it is in place, the replica starts Raft again on it, just as after a restart.
 //!
 //! An offer is *urgent* if the group cannot commit without a snapshot. The receiver then pulls as fast as it can.
@@ -140,20 +140,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Whether the checkpoint holds something that this replica's own log cannot give it.
     pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
         header.position.index > self.raft.commit_index() && !self.raft.has_entry(header.position)
-    }
-
-    /// Whether the checkpoint is of another history, as far as lineages and hashes show.
-    pub(super) fn has_forked_from_snapshot(&self, io: &HostContext<D>, header: &CheckpointHeader) -> bool {
-        if self.witnessing.is_some() {
-            return self.has_forked_from(io, &header.lineage);
-        }
-        // The checkpoint must contain what is applied here, and the whole of a log that ends in its own term. It has the hash
-        // of each entry that it has yet to release.
-        let last = self.raft.last_position();
-        let shared = if last.term == header.position.term { last.index } else { self.raft.applied_index() };
-        self.would_lose_entries_to(io, &header.lineage)
-            || self.differs_at((header.position, header.hashes.last()))
-            || header.hashes.at(shared).zip(self.hash_at(shared)).is_some_and(|(theirs, own)| theirs != own)
     }
 
     pub(super) fn is_installing(&self) -> bool {
@@ -354,9 +340,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         };
         let (header, token) = (fetch.header.clone(), fetch.token);
-        // Entries that were in the log when the snapshot was offered may have been applied since.
-        let has_forked = self.has_forked_from_snapshot(io, &header) && !planted(Bug::InstallOverNewEntries);
-        if !self.needs(&header) || has_forked {
+        if !self.needs(&header) {
             return self.abandon_fetch(io);
         } else if self.commit_open_split(&header) {
             return;
@@ -388,7 +372,6 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         state: AppliedState<M>,
         checkpoint: Option<CheckpointHeader>,
     ) {
-        self.note_append(1, false);
         let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
         let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
         log.checkpoint = checkpoint;
@@ -424,24 +407,21 @@ mod tests {
     use tollgate_topology::Membership;
 
     use super::*;
-    use crate::disk::{LogHashes, Position};
+    use crate::disk::{Position, Roster};
 
     #[test]
     fn a_fetch_takes_only_the_pieces_that_it_asked_of_one_checkpoint() {
         let [sender, other] = [1, 2].map(|node| ReplicaId { serial: 0, node: NodeId(node) });
         let header = CheckpointHeader {
             position: Position { term: 1, index: 9 },
-            hashes: LogHashes::starting_at(Position::default()),
-            birth: 0,
-            last_removed: None,
+            hash: Default::default(),
             range: IdRange::ALL,
             membership: Membership::default(),
-            lineage: crate::disk::Lineage::starting_at(Position::default()),
             open_split: None,
             horizon: Expiry(0),
             authors: Default::default(),
             pages: 0..0,
-            roster: None,
+            roster: Roster { number: 0, seats: Vec::new() },
         };
         let (mut fetch, first) = (Fetch::new(sender, header, (), Author(0), 0, Now::ZERO), Cursor::State(0));
         fetch.asked.push(AskedPiece::new(first, Now::ZERO));

@@ -1,27 +1,27 @@
 //! Joins [`Witnessing`](crate::witnessing::Witnessing) to the rest of a replica: its messages, its members and its proposals.
-//!
-//! In a cluster without witnesses nothing here has any effect.
 
 use std::collections::BTreeSet;
 
 use raft::StateRole;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{Membership, ReplicaId, WitnessId};
+use tollgate_topology::{Now, ReplicaId, WitnessId};
 
 use super::{GroupEntry, Replica};
-use crate::archive_contact::ArchiveReach;
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
 use crate::message::{MessageBody, Payload};
+use crate::timeouts::ALIVE_FOR;
 use crate::witnessing::{Answer, LogView};
 use crate::{StateMachine, WitnessingStatus};
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub fn take_mark_answer(&mut self, io: &mut HostContext<D>, answer: Answer) {
-        let is_alive = !self.is_removed() && !self.has_forked();
-        if let (Some(witnessing), Some(contacts), true) = (&mut self.witnessing, &mut io.witnesses, is_alive)
-        {
-            witnessing.take_answer((contacts, io.now), (&mut self.raft, self.lifecycle.state()), answer);
+        if !self.is_removed() && !self.has_forked() {
+            self.witnessing.take_answer(
+                (&mut io.witnesses, io.now),
+                (&mut self.raft, self.lifecycle.state()),
+                answer,
+            );
             self.stop_serving_if_deposed(io);
         }
     }
@@ -31,19 +31,23 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn hear_of_witnesses(&mut self, witnesses: Vec<WitnessId>) {
-        if let Some(witnessing) = &mut self.witnessing {
-            witnessing.hear_of_witnesses(witnesses);
-        }
+        self.witnessing.hear_of_witnesses(witnesses);
+    }
+
+    pub fn hear_fitness(&mut self, now: Now, from: ReplicaId, is_fit_to_lead: bool) {
+        _ = if is_fit_to_lead {
+            self.fit_members.insert(from.node, now)
+        } else {
+            self.fit_members.remove(&from.node)
+        };
     }
 
     pub(super) fn poll_witnessing(&mut self, io: &mut HostContext<D>) {
-        if let (Some(witnessing), Some(contacts)) = (&mut self.witnessing, &mut io.witnesses) {
-            witnessing.poll((contacts, io.now), (&mut self.raft, self.lifecycle.state()));
-        }
+        self.witnessing.poll((&mut io.witnesses, io.now), (&mut self.raft, self.lifecycle.state()));
     }
 
     pub(super) fn tick_witnessing(&mut self, io: &mut HostContext<D>) {
-        let (Some(witnessing), Some(contacts)) = (&mut self.witnessing, &mut io.witnesses) else { return };
+        let (witnessing, contacts) = (&mut self.witnessing, &mut io.witnesses);
         // A replica that cannot campaign never forgets a dead leader.
         let has_leader =
             self.raft.leader().is_some() && self.raft.election_elapsed() <= io.tuning.election_ticks;
@@ -51,7 +55,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let must_give_way = match self.raft.role() {
             StateRole::Leader => {
                 witnessing.stalled_by(io.now).is_some_and(|roster| !contacts.reach(io.now, roster))
-                    && self.other_voters().any(|voter| self.reach_of(voter) == ArchiveReach::Sound)
+                    && self.other_voters().any(|voter| {
+                        self.fit_members.get(&voter.node).is_some_and(|&at| io.now <= at + ALIVE_FOR)
+                    })
             }
             StateRole::Candidate | StateRole::PreCandidate => !witnessing.may_lead(&self.raft),
             StateRole::Follower => false,
@@ -67,14 +73,14 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn witnessing_status(&self, io: &HostContext<D>) -> Option<WitnessingStatus> {
-        self.witnessing.as_ref()?.status((io.witnesses.as_ref()?, io.now), &self.raft, self.state()?)
+        Some(self.witnessing.status((&io.witnesses, io.now), &self.raft, self.state()?))
     }
 
     /// Called when the host takes a new abandonment. The witnesses that are left may never have seen this leader's seals.
     pub fn stand_again_if_witnesses_are_few(&mut self, io: &HostContext<D>) {
         let log = LogView::of(&self.raft, self.lifecycle.state());
-        if let (Some(witnessing), Some(contacts), Some(log)) = (&mut self.witnessing, &io.witnesses, log)
-            && witnessing.note_abandonment(contacts, &log)
+        if let Some(log) = log
+            && self.witnessing.note_abandonment(&io.witnesses, &log)
             && self.raft.role() == StateRole::Leader
             && !planted(Bug::LeadThroughAbandon)
         {
@@ -87,8 +93,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let hears_every_voter = self.other_voters().all(|voter| self.is_alive(io, voter));
         let may_propose = self.is_serving() && !self.raft.is_changing();
         let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
-        if let (Some(witnessing), Some(contacts), Some(log)) = (&self.witnessing, &mut io.witnesses, log)
-            && let Some(seats) = witnessing.next_seats((contacts, io.now), &log, hears_every_voter)
+        if let Some(log) = log
+            && let Some(seats) =
+                self.witnessing.next_seats((&mut io.witnesses, io.now), &log, hears_every_voter)
         {
             tracing::info!(group = %self.group, ?seats, "proposing a roster");
             self.raft
@@ -99,7 +106,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 
     /// The voters that have yet to answer this start.
     pub(super) fn awaited_voters(&self) -> impl Iterator<Item = ReplicaId> {
-        let is_awaited = |&id: &ReplicaId| self.witnessing.as_ref().is_some_and(|it| it.startup().awaits(id));
+        let is_awaited = |&id: &ReplicaId| self.witnessing.startup().awaits(id);
         self.newest_membership().voters().filter(|&id| id != self.id).filter(is_awaited)
     }
 
@@ -107,7 +114,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// nodes outside the group tell if it has moved on.
     fn ask_partners(&mut self, io: &mut HostContext<D>, has_leader: bool) {
         let (is_silent, mut asked) = (self.is_silent(io), BTreeSet::from_iter(self.awaited_voters()));
-        let Some(startup) = self.witnessing.as_mut().map(|it| it.startup_mut()) else { return };
+        let startup = self.witnessing.startup_mut();
         if is_silent || !startup.tick(io.tuning.tick) {
             return;
         }
@@ -119,7 +126,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             asked.extend(members.members.iter().map(|it| it.id).filter(|&id| id != self.id));
             for node in Vec::from_iter(io.non_members.iter().copied().filter(|&it| members.on(it).is_none()))
             {
-                io.send(node, self.group, MessageBody::MembershipQuery(Membership::default()));
+                io.send(node, self.group, MessageBody::MembershipQuery);
             }
         }
         asked.into_iter().for_each(|id| self.send_once_saved(io, id, request.clone()));
@@ -128,8 +135,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn try_join(&mut self, io: &HostContext<D>) {
         let have_all_answered =
             self.newest_membership().includes(self.id) && self.awaited_voters().next().is_none();
-        let Some(term) = self.witnessing.as_mut().and_then(|it| it.startup_mut().try_join(have_all_answered))
-        else {
+        let Some(term) = self.witnessing.startup_mut().try_join(have_all_answered) else {
             return;
         };
         self.raft.step_down(term);

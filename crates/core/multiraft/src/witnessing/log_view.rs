@@ -12,13 +12,12 @@ use crate::replica::{AppliedState, GroupEntry, HashedPosition};
 pub(crate) struct LogView<'a, M, D: Disk> {
     raft: &'a RaftNode<D>,
     state: &'a AppliedState<M>,
-    applied_roster: &'a Roster,
 }
 
 impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
-    /// `None` unless the replica has a state with a roster.
+    /// `None` unless the replica has a state.
     pub fn of(raft: &'a RaftNode<D>, state: Option<&'a AppliedState<M>>) -> Option<Self> {
-        Some(Self { raft, state: state?, applied_roster: state?.roster.as_ref()? })
+        Some(Self { raft, state: state? })
     }
 
     pub fn commit_index(&self) -> u64 {
@@ -31,7 +30,7 @@ impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
 
     pub fn hash_at(&self, index: u64) -> Option<LogHash> {
         if index <= self.state.applied.index {
-            self.state.hashes.at(index)
+            (index == self.state.applied.index).then_some(self.state.hash)
         } else {
             self.raft.stamped_hash(index)
         }
@@ -63,7 +62,7 @@ impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
     }
 
     pub fn applied_roster(&self) -> &'a Roster {
-        self.applied_roster
+        &self.state.roster
     }
 
     pub fn unapplied_rosters(&self) -> impl Iterator<Item = Roster> + use<M, D> {
@@ -75,13 +74,13 @@ impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
 
     pub fn committed_roster(&self) -> Roster {
         let committed = self.unapplied_rosters().take_while(|it| it.number <= self.commit_index());
-        committed.last().unwrap_or_else(|| self.applied_roster.clone())
+        committed.last().unwrap_or_else(|| self.state.roster.clone())
     }
 
     /// Every roster that may be in force. A crash can lose a commit index, and the earlier witnesses may be gone by now.
     pub fn rosters(&self) -> impl Iterator<Item = Roster> + use<M, D> {
         let later = self.unapplied_rosters().filter(|_| !planted(Bug::AskOldRosterOnly));
-        [self.applied_roster.clone()].into_iter().chain(later)
+        [self.state.roster.clone()].into_iter().chain(later)
     }
 
     pub fn witnesses(&self) -> Vec<WitnessId> {

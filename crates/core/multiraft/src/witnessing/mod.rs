@@ -356,8 +356,8 @@ impl Witnessing {
         (contacts, now): (&Contacts, Now),
         raft: &RaftNode<D>,
         state: &AppliedState<M>,
-    ) -> Option<WitnessingStatus> {
-        let (roster, unmustered) = (state.roster.as_ref()?, self.unmustered(raft, Some(state)));
+    ) -> WitnessingStatus {
+        let (roster, unmustered) = (&state.roster, self.unmustered(raft, Some(state)));
         let is_unfit = self.unfit_since.is_some_and(|since| now >= since + REPORT_REFUSAL_AFTER);
         let wait = match self.fence(raft).filter(|_| is_unfit && self.reaches_quorum) {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
@@ -366,7 +366,7 @@ impl Witnessing {
                 self.stalled_by(now).or(is_unfit.then_some(roster)).map(|it| contacts.why_no_quorum(now, it))
             }
         };
-        Some(WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait })
+        WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait }
     }
 }
 

@@ -45,7 +45,7 @@ pub(crate) fn screen<M: StateMachine, D: Disk>(
         MessageType::MsgAppend if !planted(Bug::FollowWithoutHash) => screen_append(log, message, compared),
         MessageType::MsgSnapshot if !planted(Bug::SnapshotWithoutHash) => {
             let header = CheckpointHeader::offered_in(message);
-            let last = (header.position, header.hashes.last());
+            let last = (header.position, header.hash);
             match log.differs_at(last) {
                 true if header.position.index <= log.commit_index() => Verdict::Forked,
                 true => Verdict::DropFrom(header.position.index),

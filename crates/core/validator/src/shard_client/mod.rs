@@ -195,8 +195,7 @@ impl<T: Copy> ShardClient<T> {
     /// grants by now, so it is sent only a short request, and any later copy is the whole Commit.
     pub fn commit_offer(&mut self, now: Now, call: u64, after: Timestamp, waiting: Waiting) {
         let outstanding = find(&mut self.calls, call).expect("an Offer is outstanding while it is wanted");
-        let Op::Offer(Write::Commit { payment, ticket, claimed, token, .. }) = &mut outstanding.request.op
-        else {
+        let Op::Offer(Write::Commit { payment, ticket, claimed, .. }) = &mut outstanding.request.op else {
             panic!("only an Offer can be committed, and only once")
         };
         let op = Op::CommitOffer { payment: payment.id(), ticket: *ticket, after };
@@ -205,7 +204,6 @@ impl<T: Copy> ShardClient<T> {
             ticket: *ticket,
             claimed: std::mem::take(claimed),
             after,
-            token: *token,
         };
         (outstanding.request.op, outstanding.request.waiting) = (Op::Write(commit), waiting);
         outstanding.owed_since = Some(now);

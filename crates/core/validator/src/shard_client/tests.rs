@@ -160,8 +160,7 @@ fn a_slow_input_does_not_make_the_home_look_slow() {
     let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
     let (payment, ticket, after) =
         (Draft::mint(0, vec![output]).seal().unwrap(), Ticket::default(), Timestamp::ZERO);
-    let offer =
-        Op::Offer(Write::Commit { payment, ticket, claimed: vec![0], after, token: Default::default() });
+    let offer = Op::Offer(Write::Commit { payment, ticket, claimed: vec![0], after });
     (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(offer.clone())));
     let calls = calls_sent(&mut shard_client);
     let granted = Duration::from_millis(900);
@@ -277,7 +276,6 @@ fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
         ticket: Ticket::default(),
         claimed: Vec::new(),
         after: Default::default(),
-        token: Default::default(),
     });
     (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
 

@@ -8,15 +8,13 @@
 //! used only while it is *confirmed*: the caller has left a probe in it, and other nodes have seen that probe. A
 //! directory must still hold that very file after each call, since another directory may have been mounted meanwhile.
 
-mod marks;
 mod repair;
-mod replay;
 mod revocations;
 mod scrub;
 mod writes;
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,7 +30,6 @@ use tollgate_topology::NodeId;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;
-use crate::mark_files::{EarlierMarks, MarkFiles};
 use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
 
 /// How long a read waits for one store before it asks the next as well.
@@ -57,15 +54,6 @@ pub struct Mirror {
     archive: OnceLock<Archive>,
     confirmed: Mutex<Option<Arc<LeftProbe>>>,
     doubted: Notify,
-    marks: MarkFiles,
-    /// An exchange of marks has gone on without it, and it has not taken marks promptly since.
-    is_late: AtomicBool,
-    /// An exchange that needed it has given up on it, and no regular write of marks has ended since.
-    is_hung: AtomicBool,
-    /// The store was there at the last look, but without the confirmed probe.
-    has_changed: AtomicBool,
-    /// How long the last read of marks for a rejoin took, of those that succeeded.
-    last_read_took: Mutex<Duration>,
 }
 
 /// A probe that this node has left in a store.
@@ -95,11 +83,6 @@ impl Mirror {
         self.confirmed.lock().is_some()
     }
 
-    /// Whether it cannot be used until it has been [confirmed](Self::confirm), for the first time or again.
-    pub fn needs_confirming(&self) -> bool {
-        !self.is_confirmed() || self.has_changed.load(Relaxed)
-    }
-
     fn is_write_only(&self) -> bool {
         self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
@@ -115,7 +98,6 @@ impl Mirror {
             archive.clear_caches();
         }
         *self.confirmed.lock() = Some(Arc::new(probe));
-        self.has_changed.store(false, Relaxed);
     }
 
     /// Stops all use of the store until it is confirmed again.
@@ -135,15 +117,12 @@ impl Mirror {
             return Ok(());
         }
         if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
-            self.has_changed.store(false, Relaxed);
             return Ok(());
         }
         // The true store may be back before the next check, which would then keep what was read from this one.
         archive.clear_caches();
         self.doubted.notify_one();
-        let presence = archive.check_present().await;
-        self.has_changed.store(presence.is_ok(), Relaxed);
-        presence.and(Err(Error::Untrusted))
+        archive.check_present().await.and(Err(Error::Untrusted))
     }
 
     fn trusted(&self) -> Result<(&Archive, Arc<LeftProbe>)> {
@@ -175,9 +154,7 @@ impl Mirror {
 impl Mirrors {
     /// None of the stores is open yet.
     pub fn new(stores: usize) -> Self {
-        let earlier = EarlierMarks::default();
-        let store =
-            |number| Mirror { number, marks: MarkFiles::sharing(earlier.clone()), ..Mirror::default() };
+        let store = |number| Mirror { number, ..Mirror::default() };
         let stores = (0..stores as u32).map(store).collect();
         Self { stores, preferred: AtomicUsize::new(0), suspects: Mutex::default() }
     }

@@ -67,7 +67,6 @@ impl Mirrors {
         let comparison = self.compare(names::EPOCHS).await?;
         let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
         if is_clean {
-            self.restore_marks().await?;
             self.restore_revocations().await?;
         }
         Ok((comparison, is_clean))

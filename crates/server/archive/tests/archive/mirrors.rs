@@ -351,17 +351,3 @@ async fn a_new_shard_writes_nothing_until_its_split_is_archived() {
     _ = node.append(writer(1), (origin(), Expiry(0)), vec![split], 0).await.unwrap();
     _ = node.append(writer(1), (new, Expiry(0)), payments(HALF, 1..=1), 0).await.unwrap();
 }
-
-#[tokio::test]
-async fn a_replay_does_not_take_a_lost_segment_for_the_end_of_its_stream() {
-    let sites = Sites::new().await;
-    let node = sites.node(1).await;
-    let second = append(&node, writer(1), origin(), 0).await.unwrap();
-    let end = append(&node, writer(1), second, 0).await.unwrap();
-    assert!(node.next_segment(&end).await.unwrap().is_none());
-    let [one, other] = sites.paths(&names::segment(&origin()));
-    fs::remove_file(one).unwrap();
-    assert_eq!(node.next_segment(&origin()).await.unwrap().unwrap().header.end, second);
-    fs::remove_file(other).unwrap();
-    assert!(matches!(node.next_segment(&origin()).await, Err(Error::Gap { .. })));
-}

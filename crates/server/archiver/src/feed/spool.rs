@@ -34,7 +34,7 @@ pub(super) enum SpoolAnswer {
     },
 }
 
-/// Any replica that has rejoined its group will do, however far behind, since it gives only what is released.
+/// Any replica that has caught up since its start will do, however far behind it is now.
 pub(super) async fn read_here(
     feed: &Feed,
     place: FeedPlace,
@@ -46,17 +46,11 @@ pub(super) async fn read_here(
     }
     // A split keeps the lane, so this names the shard even if the view has yet to learn of it.
     let group = feed.archiver.view.borrow().shards.route(place.shard()).group.new_shard_at(place.shard());
-    let Some(SpoolTail { slice, end, is_leader, resumption }) =
+    let Some(SpoolTail { slice, end, is_leader }) =
         feed.archiver.lanes.read_spool(group, place.position, READ_BYTES).await
     else {
         return SpoolAnswer::NoReplica;
     };
-    // Up to the first wanted timestamp, a place may have skipped records, and so have too low a watermark.
-    if place.watermark > filter.since()
-        && resumption.is_some_and(|it| it.disowns(place.position, place.watermark))
-    {
-        return SpoolAnswer::Diverged(format!("shard {group} has lost records that come before it"));
-    }
     let Some(slice) = slice else { return SpoolAnswer::Trimmed };
     let (watermark, has_more) = (slice.watermark, slice.end != end);
     let records = match end.position > place.position {

@@ -19,7 +19,6 @@ async fn a_batch_is_one_packet_and_replies_use_the_same_link() {
     }
     drop(batch);
     let sent = (0..100).map(|lane_key| MeshMessage {
-        link: 0,
         from: a.id,
         relayed: false,
         is_replication: false,
@@ -93,23 +92,6 @@ async fn a_silent_link_is_closed_and_dialled_again() {
     // The other end never saw the old link die, and must not go on writing to it.
     b.send(&a, REPLICATION, b"reply");
     assert_eq!(a.receive(1).await[0].payload, "reply");
-}
-
-#[tokio::test]
-async fn a_message_shows_that_its_link_is_a_new_one() {
-    let (_, [a, b]) = cluster(MeshRouting::Direct).await;
-    let next_link = async || {
-        a.reach(&b, REPLICATION).await;
-        a.send(&b, REPLICATION, b"next");
-        b.receive(1).await[0].link
-    };
-    let first = next_link().await;
-    assert_eq!(next_link().await, first);
-    a.cut_from(&b);
-    a.send(&b, LAZY, b"lost");
-    until("the link is given up", || a.links_up() == 0).await;
-    b.proxy.heal();
-    assert!(next_link().await > first);
 }
 
 #[tokio::test]

@@ -10,13 +10,12 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplayOutcome,
-    ReplicaStats, RoundOutcome, SealOutcome, ShardReply, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
-    Write,
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplicaStats,
+    SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{ClientId, GroupId, IdRange, Marks, NodeId, Now, Route, Slowness};
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Route, Slowness};
 use tollgate_witness_rules::{Abandonment, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
@@ -69,10 +68,6 @@ impl Lanes {
 
     pub fn post_mark_reply(&self, reply: MarkReply) {
         self.0[self.index_of(reply.asker.lane)].post_mark_reply(reply);
-    }
-
-    pub fn set_view_version(&self, version: u64) {
-        self.tell_all(|| LaneInput::ViewVersion(version));
     }
 
     pub fn set_saved_view_version(&self, version: u64) {
@@ -170,10 +165,6 @@ impl AdminLanes for Lanes {
         Box::pin(async { if self.are_loaded() { self.stats().await } else { LaneStats::default() } })
     }
 
-    fn stats_once_loaded(&self) -> BoxFuture<'_, LaneStats> {
-        Box::pin(self.stats())
-    }
-
     fn command(&self, command: DirectoryCommand) -> BoxFuture<'_, CommandOutcome> {
         Box::pin(async move {
             let outcome = self.call(0, |reply| LaneInput::Command(Box::new(command), reply));
@@ -191,10 +182,6 @@ impl AdminLanes for Lanes {
         Box::pin(
             async move { self.call(0, |reply| LaneInput::Abandon(node, abandonment, reply)).await.is_ok() },
         )
-    }
-
-    fn vouch(&self, vouch: Vouch) {
-        self.tell_all(|| LaneInput::Vouch(vouch));
     }
 }
 
@@ -231,28 +218,12 @@ impl ArchivingLanes for Lanes {
         self.0[self.index_of(group.lane_key())].post([LaneInput::SpoolRead(caller, place)]);
     }
 
-    fn finish_replay_read(&self, group: GroupId, asked: Now, outcome: ReplayOutcome) {
-        self.0[self.index_of(group.lane_key())].post([LaneInput::ReplayRead(group, asked, outcome)]);
-    }
-
     fn bear_witness(&self, request: WitnessRequest) {
         self.0[self.index_of(request.group.lane_key())].post([LaneInput::Witnessed(request)]);
     }
 
     fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer) {
         self.0[lane].post([LaneInput::ArchiveAnswer(tag, answer)]);
-    }
-
-    fn give_marks(&self, lane: usize, of: NodeId, marks: Option<Marks>) {
-        self.0[lane].post([LaneInput::Marks(of, marks)]);
-    }
-
-    fn excuse_round(&self, lane: usize) {
-        self.0[lane].post([LaneInput::RoundExcused]);
-    }
-
-    fn finish_round(&self, lane: usize, outcome: Result<RoundOutcome, Marks>) {
-        self.0[lane].post([LaneInput::RoundOver(outcome)]);
     }
 
     fn set_unfit_to_lead(&self, is_unfit: bool) {

@@ -4,12 +4,12 @@ use tokio::sync::oneshot;
 use tollgate_admission::CheckedBatch;
 use tollgate_directory::{Alarm, CommandOutcome, DirectoryCommand, MemoryUsage, Traffic};
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplayOutcome,
-    RoundOutcome, SealOutcome, ShardReply, SpoolTail, UploadOutcome, Vouch, WitnessRequest,
+    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, SealOutcome,
+    ShardReply, SpoolTail, UploadOutcome, WitnessRequest,
 };
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{ClientId, GroupId, Marks, NodeId, Now, Slowness};
+use tollgate_topology::{ClientId, GroupId, NodeId, Slowness};
 
 pub enum LaneInput {
     Requests(CheckedBatch),
@@ -30,26 +30,19 @@ pub enum LaneInput {
     AskShard(ClientId, Box<Op>, oneshot::Sender<Option<ShardReply>>),
     Stats(oneshot::Sender<LaneStats>),
     Memory(MemoryUsage),
-    ViewVersion(u64),
     SavedViewVersion(u64),
     Traffic(Box<Traffic>),
     Uploaded(GroupId, UploadOutcome),
-    ReplayRead(GroupId, Now, ReplayOutcome),
     Locate(PaymentId, oneshot::Sender<RecordPlace>),
     SpoolRead(LocateCaller, RecordPlace),
     Sealed(SealOutcome),
     Witnessed(WitnessRequest),
     ArchiveAnswer(u64, ArchiveAnswer),
-    Marks(NodeId, Option<Marks>),
-    RoundExcused,
-    /// A round that has failed brings the marks that could be read all the same.
-    RoundOver(Result<RoundOutcome, Marks>),
     /// Also how many bytes this lane's snapshots may write until it is next told.
     DiskFull(bool, u64),
     Slowness(Slowness),
     UnfitToLead(bool),
     Alarms(Vec<Alarm>),
-    Vouch(Vouch),
     HandOver,
 }
 
@@ -59,7 +52,7 @@ impl LaneInput {
         match self {
             Self::FromPeer(message) => message.is_replication,
             Self::Disk(done) => matches!(done, DiskDone::Logged { .. }),
-            Self::MarkReply(_) | Self::RoundExcused | Self::RoundOver(_) => true,
+            Self::MarkReply(_) => true,
             _ => false,
         }
     }

@@ -8,7 +8,7 @@
 //! - if the copy is whole, it is put back into the log, so it no longer matters what happened there;
 //! - if only the log's is whole, nothing is missing;
 //! - if neither is, the previous copy says how far the log must reach. The [stamps](super::sectors) in the unreadable copy show
-//!   whether it is only torn, so that its write was never acknowledged. Without that proof the disk is [in doubt](crate::doubts).
+//!   whether it is only torn, so that its write was never acknowledged. Without that proof the disk may lack that write.
 //!
 //! Two files are used in turn, so that a torn copy does not destroy the previous one.
 //!

@@ -9,7 +9,7 @@
 //!
 //! An entry that is not found is replaced by a stand-in that fails its hash. The [salvage](crate::salvage) that follows drops
 //! its replica, as for any damaged entry. If the outline is one write behind, or may be, the disk is
-//! [in doubt](crate::doubts). If it is provably further behind, nothing is rebuilt.
+//! an old disk. If it is provably further behind, nothing is rebuilt.
 //!
 //! The old files are only read until the new log is whole and has been renamed. From then on, any start finishes the exchange.
 
@@ -32,7 +32,6 @@ use super::{
 };
 use crate::{
     LAST_WRITES, LOG, SYNCED, StorageOptions, TORN, aside, dir,
-    doubts::Doubts,
     failure::{At, Failure, Result},
     reporter::catch_panic,
     salvage::mark_suspect,
@@ -44,8 +43,8 @@ const UNFINISHED: &str = "log-unfinished";
 const REBUILT: &str = "log-rebuilt";
 const WRITE_BYTES: usize = 1 << 20;
 
-/// `damage` is why the log could not be opened.
-pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> Result<()> {
+/// `damage` is why the log could not be opened. Returns how many writes are lost.
+pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> Result<u64> {
     let mut files = Vec::new();
     for folder in [LOG, TORN].map(|name| data_dir.join(name)) {
         files.extend(if dir::exists(&folder)? { dir::list(&folder)? } else { Vec::new() });
@@ -72,11 +71,6 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
         fs::remove_dir_all(&unfinished).at(&unfinished)?;
     }
     mark_suspect(data_dir, &damage.message)?;
-    // A loss that only a damaged copy hints at is counted when the new log is opened.
-    if lost_writes > 0 {
-        tracing::error!("the log's last write is lost with its copies, so this disk has forgotten one");
-        Doubts::open(data_dir, false)?.add(None)?;
-    }
     dir::create(&unfinished)?;
     catch_panic(|| outline.write_log(&unfinished, options, &files, &places)).at(&unfinished)?;
     dir::sync(&unfinished)?;
@@ -84,7 +78,7 @@ pub fn rebuild(data_dir: &Path, options: &StorageOptions, damage: &Failure) -> R
     synced.record(outline.stamp.number, &encode(&outline.values))?;
     synced.sync()?;
     fs::rename(&unfinished, data_dir.join(REBUILT)).at(&unfinished)?;
-    finish(data_dir)
+    finish(data_dir).map(|()| lost_writes)
 }
 
 /// If there is a rebuilt log, sets the old one aside and puts the new one in its place.

@@ -5,7 +5,7 @@
 //! proves that the write was never synced. Damage destroys stamps, but does not bring older ones back.
 //!
 //! For that, each sector needs a stamp before it is written. So the file grows by blank sectors, which are synced first.
-//! A disk that garbles the sector which it is writing may leave no proof. That costs a needless [doubt](crate::doubts), and no more.
+//! A disk that garbles the sector which it is writing may leave no proof. That costs a needless warning, and no more.
 
 use std::{fs::File, io, os::unix::fs::FileExt};
 

@@ -217,7 +217,7 @@ pub fn forgotten_swap(script: &mut AttackScript) {
 pub fn removed_voter(script: &mut AttackScript) {
     let [leader, _, dead] = script.members();
     script.destroy(dead);
-    let remove = DirectoryCommand::Remove { nodes: vec![dead], accept_loss: Vec::new() };
+    let remove = DirectoryCommand::Remove(vec![dead]);
     script.repeat(
         "the directory to drop the voter",
         |script| script.world.command(0, remove.clone()),
@@ -239,7 +239,7 @@ pub fn hung_partner(script: &mut AttackScript) {
     script.wait(Duration::from_secs(6));
     assert!(script.leads(leader), "the script needs the leader to stay");
 
-    script.world.command(0, DirectoryCommand::Remove { nodes: vec![rebooting], accept_loss: Vec::new() });
+    script.world.command(0, DirectoryCommand::Remove(vec![rebooting]));
     script.wait(Duration::from_secs(10));
     let is_removed = |view: &View| view.node(rebooting).unwrap().lifecycle == NodeLifecycle::Removed;
     assert!(

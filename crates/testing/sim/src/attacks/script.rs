@@ -132,7 +132,7 @@ impl<'a> AttackScript<'a> {
     }
 
     pub fn has_joined(&self, node: NodeId) -> bool {
-        !matches!(self.status_on(node).phase, Phase::Rejoining { .. })
+        !matches!(self.status_on(node).phase, Phase::Starting)
     }
 
     pub fn leads(&self, node: NodeId) -> bool {

@@ -56,10 +56,8 @@ impl WitnessChecker {
     pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
         for status in lane.statuses() {
             let (group, Some(witnessing)) = (status.group, status.witnessing) else { continue };
-            if let Some(applied) = status.applied_mark {
-                let first = *self.hashes.entry((group, applied.position.index)).or_insert(applied.hash);
-                assert!(first == applied.hash, "{node} has applied another history of {group}");
-            }
+            let first = *self.hashes.entry((group, status.applied)).or_insert(status.applied_hash);
+            assert!(first == status.applied_hash, "{node} has applied another history of {group}");
             let known =
                 self.applied.entry(group).or_insert_with(|| (status.applied, witnessing.roster.clone()));
             if status.applied == known.0 {

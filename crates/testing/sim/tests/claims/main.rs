@@ -74,7 +74,6 @@ fn case(submissions: Vec<(Payment, bool)>, spare_tickets: u64, offers: bool) -> 
             ticket,
             claimed: Vec::new(),
             after: Default::default(),
-            token: Default::default(),
         };
         let home = shards.iter_mut().find(|shard| shard.range.contains(&payment.id())).unwrap();
         home.change(|state| state.apply(&commit));

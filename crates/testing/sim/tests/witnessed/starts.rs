@@ -13,7 +13,7 @@ fn a_restart_beside_a_dead_zone_takes_under_two_seconds() {
         cluster.restart(name);
         assert!(!cluster.status(name, SHARD).unwrap().has_caught_up);
         assert!(cluster.commits_within(2.0, SHARD, "x"));
-        cluster.until(|cluster| cluster.status(name, SHARD).unwrap().is_current);
+        cluster.until(|cluster| cluster.status(name, SHARD).unwrap().has_caught_up);
     }
 }
 

@@ -37,8 +37,8 @@ pub struct SimulatedCluster {
     pub not_saving: BTreeSet<NodeId>,
     /// Nodes that leaders report as slow.
     pub slow: BTreeSet<NodeId>,
-    /// Nodes whose replicas are rejoining, and the node that they wait for.
-    pub rejoining: BTreeMap<NodeId, NodeId>,
+    /// Nodes whose replicas are rejoining.
+    pub rejoining: BTreeSet<NodeId>,
     /// Nodes whose replicas follow their leaders, and have yet to get back what an old disk has forgotten.
     pub catching_up: BTreeSet<NodeId>,
     /// Nodes that reach the directory, and hear from no leader of a shard.
@@ -97,7 +97,7 @@ impl SimulatedCluster {
             full_disks: BTreeSet::new(),
             not_saving: BTreeSet::new(),
             slow: BTreeSet::new(),
-            rejoining: BTreeMap::new(),
+            rejoining: BTreeSet::new(),
             catching_up: BTreeSet::new(),
             cut_off: BTreeSet::new(),
             unreliability: 0.0,
@@ -153,7 +153,7 @@ impl SimulatedCluster {
     }
 
     pub fn remove(&mut self, node: u32) -> CommandOutcome {
-        self.command(DirectoryCommand::Remove { nodes: vec![NodeId(node)], accept_loss: Vec::new() })
+        self.command(DirectoryCommand::Remove(vec![NodeId(node)]))
     }
 
     /// Adds nodes, which take their zones in turn.
@@ -254,9 +254,8 @@ impl SimulatedCluster {
         let mut held: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
         let mut receiving: BTreeMap<NodeId, usize> = BTreeMap::new();
         for (&group, shard) in &mut self.groups {
-            shard.advance(self.now, |node| {
-                self.agents.contains_key(&node) && !self.rejoining.contains_key(&node)
-            });
+            shard
+                .advance(self.now, |node| self.agents.contains_key(&node) && !self.rejoining.contains(&node));
             shard.route.membership.nodes().for_each(|node| held.entry(node).or_default().push(group));
             if let Some(learner) = shard.route.membership.learner() {
                 *receiving.entry(learner.id.node).or_default() += 1;
@@ -288,7 +287,7 @@ impl SimulatedCluster {
             let noise = 1.0 + self.noise * self.random.random_range(-1.0..1.0);
             let shard = &self.groups[group];
             let state = match self.rejoining.get(&node) {
-                Some(&absent) => ReplicaState::Rejoining { waiting_for: vec![absent] },
+                Some(_) => ReplicaState::Starting,
                 None if shard.route.leader == Some(node) => ReplicaState::Leading,
                 None if shard.voters().contains(&node) => ReplicaState::Following { lag: 0 },
                 None => ReplicaState::Receiving { bytes: shard.copied_bytes(self.now) },
@@ -296,7 +295,7 @@ impl SimulatedCluster {
             let leader = shard.route.leader.filter(|_| !self.cut_off.contains(&node));
             ReplicaReport {
                 route: Route { leader, ..shard.route.clone() },
-                is_dependable: !self.rejoining.contains_key(&node) && !self.catching_up.contains(&node),
+                is_dependable: !self.rejoining.contains(&node) && !self.catching_up.contains(&node),
                 coins: shard.coins,
                 bytes: shard.coins * BYTES_PER_COIN,
                 load: (self.true_load(shard) * noise) as u32,
@@ -323,7 +322,7 @@ impl SimulatedCluster {
             AgentEvent::Order(order) => {
                 let shard =
                     self.groups.get_mut(&order.group).filter(|shard| shard.route.leader == Some(node));
-                let is_up = |node| self.agents.contains_key(&node) && !self.rejoining.contains_key(&node);
+                let is_up = |node| self.agents.contains_key(&node) && !self.rejoining.contains(&node);
                 let new_shard = shard.and_then(|shard| shard.obey(self.now, order, is_up, &mut self.work));
                 self.groups.extend(new_shard.map(|new_shard| (new_shard.route.group, new_shard)));
             }
@@ -378,11 +377,6 @@ impl SimulatedCluster {
         self.restore_directory(next);
     }
 
-    pub fn restore_directory(&mut self, mut copy: Directory) {
-        copy.lead(self.now, self.directory_leader.is_some());
-        self.directory = copy;
-    }
-
     pub fn copy_directory(&mut self) -> Directory {
         let mut next = Directory::new(&self.genesis, Incarnation(self.random.random()));
         self.directory.begin_capture();
@@ -391,5 +385,10 @@ impl SimulatedCluster {
         }
         assert_eq!(next.view(), self.directory.view());
         next
+    }
+
+    pub fn restore_directory(&mut self, mut copy: Directory) {
+        copy.lead(self.now, self.directory_leader.is_some());
+        self.directory = copy;
     }
 }

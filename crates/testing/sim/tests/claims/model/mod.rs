@@ -116,10 +116,6 @@ impl AttemptContext for ModelContext<'_> {
         Ticket { time_us: *self.tickets_drawn, validator: self.validator as u64 }
     }
 
-    fn fence_token(&self, _: &PaymentId) -> tollgate_ledger::FenceToken {
-        Default::default()
-    }
-
     fn together(&self, one: &PaymentId, other: &PaymentId) -> bool {
         one.slot() == other.slot() || (self.joins_slots && one.slot().max(other.slot()) == 1)
     }
@@ -266,10 +262,10 @@ impl ModelCase {
                 }
                 (Effect::CommitOffer { after, .. }, ModelValidator::Attempting(_, calls)) => {
                     let [(_, op)] = &mut calls[..] else { panic!("only the Offer is outstanding") };
-                    let Op::Offer(Write::Commit { payment, ticket, claimed, token, .. }) = decode(op) else {
+                    let Op::Offer(Write::Commit { payment, ticket, claimed, .. }) = decode(op) else {
                         panic!("the outstanding call is no Offer")
                     };
-                    *op = encode(&Op::Write(Write::Commit { payment, ticket, claimed, after, token }));
+                    *op = encode(&Op::Write(Write::Commit { payment, ticket, claimed, after }));
                     state.sent.insert(op.clone());
                 }
                 (Effect::Tell(write), _) => _ = state.sent.insert(encode(&Op::Write(write))),
