@@ -53,6 +53,7 @@
 - [Reading all the fixes together](last-review.md)
 - [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)
 - [Leadership transfers that failed on a healthy cluster](leadership-transfers.md)
+- [A node serves tokens under a lease from any one shard](lease-from-any-shard.md)
 - [Ledger time, expiry and timestamps](ledger-time.md)
 - [Libraries](libraries.md)
 - [Links between nodes](links.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node that had missed a revocation [took payments with the token](../open-bugs/revoked-token-pays.md). Payments must outlast the directory, and no start may wait for
+A node that had missed a revocation [took payments with the token](../fixed-bugs/revoked-token-pays.md). Payments must outlast the directory, and no start may wait for
 it, so such a node cannot simply refuse everybody.
 
 ## Options
@@ -32,8 +32,6 @@ that is usually empty, which was not timed. Each revoked token takes four bytes 
 
 ## What is left
 
-- Any replica, and the archive, may give a payment's final status, and they do not ask who wants it. Putting statuses under the lease would stop clients from resolving
-  their doubts while the directory is down.
-- The lease still rests on the voters' disks and the archive, so it fails if [all of those disks go back while the archive is down](../open-bugs/restore-in-an-outage-revives-tokens.md).
+- Statuses, metrics and alarms were left open to the token, until [nodes took their lease from these logs](lease-from-any-shard.md).
 - A `revoke` that has failed is not finished by itself.
 - The simulator sends no `Revoke`.

@@ -143,6 +143,7 @@
 - [A revocation whose first try failed could miss the archive for good](revocation-never-archived.md)
 - [A replaced store was never given the list of revoked tokens](revocations-not-copied.md)
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
+- [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)

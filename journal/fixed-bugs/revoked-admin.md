@@ -27,7 +27,7 @@ A vouch waits for answers to questions that were asked after it arrived. The fee
 serves them for up to that long.
 
 Payments, their status, metrics and alarms do not wait for that majority, or the loss of two nodes would stop every shard. After a start or a pause they wait until the node has tried for 3 s, during which
-it takes the newest view of any node that it asks. [What that leaves open](../open-bugs/revoked-token-pays.md) has its own entry.
+it takes the newest view of any node that it asks. [What that leaves open](../fixed-bugs/revoked-token-pays.md) has its own entry.
 
 ## Attempts that failed
 

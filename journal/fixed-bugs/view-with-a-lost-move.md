@@ -28,7 +28,7 @@ But a directory that has been restored to before a move looks just the same to t
 We had planned to count only an era whose vouch names the directory, to protect a true directory that is still serving. That would protect nothing: its replicas [stop for any later era](given-up-history-serves.md), and routes
 [follow that era](lost-move-stops-the-group.md). Views that stayed behind would have no directory at all. Revocations are kept in either case.
 
-A node that hears from nobody of the other history still goes by what it has, [as for a revocation](../open-bugs/revoked-token-pays.md). A view that has seen 64 more leaders is [a separate bug](view-with-64-lost-leaders.md).
+A node that hears from nobody of the other history still goes by what it has, [as for a revocation](../fixed-bugs/revoked-token-pays.md). A view that has seen 64 more leaders is [a separate bug](view-with-64-lost-leaders.md).
 
 ## Review
 

@@ -22,7 +22,6 @@
 - [Voters that forget together are not noticed if the only store with the mark is then down](mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
-- [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [A clock that no other node can outvote keeps a shard from catching up](one-clock-of-three.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
@@ -42,7 +41,6 @@
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
 - [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
-- [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
@@ -50,7 +48,6 @@
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [One stalled shard stops every shard's horizon](stalled-shard-stops-horizons.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
-- [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [A token can fill the ledger with small coins](token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](twins-with-a-store-each.md)
 - [Two clocks alone cannot show that a shard is hours behind](two-clocks-after-outage.md)

@@ -37,7 +37,7 @@ they refuse the operator too. A new token can wait. We left the other commands, 
 
 The rule for new tokens has three gaps. A node on a new disk knows no store, so it takes a replacement that is still empty for the archive, and reads again only when a voter starts.
 A node that was not restored with the others, and was cut off during the revocation, may have read the list too early. And a revocation that every voter has saved is acknowledged before the archive has it.
-As with [payments](revoked-token-pays.md), what is left is a choice between two promises.
+As with [payments](../fixed-bugs/revoked-token-pays.md), what is left is a choice between two promises.
 
 ## Review
 

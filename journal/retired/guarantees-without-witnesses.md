@@ -56,7 +56,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/pro
 | Wrong clocks refuse no valid payment, and expiry is timely | [Most clocks are ahead](../open-bugs/all-clocks-ahead.md), which [can spread](../open-bugs/lead-spreads.md) to other shards. Or a clock is slow after an outage, [with every voter up](../open-bugs/one-clock-of-three.md) or [with one missing](../open-bugs/two-clocks-after-outage.md). |
 | Near a limit of memory or disk, payments get `ledger_full` | A shard has split, and its full follower [has not heard of that](../open-bugs/new-shard-on-full-memory.md). |
 | A status is never wrong | One simulated run with an accepted loss answers `not_found` wrongly, [for a reason that is not known](../open-bugs/wrong-not-found-in-one-seed.md). |
-| A revoked token stops working | A node [hears from nobody who knows of the revocation](../open-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../open-bugs/restore-in-an-outage-revives-tokens.md). |
+| A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../open-bugs/restore-in-an-outage-revives-tokens.md). |
 | Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../open-bugs/view-with-a-lost-era.md), and a node remembers it. |
 | A confirmed change of credentials or settings is kept | A vouched clone [forks the directory](../open-bugs/vouched-clone-forks-the-directory.md), which can also stop it. |
 | A client harms only itself | It [fills the ledger with coins](../open-bugs/token-fills-ledger.md), or [shares a proxy's connection](../open-bugs/shared-proxy-connection.md). |

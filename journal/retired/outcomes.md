@@ -66,7 +66,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [After a fork, the true replicas need an accepted loss to serve again](../open-bugs/restart-does-not-end-a-fork.md)
 - [A restart stalls a shard of three replicas while one is down](../open-bugs/restart-stall.md)
 - [After two voters have restarted together while every store is down, a shard answers nothing](../open-bugs/restarts-together-in-an-outage.md)
-- [A revoked token can pay at a node that reaches nobody who knows of the revocation](../open-bugs/revoked-token-pays.md)
+- [A revoked token can pay at a node that reaches nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md)
 - [Two clocks alone cannot show that a shard is hours behind](../open-bugs/two-clocks-after-outage.md)
 - [A shard that lacks a voter answers nothing while a store is down](../open-bugs/voter-and-store-down.md)
 

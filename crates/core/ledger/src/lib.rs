@@ -21,7 +21,9 @@ mod tuning;
 
 pub use offers::{MAX_OFFERED_CLAIMS, NoOffer, Offers};
 pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
-pub use protocol::{Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Ticket, Waiting, Write};
+pub use protocol::{
+    Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting, Write,
+};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{

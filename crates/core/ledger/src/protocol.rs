@@ -3,6 +3,8 @@
 //! Every operation is addressed by an ID, never by a shard, so it follows its range through splits and
 //! moves. Each may be lost, copied, reordered or very late.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::StreamCursor;
 use tollgate_payment::{CoinId, Expiry, Input, Output, Payment, PaymentId, RejectReason, RetryReason};
@@ -58,6 +60,29 @@ pub enum Read {
     Coin(Input),
     /// The watermark of the shard that has this ID.
     Watermark(PaymentId),
+    /// The clients from `first` to `last` that the shard with this ID has revoked.
+    Revocations {
+        at: PaymentId,
+        first: u32,
+        last: u32,
+    },
+}
+
+/// Sums up a set of clients in a reply of fixed size. Whoever has another tally asks again for each half.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    pub count: u32,
+    pub sum: u64,
+}
+
+impl Tally {
+    pub fn of(clients: &BTreeSet<ClientId>, first: u32, last: u32) -> Self {
+        let within = clients.range(ClientId(first)..).take_while(|it| it.0 <= last);
+        within.fold(Self::default(), |it, client| Self {
+            count: it.count + 1,
+            sum: it.sum + u64::from(client.0),
+        })
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -156,6 +181,7 @@ impl Read {
         match self {
             Self::Status(payment)
             | Self::Watermark(payment)
+            | Self::Revocations { at: payment, .. }
             | Self::Coin(Input { coin: CoinId { payment, .. }, .. }) => *payment,
         }
     }
@@ -269,11 +295,15 @@ pub enum ShardReply {
     /// The dry run succeeded, but this shard's log has lately been slow.
     GrantedSlowly,
     /// The Claim succeeded. The coin's parent has a timestamp no later than this watermark of its shard.
-    Claimed { watermark: Timestamp },
+    Claimed {
+        watermark: Timestamp,
+    },
     /// The payment is accepted, by this attempt or another.
     Accepted,
     /// A reply to a Commit or an Abort: the payment is not accepted so far, and this ticket will never commit.
-    Dead { floor: Ticket },
+    Dead {
+        floor: Ticket,
+    },
     /// A reply to a Commit or a status read: the home's time is past the expiry, and the payment was not accepted. So
     /// it never will be.
     Expired,
@@ -281,16 +311,24 @@ pub enum ShardReply {
     /// was accepted.
     TooOld,
     /// A Claim or a Commit cannot take an input. For a Commit, `input` is the position of the input at fault.
-    Refused { input: u16, obstacle: Obstacle },
+    Refused {
+        input: u16,
+        obstacle: Obstacle,
+    },
     /// A reply to a read: there is no such payment or coin so far.
     NotFound,
     /// A reply to the read of a coin: it is unspent, unless the payment that holds it has been accepted.
-    Present { output: Output, holder: Option<PaymentId> },
+    Present {
+        output: Output,
+        holder: Option<PaymentId>,
+    },
     /// A reply to the read of a coin: it is spent, or never had that owner and amount.
     Spent,
     /// The write is waiting for a parent, or for a coin that another payment has. So its delay does not mean that the
     /// shard is slow. Another reply follows.
-    Parked { for_parent: bool },
+    Parked {
+        for_parent: bool,
+    },
     /// The request should be retried later. An earlier copy of it may still take effect.
     Busy(RetryReason),
     /// This node does not lead a shard with that ID. The request may still take effect.
@@ -300,11 +338,17 @@ pub enum ShardReply {
     /// Like `Parked`, but the coin is taken by a copy of the same payment, so no rival is to blame.
     ParkedBehindCopy,
     /// A reply to a Revoke: it holds for the prefixes up to this one, however they are split later.
-    Revoked { up_to: u32 },
+    Revoked {
+        up_to: u32,
+    },
     /// A reply to a Reserve: the value that the key has until it expires.
     Reserved([u8; 32]),
     /// A reply to a read: no payment that is accepted so far, in the prefixes up to this one, has a later timestamp.
-    Watermark { up_to: u32, watermark: Timestamp },
+    Watermark {
+        up_to: u32,
+        watermark: Timestamp,
+    },
+    Revocations(Tally),
 }
 
 impl ShardReply {

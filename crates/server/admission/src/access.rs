@@ -1,5 +1,6 @@
 //! Who may use the public API.
 
+use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use governor::clock::MonotonicClock;
@@ -61,8 +62,8 @@ pub struct Keyring {
     rate_limits: HashMap<ClientId, RateLimit>,
     /// Used only to say "revoked" instead of "unknown". It is lost at a restart.
     ever_known: HashSet<[u8; 32]>,
-    /// The tokens that the archive or any view has listed as revoked, whatever the latest credentials say.
-    banned: HashSet<[u8; 32]>,
+    /// The tokens that anybody has listed as revoked, whatever the latest credentials say.
+    banned: BTreeSet<ClientId>,
 }
 
 impl Keyring {
@@ -73,7 +74,7 @@ impl Keyring {
         }
         self.version = Some(*version);
         let credentials =
-            Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&it.token_sha256)));
+            Vec::from_iter(credentials.iter().filter(|it| !self.banned.contains(&client_id(it))));
         self.clients = credentials.iter().copied().map(client_id).collect();
         self.by_token = credentials.iter().map(|it| (it.token_sha256, Credential::clone(it))).collect();
         // Existing token buckets are kept. Otherwise every change of the cluster's view would refill them.
@@ -88,13 +89,13 @@ impl Keyring {
     }
 
     /// Refuses these tokens for as long as the process runs.
-    pub fn ban(&mut self, hashes: impl IntoIterator<Item = [u8; 32]>) {
+    pub fn ban(&mut self, clients: impl IntoIterator<Item = ClientId>) {
         let before = self.banned.len();
-        self.banned.extend(hashes);
+        self.banned.extend(clients);
         if self.banned.len() == before {
             return;
         }
-        self.by_token.retain(|hash, _| !self.banned.contains(hash));
+        self.by_token.retain(|hash, _| !self.banned.contains(&client_of(hash)));
         self.clients = self.by_token.values().map(client_id).collect();
     }
 
@@ -106,7 +107,7 @@ impl Keyring {
     pub fn credential(&self, token: Option<&str>) -> Result<&Credential, Denied> {
         let hash = Credential::hash(token.ok_or(Denied::Missing)?);
         let Some(credential) = self.by_token.get(&hash) else {
-            let was_known = self.ever_known.contains(&hash) || self.banned.contains(&hash);
+            let was_known = self.ever_known.contains(&hash) || self.banned.contains(&client_of(&hash));
             return Err(if was_known { Denied::Revoked } else { Denied::Unknown });
         };
         if credential.has_expired(unix_s()) {
@@ -120,8 +121,12 @@ impl Keyring {
     pub fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str> {
         let is_lasting = |it: &&Credential| it.scopes.contains(&Scope::Admin) && it.expires_unix_s.is_none();
         let (banned, working): (Vec<_>, Vec<_>) =
-            view.credentials.iter().filter(is_lasting).partition(|it| self.banned.contains(&it.token_sha256));
+            view.credentials.iter().filter(is_lasting).partition(|it| self.banned.contains(&client_id(it)));
         banned.first().filter(|_| working.iter().any(|it| it.name == name)).map(|it| it.name.as_str())
+    }
+
+    pub fn banned(&self) -> &BTreeSet<ClientId> {
+        &self.banned
     }
 
     pub fn knows(&self, client: ClientId) -> bool {

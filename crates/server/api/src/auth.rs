@@ -36,7 +36,7 @@ pub enum Denied {
     OtherOwner,
     /// Unlike the others, this says nothing against the credential, and is worth a retry.
     #[error(
-        "this node cannot tell whether the credential has been revoked, until most of the directory's members answer it"
+        "this node cannot tell whether the credential has been revoked, until it reaches a shard or most of the directory's members"
     )]
     Unconfirmed,
     /// This too is worth a retry.

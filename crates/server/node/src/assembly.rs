@@ -221,6 +221,7 @@ impl<'a> Parts<'a> {
             mesh.clone(),
         ));
         if config.secure {
+            tokio::spawn(crate::lease::keep(access.clone(), lanes.clone(), view.subscribe()));
             tokio::spawn(voters::follow_voters(peer_views.clone()));
             tokio::spawn(voters::check_new_starts(access.clone()));
             tokio::spawn(tollgate_archiver::record_revocations_of_views(self.archiver.clone()));

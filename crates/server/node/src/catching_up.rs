@@ -101,8 +101,7 @@ impl Progress {
     /// Whether the node's view may be old, for all that it knows. It does not wait for a directory that is down, since a load
     /// balancer would then remove every node that restarts.
     fn is_out_of_touch(&self, stats: &LaneStats) -> bool {
-        stats.is_directory_silent && !self.search.has_compared_views()
-            || !self.access.confirmation.has_tried()
+        stats.is_directory_silent && !self.search.has_compared_views() || !self.access.is_current()
     }
 
     /// Whether it has joined in the place of a lost disk, and some group has yet to make up for that.
@@ -120,6 +119,8 @@ impl Progress {
 
         if self.is_being_rebuilt() {
             "the replicas of the node's earlier disk have yet to be rebuilt".into()
+        } else if !self.access.is_current() {
+            "no shard has told the node which tokens are revoked".into()
         } else if self.is_out_of_touch(&stats) {
             "the node has yet to hear from the directory, or from a node that knows where it is".into()
         } else {

@@ -15,14 +15,8 @@
 //! | a command that goes through the directory | nothing more: the directory judges the token |
 //! | a new credential, which would outlast the outage | also that the node has read the archive since its start |
 //! | a vouch | a majority's answers since the request arrived |
-//! | whole payments, the feed, the audit, traces and the list of credentials | a majority's answers within [`LEASE`] |
-//! | anything else: payments, their status, metrics and alarms | those answers, or that the node has tried for them |
-//!
-//! The last row keeps payments going while the directory is down. No token can spend a coin. It leaves out a token that a peer
-//! lacks in another history of the directory, unless this node can tell that its own is the later one.
-//!
-//! In a cluster with witnesses, a revocation also waits until every shard has logged it, and so refuses the token whatever
-//! this node knows, and until every lease from before it has run out.
+//! | metrics, alarms, the status, the audit, traces and the list of credentials | a majority's answers within [`LEASE`], or a shard's [lease](crate::lease) |
+//! | payments, their statuses and records, and the feed | a shard's lease |
 //!
 //! A directory may be lost for good, and shards that outlive it must still take vouches and show their payments. No token can
 //! be trusted to say so, but whoever may edit the node's settings can: with `trust_saved_credentials`, having tried is enough.
@@ -40,10 +34,10 @@ use tollgate_directory::View;
 use tollgate_operator::Certainty;
 use tollgate_topology::{Incarnation, NodeId};
 
+use crate::lease::{LEASE, Lease};
+
 /// How often the node must [note that it is awake](Confirmation::tick).
 pub const TICK: Duration = Duration::from_millis(250);
-/// For how long an answer counts, from when it was asked for.
-pub const LEASE: Duration = Duration::from_secs(5);
 /// After its start or a pause, a node tries for this long before it goes by what it has. That is time to ask the voters,
 /// and also other nodes if none of those answers.
 const TRY_FOR: Duration = Duration::from_secs(3);
@@ -157,11 +151,6 @@ impl Confirmation {
         self.has_majority(|answer| answer.asked_at.elapsed() < LEASE)
     }
 
-    /// Whether the credentials are confirmed, or the node has had time to get newer ones from anybody that it can reach.
-    pub fn has_tried(&self) -> bool {
-        self.policy.requires_tokens && self.has_had_time() || self.is_confirmed()
-    }
-
     fn has_had_time(&self) -> bool {
         let state = self.state.borrow();
         state.last_tick.elapsed() < LEASE && state.last_tick >= state.awake_since + TRY_FOR
@@ -177,10 +166,9 @@ impl Confirmation {
     }
 
     /// Waits a few seconds, and returns whether the node is that sure.
-    pub async fn wait_until(&self, certainty: Certainty) -> bool {
+    pub async fn wait_until(&self, certainty: Certainty, lease: &Lease) -> bool {
         match certainty {
-            Certainty::Tried => self.wait(WAIT_FOR, || self.has_tried()).await,
-            Certainty::Confirmed => self.wait(WAIT_FOR, || self.is_confirmed()).await,
+            Certainty::Confirmed => self.wait(WAIT_FOR, || lease.is_held() || self.is_confirmed()).await,
             Certainty::ConfirmedSince(time) => self.wait(WAIT_FOR, || self.is_confirmed_since(time)).await,
             Certainty::ArchiveRead if !self.policy.requires_tokens || self.policy.trusts_saved => true,
             Certainty::ArchiveRead => {

@@ -28,6 +28,7 @@ mod data_dir;
 mod footprint;
 mod join;
 mod lanes;
+mod lease;
 mod life;
 mod limits;
 mod partners;

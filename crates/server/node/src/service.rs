@@ -38,6 +38,9 @@ impl PublicService {
         match self.progress.stage() {
             _ if !self.role.validates() => Some(RetryReason::NotValidating),
             NodeStage::Loading | NodeStage::CatchingUp => Some(RetryReason::NotValidating),
+            NodeStage::Waiting | NodeStage::Ready if !self.access.is_current() => {
+                Some(RetryReason::NoMajority)
+            }
             NodeStage::Waiting | NodeStage::Ready => {
                 (!self.access.can_stand_by(caller)).then_some(RetryReason::NotValidating)
             }
@@ -84,11 +87,10 @@ impl Service for PublicService {
 
     fn is_starting(&self) -> bool {
         matches!(self.progress.stage(), NodeStage::Loading | NodeStage::CatchingUp)
-            || !self.access.confirmation.has_tried()
     }
 
     fn are_credentials_confirmed(&self) -> bool {
-        self.access.confirmation.is_confirmed()
+        self.access.is_current()
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {

@@ -9,21 +9,23 @@ use tollgate_api::{Caller, Denied, Scope};
 use tollgate_archiver::{Archiver, record_revocation};
 use tollgate_directory::View;
 use tollgate_operator::{Certainty, Tokens};
-use tollgate_topology::GroupId;
+use tollgate_topology::{ClientId, GroupId};
 
-use crate::confirmation::{Confirmation, LEASE};
+use crate::confirmation::Confirmation;
 use crate::lanes::Lanes;
+use crate::lease::{LEASE, Lease};
 
 pub struct Access {
     keyring: RwLock<Keyring>,
     archiver: Arc<Archiver>,
     lanes: Lanes,
     pub confirmation: Confirmation,
+    pub lease: Lease,
 }
 
 impl Access {
     pub fn new(confirmation: Confirmation, archiver: Arc<Archiver>, lanes: Lanes) -> Self {
-        Self { keyring: RwLock::default(), archiver, lanes, confirmation }
+        Self { keyring: RwLock::default(), archiver, lanes, confirmation, lease: Lease::default() }
     }
 
     pub fn keyring(&self) -> RwLockReadGuard<'_, Keyring> {
@@ -47,14 +49,23 @@ impl Access {
     fn ban(&self, keyring: &mut Keyring, revoked: impl IntoIterator<Item = [u8; 32]>) {
         // After a restore, the saved credentials may have no admin but one that has since been revoked.
         if !self.confirmation.policy.trusts_saved {
-            keyring.ban(revoked);
+            keyring.ban(revoked.into_iter().map(|hash| client_of(&hash)));
         }
+    }
+
+    pub fn ban_client(&self, client: ClientId) {
+        self.keyring.write().ban([client]);
+    }
+
+    /// Whether the keyring lacks no revocation that has been acknowledged.
+    pub fn is_current(&self) -> bool {
+        !self.are_required() || self.lease.is_held()
     }
 
     /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,
     /// the retry is told that.
     pub fn can_stand_by(&self, caller: Caller) -> bool {
-        !self.are_required() || self.confirmation.has_tried() && self.keyring.read().knows(caller.client)
+        !self.are_required() || self.lease.is_held() && self.keyring.read().knows(caller.client)
     }
 }
 
@@ -79,7 +90,7 @@ impl Tokens for Access {
     }
 
     fn wait_until(&self, certainty: Certainty) -> BoxFuture<'_, bool> {
-        Box::pin(self.confirmation.wait_until(certainty))
+        Box::pin(self.confirmation.wait_until(certainty, &self.lease))
     }
 
     fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool> {
@@ -100,8 +111,11 @@ impl Tokens for Access {
             }
             let shards =
                 view.shards.routes().iter().map(|it| self.lanes.revoke(client_of(&token_sha256), it.range));
-            let (outcomes, ()) = tokio::join!(join_all(shards), tokio::time::sleep(LEASE));
-            outcomes.into_iter().try_for_each(|it| it.map_err(|prefix| view.shards.route(prefix).group))
+            for outcome in join_all(shards).await {
+                outcome.map_err(|prefix| view.shards.route(prefix).group)?;
+            }
+            tokio::time::sleep(LEASE).await;
+            Ok(())
         })
     }
 

@@ -12,16 +12,11 @@ use crate::handles::{Certainty, Tokens};
 type Result = std::result::Result<Response, ApiError>;
 
 /// Goes outside the check of the token, so that the node takes a token that was issued while it was down.
-pub async fn after_trying(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
-    if !tokens.wait_until(Certainty::Tried).await {
+pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
+    if !tokens.wait_until(Certainty::Confirmed).await {
         return Err(Denied::Unconfirmed.into());
     }
     Ok(next.run(request).await)
-}
-
-/// For what a revoked admin must not read.
-pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
-    judge_again(&*tokens, Certainty::Confirmed, request, next).await
 }
 
 /// For an abandonment. It goes inside [`tollgate_api::require`], which has read the body, so the sender cannot hold that back until

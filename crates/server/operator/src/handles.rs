@@ -26,9 +26,7 @@ pub trait AdminLanes: Send + Sync {
 /// How sure a node must be that it has heard of every revocation.
 #[derive(Clone, Copy)]
 pub enum Certainty {
-    /// It has had time to ask whomever it can reach.
-    Tried,
-    /// A majority of the directory's voters have lately had no newer credentials.
+    /// A shard has lately shown its revocations, or a majority of the directory's voters have had no newer credentials.
     Confirmed,
     /// They had none when asked at or after this time.
     ConfirmedSince(Instant),

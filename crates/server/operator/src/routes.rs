@@ -38,31 +38,30 @@ type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
-    let confirmed = from_fn_with_state(node.tokens.clone(), guards::if_confirmed);
     let confirmed_afresh = from_fn_with_state(node.tokens.clone(), guards::if_confirmed_afresh);
     let issuing =
         post(issue).route_layer(from_fn_with_state(node.tokens.clone(), guards::if_archive_is_read));
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
-        .route("/v1/admin/audit", get(audit).layer(confirmed.clone()))
+        .route("/v1/admin/audit", get(audit))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh))
-        .route("/v1/admin/credentials", get(credentials).layer(confirmed.clone()).merge(issuing))
+        .route("/v1/admin/credentials", get(credentials).merge(issuing))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
-        .route("/v1/node/spans", post(spans).layer(confirmed));
+        .route("/v1/node/spans", post(spans));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
         .merge(coalesce::route("/v1/restartable/node", get(|node| may_restart(node, Restart::AnyNode))));
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get(alive));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
-    let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::after_trying));
+    let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::if_confirmed));
     guarded.merge(for_all).with_state(node).merge(console::router())
 }
 

@@ -68,13 +68,13 @@ async fn payments_go_on_through_a_node_that_starts_while_the_directory_is_down()
     assert_eq!(cluster.via(6).is_accepted(id).await, Ok(true));
     cluster.admin(6).metrics().await.unwrap();
 
-    // For all that the node knows, the token was revoked while it was down.
+    // The shard has told the node which tokens are revoked.
     let token = cluster.local.admin_token().unwrap();
     let mut client = TollgateClient::new(cluster.grpc(6).connect().await.unwrap());
     let read_back =
         client.get_payment(with_token(&token, v1::StatusRequest { payment_id: id.0.to_vec().into() })).await;
     let found = PaymentLookup::try_from(read_back.unwrap().into_inner());
-    assert!(matches!(found, Ok(PaymentLookup::Unavailable(_))), "{found:?}");
+    assert!(matches!(found, Ok(PaymentLookup::Accepted(_))), "{found:?}");
 }
 
 /// A cold restore begins with the replacement of a store that is lost. Only the other has the revocation, and it answers later.

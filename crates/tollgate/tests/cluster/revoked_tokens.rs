@@ -1,8 +1,9 @@
 //! Once `revoke` has returned, a cluster with witnesses refuses the token even at nodes that have not heard of that.
 
+use tollgate_admin::{Admin, AlarmKind};
 use tollgate_client::Client;
 use tollgate_local::Spec;
-use tollgate_payment::{ClientRequest, ClientResponse, Draft, RetryReason, Verdict};
+use tollgate_payment::{ClientRequest, ClientResponse, Draft, PaymentStatus, Verdict};
 use tollgate_proto::v1::{self, feed_client::FeedClient};
 use tollgate_topology::NodeId;
 
@@ -17,7 +18,7 @@ fn number(node: &NodeId) -> usize {
 /// The shard's nodes come back with their views from before the revocation. The directory is down, and the archive has lost
 /// its record.
 #[tokio::test]
-async fn nodes_that_know_nothing_of_a_revocation_take_no_payment_with_that_token() {
+async fn nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one() {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
     let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
     let status = eventually("the cluster to settle", is_settled).await;
@@ -28,13 +29,19 @@ async fn nodes_that_know_nothing_of_a_revocation_take_no_payment_with_that_token
         (cluster.admin(number(&informed[0])), Vec::from_iter(shard.voters.iter().map(number)));
     let disk = |cluster: &TestCluster, node| tollgate_node::DataDir(cluster.local.node(node).data_dir());
 
+    let mut tokens = vec![cluster.local.client_token().unwrap()];
+    for name in ["second", "third"] {
+        tokens.push(issue_admin(&cluster, name, Some(uninformed[0])).await);
+    }
+
     uninformed.iter().for_each(|&node| cluster.local.node_mut(node).kill());
     let old_view = disk(&cluster, uninformed[0]).load().unwrap().unwrap().view;
     let verdict =
         async || Some(code(admin.revoke("client").await)).filter(|it| it == "ok" || it == "no_majority");
     assert_eq!(eventually("a verdict", verdict).await, "no_majority", "a shard has not logged it");
     cluster.local.start().await.unwrap();
-    eventually("the revocation", async || admin.revoke("client").await.ok()).await;
+    let revoke = async |name| eventually("the revocation", async || admin.revoke(name).await.ok()).await;
+    tokio::join!(revoke("client"), revoke("second"), revoke("third"));
 
     cluster.local.kill_all();
     for store in cluster.local.archive_dirs() {
@@ -45,22 +52,25 @@ async fn nodes_that_know_nothing_of_a_revocation_take_no_payment_with_that_token
         cluster.local.node_mut(node).start().unwrap();
     }
     let mint = || cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
-    cluster.via(uninformed[0]).submit(&mint()).await.expect("other tokens need no directory");
+    let (honest, client) = (mint(), cluster.via(uninformed[0]));
+    client.submit(&honest).await.expect("other tokens need no directory");
+    let status = client.ask_once(ClientRequest::Status(honest.id())).await.unwrap();
+    assert_eq!(status, ClientResponse::Status(PaymentStatus::Accepted));
 
-    let door = cluster.endpoints[uninformed[0]].clone().with_token(&cluster.local.client_token().unwrap());
-    let (thief, stolen) = (Client::new([door.unwrap()]).unwrap(), mint());
-    let is_refused =
-        async || match thief.ask_once(ClientRequest::Submit(stolen.bytes().clone())).await.ok()? {
-            ClientResponse::Submit(Verdict::Retry(retry)) => {
-                (retry.reason == RetryReason::NotValidating).then_some(())
-            }
-            other => panic!("the revoked token's payment got {other:?}"),
-        };
-    eventually("the shard's refusal", is_refused).await;
+    for token in &tokens {
+        let door = cluster.endpoints[uninformed[0]].clone().with_token(token).unwrap();
+        let thief = Client::new([door.clone()]).unwrap();
+        for request in [ClientRequest::Submit(mint().bytes().clone()), ClientRequest::Status(honest.id())] {
+            let refusal = thief.ask_once(request).await.expect_err("the revoked token got an answer");
+            assert!(refusal.to_string().contains("revoked"), "{refusal}");
+        }
+        assert_eq!(code(Admin::new(door).unwrap().metrics().await), "credential_revoked");
+    }
+    assert_eq!(code(cluster.admin(uninformed[0]).metrics().await), "ok", "monitoring needs no directory");
 }
 
 #[tokio::test]
-async fn a_node_that_is_cut_off_shows_the_token_no_payment_once_revoke_has_returned() {
+async fn a_node_that_is_cut_off_tells_the_token_nothing_once_revoke_has_returned() {
     let spec = Spec { secure: true, proxied: true, ..Spec::new(3) };
     let cluster = TestCluster::start_as(spec).await;
     let token = issue_admin(&cluster, "leaked", None).await;
@@ -69,6 +79,10 @@ async fn a_node_that_is_cut_off_shows_the_token_no_payment_once_revoke_has_retur
         FeedClient::new(channel.clone()).read(with_token(&token, v1::FeedRequest::default())).await.ok()
     };
     eventually("the feed", open_feed).await;
+    let door = cluster.endpoints[2].clone().with_token(&token).unwrap();
+    let (thief, admin) = (Client::new([door.clone()]).unwrap(), Admin::new(door).unwrap());
+    let paid = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
+    thief.submit(&paid).await.unwrap();
 
     let hosts = Vec::from_iter(cluster.local.nodes().iter().map(|it| it.peer_listen.ip()));
     for &other in &hosts[..2] {
@@ -77,4 +91,23 @@ async fn a_node_that_is_cut_off_shows_the_token_no_payment_once_revoke_has_retur
     }
     eventually("the revocation", async || cluster.admin(0).revoke("leaked").await.ok()).await;
     assert!(open_feed().await.is_none(), "the node's lease has outlasted the revocation");
+    for request in [ClientRequest::Status(paid.id()), ClientRequest::Submit(paid.bytes().clone())] {
+        match thief.ask_once(request).await.unwrap() {
+            ClientResponse::Status(PaymentStatus::Unavailable(_))
+            | ClientResponse::Submit(Verdict::Retry(_)) => {}
+            told => panic!("the revoked token was told {told:?}"),
+        }
+    }
+    let (metrics, alarms) = tokio::join!(admin.metrics(), admin.own_alarms());
+    assert_eq!([code(metrics), code(alarms)], ["directory_unavailable"; 2]);
+}
+
+/// No shard can commit, and the operator must still see why.
+#[tokio::test]
+async fn alarms_are_served_while_the_witnesses_are_down() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    (0..3).for_each(|witness| cluster.local.witness_mut(witness).kill());
+    tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+    let alarms = cluster.admin(0).own_alarms().await.unwrap();
+    assert!(alarms.iter().any(|it| it.kind == AlarmKind::AwaitingWitnesses), "{alarms:?}");
 }

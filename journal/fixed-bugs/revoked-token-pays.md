@@ -1,9 +1,8 @@
 # A revoked token can pay at a node that reaches nobody who knows of the revocation
 
-- **Outcome:** Shown impossible.
-- **Test:** `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token`, in the cluster tests, which is expected to fail.
-- **Cost:** None.
-- **Still open:** A node that missed a revocation, and hears of it neither from another node nor from the archive at its start, may still tell that token a payment's final status, and shows it metrics and alarms. Without witnesses, it also takes its signed payments. Unless every member of the directory has lost the revocation, it takes no command or vouch from it, and shows it no payment.
+- **Outcome:** Fixed, by [a lease from any shard](../decisions/lease-from-any-shard.md).
+- **Test:** `revoked_tokens`, in the cluster tests.
+- **Cost:** `revoke` takes 5 s, and fails while a shard is down. A node that reaches no shard serves no token.
 
 ## How it showed
 
