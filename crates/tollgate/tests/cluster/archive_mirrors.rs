@@ -18,6 +18,7 @@ use tollgate_payment::{
 use tollgate_topology::IdRange;
 
 use crate::archive::{copy, spec, tables};
+use crate::commands::tollgate;
 use crate::support::*;
 
 impl TestCluster {
@@ -336,7 +337,7 @@ async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
     cluster.wait_until_stores_are_known().await;
-    // A new leader with no confirmed store may answer nothing, so the payment is made first, and kept in the spool.
+    // The payment is kept in the spool.
     cluster.swap_streams_with_files();
     cluster.coin_on(&shard, &new_key()).await;
     cluster.local.stop().await;
@@ -344,7 +345,7 @@ async fn two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores() {
     let copies = cluster.copy_stores();
     cluster.mount(&[1, 2], &copies).await;
     for node in [1, 2] {
-        cluster.own_alarm(node, "node-1 have not moved").await;
+        cluster.own_alarm(node, "no store is an original").await;
     }
 
     cluster.mount(&[1, 2], &stores).await;
@@ -383,6 +384,8 @@ async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
         fs::copy(store.join(names::MANIFEST), store.join("renumbered")).unwrap();
         fs::rename(store.join("renumbered"), store.join(names::MANIFEST)).unwrap();
     });
+    let mut move_archive = tollgate(&cluster, "move-archive --archive archive --archive archive-mirror");
+    assert!(move_archive.output().unwrap().status.success());
     known_bug_async("dead-panel-nodes", "node-3 have not moved", async {
         let began = Instant::now();
         while began.elapsed() < PATIENCE {
@@ -394,7 +397,7 @@ async fn remounted_stores_are_used_while_a_node_of_the_panel_is_dead() {
     })
     .await;
 
-    // Until then the shards lack a voter and a confirmed store, and so answer nothing.
+    // Until then no store is confirmed, so nothing is uploaded.
     eventually("the removal", async || cluster.admin(0).remove("node-3").await.ok()).await;
     cluster.coin_on(&shard, &new_key()).await;
     for store in cluster.local.archive_dirs() {

@@ -81,6 +81,29 @@ async fn expect_no_cost_of_a_torn_write(cuts_power: bool) {
     cluster.assert_spent(&coins).await;
 }
 
+/// The copy is from before a start that the lagging node knows of.
+#[tokio::test]
+async fn a_node_on_an_old_disk_counts_for_nothing_until_it_has_caught_up() {
+    let mut cluster = TestCluster::start().await;
+    cluster.back_up().await;
+    let coins = cluster.coins(3).await;
+    cluster.local.node_mut(BEHIND).kill();
+    let [first, rival] = [(); 2].map(|()| cluster.spend(&coins));
+    cluster.via(ABSENT).submit(&first).await.unwrap();
+    cluster.local.kill_all();
+
+    cluster.swap_disk_of(HARMED);
+    cluster.local.node_mut(BEHIND).start().unwrap();
+    // The second start must not take the disk for current either.
+    for asked in [HARMED, BEHIND] {
+        cluster.wait_until_a_loss_is_noticed().await;
+        cluster.assert_refuses(asked, first.id(), &rival).await;
+        cluster.local.node_mut(HARMED).restart().unwrap();
+    }
+    cluster.local.start().await.unwrap();
+    cluster.assert_spent(&coins).await;
+}
+
 fn tear(log: &mut Vec<u8>, _: usize) {
     // The last write may itself end in zeros.
     let end = used_bytes(log) + 8;

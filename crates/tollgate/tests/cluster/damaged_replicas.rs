@@ -106,3 +106,27 @@ async fn the_only_replica_of_a_shard_does_not_come_back_empty() {
         assert!(!since_start.contains("leading group=00000000"), "{since_start}");
     }
 }
+
+/// One holder of the payments is down, and the other has lost its replica of the first shard.
+#[tokio::test]
+async fn a_dropped_replica_counts_for_nothing_until_it_has_caught_up() {
+    let mut cluster = TestCluster::start().await;
+    let (coins, files) = (coins(&cluster).await, checkpoints(&cluster, 1).await);
+    let shards = cluster.shards().await;
+    cluster.local.node_mut(2).kill();
+    let spends =
+        Vec::from_iter(shards.iter().zip(&coins).map(|(shard, &coin)| cluster.spend_at(shard, coin)));
+    for spend in &spends {
+        cluster.via(0).submit(spend).await.unwrap();
+    }
+    cluster.local.kill_all();
+    flip(&files[0]);
+
+    [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    let rival = |nth: usize| cluster.spend_at(&shards[nth], coins[nth]);
+    let answer = cluster.via(1).submit(&rival(1)).await;
+    assert!(matches!(answer, Err(tollgate_client::Error::Rejected(_))), "a sound shard said {answer:?}");
+    cluster.assert_refuses(1, spends[0].id(), &rival(0)).await;
+    cluster.local.start().await.unwrap();
+    cluster.assert_spent(&coins).await;
+}

@@ -16,7 +16,7 @@ use tollgate_payment::{Draft, MAX_OUTPUTS, PaymentId, PublicKey, SecretKey};
 
 use crate::support::{PATIENCE, TestCluster, eventually, new_key, to};
 
-async fn mint_to(cluster: &TestCluster, owner: &SecretKey, count: usize) -> BTreeSet<PaymentId> {
+pub async fn mint_to(cluster: &TestCluster, owner: &SecretKey, count: usize) -> BTreeSet<PaymentId> {
     let mints =
         Vec::from_iter((0..count).map(|_| cluster.sign(&Draft::mint(rand::random(), vec![to(owner, 10)]))));
     cluster.accept_all(&mints).await;
@@ -25,6 +25,12 @@ async fn mint_to(cluster: &TestCluster, owner: &SecretKey, count: usize) -> BTre
 
 fn now_us() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+
+impl TestCluster {
+    pub fn reader(&self, cursor: FeedCursor) -> FeedReader {
+        FeedReader::new(self.endpoints.clone(), cursor, OwnerFilter::default()).unwrap()
+    }
 }
 
 /// Everything that the reader has yet to give, with its timestamps.

@@ -75,3 +75,32 @@ fn init_refuses_one_store_under_two_names() {
         .args("init --node a --replicas 1 --archive one --archive-mirror two".split(' '));
     assert!(refusal_of(init).contains("is the same place as"));
 }
+
+/// The operator even names the copies as the archive.
+#[tokio::test]
+async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let (stores, copies) = (cluster.local.archive_dirs(), cluster.copy_stores());
+    let shard = cluster.shards().await.remove(0);
+    cluster.coin_on(&shard, &new_key()).await;
+    cluster.wait_until_archived().await;
+
+    cluster.mount(&[0, 1, 2], &copies).await;
+    cluster.coin_on(&shard, &new_key()).await;
+    let move_archive = async |cluster: &TestCluster, to: &str| {
+        let args = format!("move-archive --archive archive{to} --archive archive-mirror{to}");
+        let is_done = async || tollgate(cluster, &args).output().unwrap().status.success().then_some(());
+        eventually("the move", is_done).await;
+    };
+    move_archive(&cluster, ".copy").await;
+    cluster.wait_for_alarm(tollgate_admin::AlarmKind::ArchiveUnusable, "is an old copy").await;
+    eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
+        .await;
+
+    cluster.mount(&[0, 1, 2], &stores).await;
+    move_archive(&cluster, "").await;
+    cluster.wait_until_archived().await;
+    for store in &stores {
+        assert_eq!(cluster.payments_in(store).await, Some(2));
+    }
+}

@@ -156,3 +156,17 @@ async fn a_node_that_only_validates_holds_nothing_and_one_that_only_holds_shards
     client.submit(&mint).await.unwrap();
     assert_eq!(cluster.admin(0).stats().await.unwrap().verdicts.get("accepted"), None);
 }
+
+#[tokio::test]
+async fn a_node_that_restarts_while_its_partner_is_down_needs_no_operator() {
+    let mut cluster = TestCluster::start().await;
+    let coins = cluster.coins(24).await;
+    cluster.local.node_mut(2).kill();
+    cluster.clients.truncate(2);
+    for coins in coins.chunks(12) {
+        cluster.local.node_mut(0).restart().unwrap();
+        cluster.assert_spendable(coins).await;
+        eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
+    }
+    cluster.assert_spent(&coins).await;
+}

@@ -48,3 +48,24 @@ async fn no_restart_is_allowed_while_a_disk_hangs_even_if_payments_are_few() {
     cluster.coins(6).await;
     assert!(admin.check_restartable().await.is_err());
 }
+
+#[tokio::test]
+async fn status_says_what_each_node_waits_for_while_the_directory_is_stalled() {
+    let mut cluster = TestCluster::start().await;
+    [1, 2].into_iter().for_each(|node| cluster.local.node_mut(node).kill());
+    cluster.local.node_mut(0).restart().unwrap();
+    let status = |args: &[&str]| {
+        let output = cluster.local.command().arg("status").args(args).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+
+    let lines = [
+        "ALARM no_leader: node-1 knows of no leader for the directory and 6 shards",
+        "a majority of node-1, node-2, node-3",
+        &format!("No answer from {}", cluster.endpoints[1].url()),
+    ];
+    let says_it_all = async || status(&[]).filter(|text| lines.iter().all(|line| text.contains(line)));
+    eventually("each node's alarms", says_it_all).await;
+    let json: serde_json::Value = serde_json::from_str(&status(&["--json"]).unwrap()).unwrap();
+    assert!(json["alarms"].as_array().unwrap().iter().any(|it| it["kind"] == "no_leader"), "{json}");
+}

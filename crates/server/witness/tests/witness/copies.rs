@@ -83,3 +83,68 @@ async fn a_later_epoch_in_one_store_retires_a_witness_whatever_its_disk() {
     let _witness = site.start().await;
     node.read_until(Standing::Retired).await;
 }
+
+/// The other store still has the copy, and the witness has an old disk each time.
+#[tokio::test]
+async fn each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one() {
+    let site = Site::new(2).await;
+    let (witness, mut node) = (site.start().await, site.node());
+    witness.until_ready().await;
+    let files = Vec::from_iter(site.stores.iter().map(|it| it.join(names::witness_copy(0, "w"))));
+    let mut earlier = Vec::new();
+    for count in [1, 2] {
+        let naming = naming_mark(&mut node, 1, count).await;
+        node.ask(naming).await;
+        for store in 0..2 {
+            until(async || archived_count(&site, store).await == Some(count)).await;
+        }
+        earlier.push([&site.marks_file(), &files[0]].map(|file| fs::read(file).unwrap()));
+    }
+    witness.stop().await;
+    let ([old_disk, old_copy], mut damaged) = (&earlier[0], earlier[1][1].clone());
+    *damaged.last_mut().unwrap() ^= 1;
+
+    for (store, contents) in
+        [None, Some(&damaged), Some(old_copy)].into_iter().flat_map(|it| [(0, it), (1, it)])
+    {
+        contents.map_or_else(|| fs::remove_file(&files[store]), |it| fs::write(&files[store], it)).unwrap();
+        fs::write(site.marks_file(), old_disk).unwrap();
+        let witness = site.start().await;
+        assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
+        until(async || archived_count(&site, store).await == Some(2)).await;
+        witness.stop().await;
+    }
+}
+
+/// A pipe that has no writer cannot be opened.
+#[tokio::test]
+async fn a_store_that_hangs_holds_up_no_start_no_mark_and_no_other_copy() {
+    let (site, mut node, old_disk) = stopped_witness().await;
+    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    fs::remove_file(&file).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&file).status().unwrap().success());
+    fs::write(site.marks_file(), old_disk).unwrap();
+    let _witness = site.start().await;
+    assert_eq!(count_in(&node.read_until(Standing::Checked).await), Some(2));
+    let naming = naming_mark(&mut node, 2, 5).await;
+    assert_eq!(count_in(&node.ask(naming).await), Some(5));
+    until(async || archived_count(&site, 1).await == Some(5)).await;
+    // The test could not end while a thread still waited.
+    let _writer = fs::File::options().read(true).write(true).open(&file).unwrap();
+    fs::remove_file(file).unwrap();
+}
+
+/// A twin's write, or one that arrives late, replaces the copy with an earlier one.
+#[tokio::test]
+async fn a_running_witness_raises_a_copy_that_another_write_has_lowered() {
+    let (site, mut node, _) = stopped_witness().await;
+    let file = site.stores[0].join(names::witness_copy(0, "w"));
+    let (earlier, _witness) = (fs::read(&file).unwrap(), site.start().await);
+    node.read_until(Standing::Checked).await;
+    let naming = naming_mark(&mut node, 2, 5).await;
+    node.ask(naming).await;
+    until(async || archived_count(&site, 0).await == Some(5)).await;
+    fs::write(file, earlier).unwrap();
+    until(async || archived_count(&site, 0).await == Some(5)).await;
+    assert_eq!(count_in(&node.ask(None).await), Some(5));
+}

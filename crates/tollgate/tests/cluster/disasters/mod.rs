@@ -1,7 +1,10 @@
 //! `tollgate restore`, as an operator uses it.
 
+mod before_moves;
 mod disks;
 mod following;
+mod given_up;
+mod going_back;
 mod losses;
 mod mishaps;
 mod old_archives;
