@@ -48,6 +48,7 @@
 - [Clients that mean harm](hostile-clients.md)
 - [Hot coins, chains and overload](hot-coins.md)
 - [Independent checks of the second version](independent-checks.md)
+- [The index](index.md)
 - [An invoice is a reference](invoices.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)

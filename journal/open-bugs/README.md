@@ -39,7 +39,6 @@
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](restore-beside-newer-nodes.md)
 - [A restore can leave more money than was minted](restore-creates-money.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
-- [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)

@@ -1,7 +1,5 @@
 //! `tollgate export`: keeps the list of unspent coins in the archive.
 
-use std::fs::File;
-use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -90,17 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// Runs an exporter for as long as the result is kept.
 pub fn start_beside(cluster: &LocalCluster) -> Result<Child> {
-    let path = cluster.dir().join("export.log");
-    let log = File::options().create(true).append(true).open(&path);
-    let mut command = tokio::process::Command::from(cluster.command());
-    command
-        .args(["export", "--supervised", "--tasks", "1", "--config"])
-        .arg(cluster.node(0).dir().join("node.toml"));
-    command.stderr(log.with_context(|| format!("cannot open {}", path.display()))?).stdout(Stdio::null());
-    command
-        .stdin(Stdio::piped())
-        .process_group(0)
-        .kill_on_drop(true)
-        .spawn()
-        .context("cannot start the exporter")
+    let config = cluster.node(0).dir().join("node.toml");
+    crate::up::start_beside(cluster, "export", |command| {
+        command.args(["--tasks", "1", "--config"]).arg(config)
+    })
 }

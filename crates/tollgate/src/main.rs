@@ -7,6 +7,7 @@ mod feed;
 mod folders;
 mod follow;
 mod founders;
+mod index;
 mod init;
 mod new_cluster;
 mod node;
@@ -37,6 +38,7 @@ enum Command {
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
     Feed(feed::Args),
+    Index(Box<index::Args>),
     Init(init::Args),
     Node(Box<node::Args>),
     #[command(subcommand)]
@@ -81,6 +83,7 @@ fn run(command: Command) -> Result<()> {
         Command::Up(args) => block_on(up::run(args)),
         Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
         Command::Feed(args) => block_on(feed::run(args)),
+        Command::Index(args) => tollgate_process::finish(block_on(index::run(*args))),
         Command::Init(args) => init::run(args),
         Command::Node(args) => node::run(*args),
         Command::Witness(command) => block_on(witness::run(*command)),

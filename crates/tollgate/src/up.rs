@@ -2,9 +2,11 @@
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
 use tollgate_local::{Addresses, LocalCluster, Spec};
 use tollgate_node::ArchiveLocation;
@@ -27,7 +29,8 @@ pub struct Args {
     /// Where to keep the cluster
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
-    /// The first node's port. The others follow it, peers use those 1,000 higher, and witnesses those 2,000 and 3,000 higher
+    /// The first node's port. The others follow it, peers use those 1,000 higher, and witnesses those 2,000 and 3,000 higher.
+    /// The index listens 4,000 higher
     /// [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
     port: Option<u16>,
@@ -113,9 +116,13 @@ async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
     }
     cluster.start().await?;
     let _exporter = crate::export::start_beside(cluster)?;
+    let mut index = Some(crate::index::start_beside(cluster)?);
     join_info(cluster, args);
     while cluster.nodes().iter().any(|node| node.pid().is_some()) {
         tokio::time::sleep(Duration::from_millis(200)).await;
+        if index.take_if(|it| !matches!(it.try_wait(), Ok(None))).is_some() {
+            println!("The index has ended. {} says why.", args.dir.join("index.log").display());
+        }
         for node in cluster.processes() {
             if let Some(status) = node.exit_status() {
                 node.kill();
@@ -129,6 +136,21 @@ async fn serve(cluster: &mut LocalCluster, args: &Args) -> Result<()> {
         }
     }
     bail!("every node has ended")
+}
+
+/// Runs a command that serves the cluster, with a log of its own, for as long as the result is kept.
+pub fn start_beside(
+    cluster: &LocalCluster,
+    name: &str,
+    arguments: impl FnOnce(&mut Command) -> &mut Command,
+) -> Result<Child> {
+    let path = cluster.dir().join(name).with_extension("log");
+    let log = File::options().create(true).append(true).open(&path);
+    let mut command = Command::from(cluster.command());
+    arguments(command.args([name, "--supervised"]));
+    command.stderr(log.with_context(|| format!("cannot open {}", path.display()))?).stdout(Stdio::null());
+    let child = command.stdin(Stdio::piped()).process_group(0).kill_on_drop(true).spawn();
+    child.with_context(|| format!("cannot start `tollgate {name}`"))
 }
 
 fn join_info(cluster: &LocalCluster, args: &Args) {
@@ -169,5 +191,8 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
     println!("  python3 -m venv .venv && .venv/bin/pip install './sdk/python[feed]'");
     println!("  .venv/bin/python -c 'import tollgate; print(tollgate.Client().ledger)'");
     println!("\nThe console is at {}/console/", first.endpoint());
+    let index =
+        first.endpoint().replace(&first.api_address.to_string(), &cluster.index_address().to_string());
+    println!("Balances, statements and webhooks are described at {index}/v1/openapi.json");
     println!("Ctrl-C stops the cluster.");
 }

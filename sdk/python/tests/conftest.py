@@ -51,12 +51,12 @@ class Cluster:
 
 
 def free_first_port() -> int:
-    """Three nodes and three witnesses use four runs of three ports, which are 1,000 apart."""
+    """Three nodes, three witnesses and the index use five runs of ports, which are 1,000 apart."""
     while True:
         first = random.randrange(10_000, 28_000)
         try:
             with ExitStack() as held:
-                for offset in (1000 * run + port for run in range(4) for port in range(3)):
+                for offset in (1000 * run + port for run in range(5) for port in range(3)):
                     held.enter_context(socket.create_server(("127.0.0.1", first + offset)))
         except OSError:
             continue

@@ -105,7 +105,11 @@ impl Keyring {
     }
 
     pub fn credential(&self, token: Option<&str>) -> Result<&Credential, Denied> {
-        let hash = Credential::hash(token.ok_or(Denied::Missing)?);
+        self.credential_by_hash(token.map(Credential::hash))
+    }
+
+    pub fn credential_by_hash(&self, token_sha256: Option<[u8; 32]>) -> Result<&Credential, Denied> {
+        let hash = token_sha256.ok_or(Denied::Missing)?;
         let Some(credential) = self.by_token.get(&hash) else {
             let was_known = self.ever_known.contains(&hash) || self.banned.contains(&client_of(&hash));
             return Err(if was_known { Denied::Revoked } else { Denied::Unknown });

@@ -7,6 +7,8 @@ use axum::extract::{FromRequestParts, Request};
 use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION, request::Parts};
 use axum::middleware::map_request;
 use thiserror::Error;
+use tollgate_payment::PublicKey;
+use tollgate_proto::v1::access::Level;
 use tollgate_topology::{ClientId, Scope, Scopes};
 
 use crate::{ApiError, Service, http::read_body};
@@ -93,6 +95,31 @@ impl dyn Service {
         let is_confirmed = self.are_credentials_confirmed();
         let caller = self.authorize(token, scope)?;
         if is_confirmed { Ok(caller) } else { Err(Denied::Unconfirmed) }
+    }
+
+    /// What the token with this hash may see of an owner. Only somebody who may see that owner is told.
+    pub(crate) fn access(
+        &self,
+        asker: Option<&str>,
+        token_sha256: Option<[u8; 32]>,
+        owner: PublicKey,
+    ) -> Result<Level, Denied> {
+        self.authorize_reader(asker, Scope::Feed)?;
+        let visible = self.visible_owners(asker)?;
+        if !visible.is_empty() && !visible.contains(&owner) {
+            return Err(Denied::OtherOwner);
+        }
+        Ok(match self.grant(token_sha256) {
+            Ok((scopes, _)) if !scopes.allows(Scope::Feed) => Level::ScopeMissing,
+            Ok((_, owners)) if owners.contains(&owner) => Level::Owner,
+            Ok((_, owners)) if !owners.is_empty() => Level::OtherOwner,
+            Ok((scopes, _)) if scopes.allows(Scope::Admin) => Level::Owner,
+            Ok(_) => Level::Reader,
+            Err(Denied::Missing) => Level::Missing,
+            Err(Denied::Expired) => Level::Expired,
+            Err(Denied::Revoked) => Level::Revoked,
+            Err(_) => Level::Unknown,
+        })
     }
 }
 

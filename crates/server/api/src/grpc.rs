@@ -6,7 +6,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::{Extension, Router, extract, extract::State};
 use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
-use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES};
+use tollgate_payment::{ClientRequest, ClientResponse, MAX_SIGNED_BYTES, PublicKey};
 use tollgate_proto::v1::feed_server::FeedServer;
 use tollgate_proto::v1::tollgate_server::{Tollgate, TollgateServer};
 use tollgate_proto::{MAX_BATCH_BYTES, coin, coin_id, payment_id, v1};
@@ -224,6 +224,15 @@ impl Tollgate for Grpc {
         let v1::ReserveRequest { key, value } = request.get_ref();
         let value = value[..].try_into().map_err(|_| Status::invalid_argument("a value is 32 bytes"))?;
         or_retry(self.service.reserve(self.payer(&request)?, payment_id(key)?, value).await)
+    }
+
+    async fn get_access(&self, request: Request<v1::AccessRequest>) -> GrpcResult<v1::Access> {
+        let v1::AccessRequest { token_sha256, owner } = request.get_ref();
+        let wrong_length = |_| Status::invalid_argument("a hash and an owner are 32 bytes each");
+        let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
+        let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
+        let level = self.service.access(token(&request), hash, PublicKey(owner))?;
+        Ok(Response::new(v1::Access { level: level.into() }))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

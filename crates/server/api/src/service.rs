@@ -18,7 +18,7 @@ use tollgate_payment::{
 };
 use tollgate_proto::Tag;
 use tollgate_proto::v1::{Reservation, Watermark};
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, Scopes};
 
 use crate::{Caller, Denied};
 
@@ -57,6 +57,11 @@ pub trait Service: Send + Sync + 'static {
     /// The owners whose payments this token may see, in the feed or by a look-up. An empty set means all owners.
     fn visible_owners(&self, _bearer_token: Option<&str>) -> Result<BTreeSet<PublicKey>, Denied> {
         Ok(BTreeSet::new())
+    }
+
+    /// The scopes and the owners of the token that has this hash.
+    fn grant(&self, _token_sha256: Option<[u8; 32]>) -> Result<(Scopes, BTreeSet<PublicKey>), Denied> {
+        Err(Denied::Unknown)
     }
 
     /// The batches that follow the request's cursor. They must be made no faster than they are taken.

@@ -15,7 +15,7 @@ use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{ClientRequest, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
@@ -134,6 +134,15 @@ impl Service for PublicService {
             }
             false => Ok(BTreeSet::new()),
         }
+    }
+
+    fn grant(&self, token_sha256: Option<[u8; 32]>) -> Result<(Scopes, BTreeSet<PublicKey>), Denied> {
+        if !self.access.are_required() {
+            return Ok((Scope::Admin.into(), BTreeSet::new()));
+        }
+        let keyring = self.access.keyring();
+        let credential = keyring.credential_by_hash(token_sha256)?;
+        Ok((credential.scopes.iter().copied().collect(), credential.owners.clone()))
     }
 
     fn feed(

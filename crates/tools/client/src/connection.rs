@@ -77,6 +77,10 @@ impl Connection {
         Ok(self.grpc.clone().get_watermark(request).await?.into_inner())
     }
 
+    pub(crate) async fn access(&self, request: v1::AccessRequest) -> Result<v1::Access, ConnectionError> {
+        Ok(self.grpc.clone().get_access(self.request(request)).await?.into_inner())
+    }
+
     pub(crate) async fn reserve(
         &self,
         key: PaymentId,

@@ -1,6 +1,7 @@
 //! Reading whole payments back from the ledger, however old they are.
 
-use tollgate_payment::{CoinId, PaymentId, PaymentLookup, SignedPayment};
+use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
+use tollgate_proto::v1::{AccessRequest, access::Level};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -37,6 +38,16 @@ impl Client {
             }
         };
         self.persist(look_up).await
+    }
+
+    /// What the token with this SHA-256 hash may see of an owner. It is for a service that judges its own callers.
+    pub async fn access(&self, token_sha256: Option<[u8; 32]>, owner: PublicKey) -> Result<Level, Error> {
+        let token_sha256 = token_sha256.map(Vec::from).unwrap_or_default().into();
+        let request = &AccessRequest { token_sha256, owner: owner.0.to_vec().into() };
+        self.persist(
+            |at| async move { Ok(self.connection(at).await?.access(request.clone()).await?.level()) },
+        )
+        .await
     }
 
     /// Like [`Client::coin`], for a coin whose owner and amount are not known. It reads the coin's parent.

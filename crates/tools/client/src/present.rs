@@ -21,6 +21,11 @@ impl Present {
         })
     }
 
+    /// The latest epoch and watermark of any shard.
+    pub fn latest(&self) -> (u32, u64) {
+        self.0.iter().map(|(_, it)| (it.epoch, it.timestamp_us)).max().unwrap_or_default()
+    }
+
     /// Has idle shards log their time now, if it is past `expiry`. A shard does that when it is asked about such an ID.
     pub async fn hurry_past(&self, client: &Client, expiry: Expiry) {
         let ids = Vec::from_iter(self.0.iter().map(|&(first, _)| id_at(first).with_expiry(expiry)));
@@ -41,11 +46,15 @@ impl Client {
         stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).try_concat().await.map(Present)
     }
 
+    /// No payment that this ID's shard had accepted before the call is later.
+    pub async fn watermark(&self, id: PaymentId) -> Result<Watermark, Error> {
+        self.persist(|at| async move { Ok(self.connection(at).await?.watermark(id).await?) }).await
+    }
+
     async fn watermarks(&self, range: IdRange) -> Result<Vec<(u32, Watermark)>, Error> {
         let (mut first, mut watermarks) = (range.first, Vec::new());
         loop {
-            let ask = |at| async move { Ok(self.connection(at).await?.watermark(id_at(first)).await?) };
-            let watermark = self.persist(ask).await?;
+            let watermark = self.watermark(id_at(first)).await?;
             watermarks.push((first, watermark));
             if watermark.last_prefix >= range.last {
                 return Ok(watermarks);

@@ -1,7 +1,7 @@
 //! The cluster's folder, its nodes and its witnesses.
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tollgate_payment::{Ledger, SecretKey};
 
+use crate::spec::PortKind;
 use crate::{LocalNode, Spec};
 
 const SAVED: &str = "local.json";
@@ -221,6 +222,11 @@ impl LocalCluster {
 
     pub fn endpoints(&self) -> Vec<String> {
         self.nodes.iter().map(LocalNode::endpoint).collect()
+    }
+
+    /// Where an index of this cluster may listen.
+    pub fn index_address(&self) -> SocketAddr {
+        self.spec.addresses.of(0, PortKind::Index)
     }
 
     pub fn spec(&self) -> &Spec {

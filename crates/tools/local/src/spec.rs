@@ -82,10 +82,11 @@ pub(crate) enum PortKind {
     Peer = 1,
     WitnessApi = 2,
     WitnessPeer = 3,
-    Proxy = 4,
-    WitnessProxy = 5,
+    Index = 4,
+    Proxy = 5,
+    WitnessProxy = 6,
     /// No process uses it. See [`Addresses::reserve`].
-    Reservation = 6,
+    Reservation = 7,
 }
 
 impl Addresses {

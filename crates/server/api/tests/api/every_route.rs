@@ -101,6 +101,9 @@ fn sample(route: &str) -> (String, Bytes) {
         "Tollgate/GetStatus" | "Tollgate/GetPayment" | "Tollgate/GetWatermark" => {
             grpc(v1::StatusRequest { payment_id: id.0.to_vec().into() }.encode_to_vec())
         }
+        "Tollgate/GetAccess" => {
+            grpc(v1::AccessRequest { owner: SHOP.0.to_vec().into(), ..Default::default() }.encode_to_vec())
+        }
         "Tollgate/GetCoin" => {
             grpc(v1::CoinRequest { coin: [&id.0[..], &[0, 0]].concat().into() }.encode_to_vec())
         }

@@ -1,5 +1,7 @@
 //! One shard's last uploads are lost, and with them the parent of a payment that another shard has archived.
 
+mod indexed;
+
 use std::fs;
 use std::time::Duration;
 
@@ -25,6 +27,11 @@ struct Disaster {
 
 impl Disaster {
     async fn strike() -> Self {
+        Self::strike_after(async |_| {}).await
+    }
+
+    /// `look` runs when the old cluster has accepted everything.
+    async fn strike_after(look: impl AsyncFnOnce(&TestCluster)) -> Self {
         let mut old = TestCluster::start_as(spec(1)).await;
         let (shards, stores) = (old.shards().await, old.local.archive_dirs());
         let early = old.coin_on(&shards[0], &old.alice).await;
@@ -37,6 +44,7 @@ impl Disaster {
         old.accept_all(&[parent.clone(), orphan.clone()]).await;
         let late = old.coin_on(&shards[1], &old.alice).await;
         wait_until_archived(&stores).await;
+        look(&old).await;
         old.local.kill_all();
         for store in stores {
             fs::remove_file(segment(&store, 1)).unwrap();

@@ -1,0 +1,113 @@
+//! A PostgreSQL server in a temporary folder.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+use tollgate_index_store::{Database, Layout};
+
+/// PostgreSQL refuses to run as root.
+const NOBODY: u32 = 65534;
+const READY_WITHIN: Duration = Duration::from_secs(120);
+
+/// Dropping it kills the server, and so does the end of the thread that started it.
+pub struct Postgres {
+    folder: TempDir,
+    settings: Vec<String>,
+    process: Option<Child>,
+}
+
+impl Postgres {
+    /// Starts a new one. Each setting is `NAME=VALUE`.
+    pub async fn new(settings: &[&str]) -> Result<Self> {
+        let folder = TempDir::with_prefix("tollgate-postgres-")?;
+        if geteuid().is_root() {
+            std::os::unix::fs::chown(folder.path(), Some(NOBODY), Some(NOBODY))?;
+        }
+        let mut server =
+            Self { folder, settings: settings.iter().map(|it| format!("--{it}")).collect(), process: None };
+        let flags = ["--no-sync", "--auth=trust", "--username=postgres", "--locale=C", "data"];
+        let status = server.command("initdb")?.args(flags).status().context("cannot run setpriv")?;
+        ensure!(status.success(), "initdb has failed: {}", server.log());
+        server.start().await.map(|()| server)
+    }
+
+    pub fn url(&self) -> String {
+        format!("postgres://postgres@/postgres?host={}", self.folder.path().display())
+    }
+
+    /// Returns once it answers.
+    pub async fn start(&mut self) -> Result<()> {
+        let (began, probe) =
+            (Instant::now(), Database::new(&self.url(), Layout { number: 0, databases: 1 })?);
+        loop {
+            // It exits at once while the children of a killed one still hold its memory.
+            if self.process.as_mut().is_none_or(|it| !matches!(it.try_wait(), Ok(None))) {
+                let mut command = self.command("postgres")?;
+                command.args(["-D", "data", "--listen_addresses=", "-k"]).arg(self.folder.path());
+                self.process = Some(command.args(&self.settings).spawn()?);
+            }
+            if probe.state().await.err().is_none_or(|it| it.is::<tollgate_index_store::Misfit>()) {
+                return Ok(());
+            }
+            ensure!(began.elapsed() < READY_WITHIN, "PostgreSQL does not start: {}", self.log());
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    /// `kill -9` of the server and its children.
+    pub fn kill(&mut self) {
+        let Some(mut process) = self.process.take() else { return };
+        // While it is stopped, it neither starts children nor reaps them, so their IDs stay theirs.
+        _ = kill_process(Pid::from_child(&process), Signal::STOP);
+        let children =
+            fs::read_to_string(format!("/proc/{0}/task/{0}/children", process.id())).unwrap_or_default();
+        for child in children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)) {
+            _ = kill_process(child, Signal::KILL);
+        }
+        _ = process.kill();
+        _ = process.wait();
+    }
+
+    pub fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join("log")).unwrap_or_default()
+    }
+
+    fn command(&self, program: &str) -> Result<Command> {
+        let log = File::options().create(true).append(true).open(self.folder.path().join("log"))?;
+        let mut command = Command::new("setpriv");
+        command.args(["--pdeathsig", "QUIT"]).arg(find(program)?).current_dir(&self.folder);
+        command.stdout(log.try_clone()?).stderr(log);
+        if geteuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        Ok(command)
+    }
+}
+
+impl Drop for Postgres {
+    /// An immediate shutdown, which unlike a kill frees the shared memory.
+    fn drop(&mut self) {
+        if let Some(process) = &mut self.process
+            && matches!(process.try_wait(), Ok(None))
+        {
+            _ = kill_process(Pid::from_child(process), Signal::QUIT);
+            _ = process.wait();
+        }
+    }
+}
+
+/// Debian keeps the server's programs off the path.
+fn find(program: &str) -> Result<PathBuf> {
+    let path = std::env::var_os("PATH").unwrap_or_default();
+    let versions = Path::new("/usr/lib/postgresql").read_dir().into_iter().flatten().flatten();
+    let mut folders = std::env::split_paths(&path).chain(versions.map(|it| it.path().join("bin")));
+    folders
+        .find_map(|it| Some(it.join(program)).filter(|it| it.exists()))
+        .context("these tests need PostgreSQL's server")
+}

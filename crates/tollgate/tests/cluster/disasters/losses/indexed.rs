@@ -1,0 +1,59 @@
+//! An index that has read the lost payments follows the restore.
+
+use tollgate_index_rig::{Behaviour, Postgres, Receiver, number};
+
+use super::*;
+use crate::index::{LOOPBACK, assert_statement_adds_up, balance, index_on, sqlite};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again() {
+    let (server, receiver) =
+        (Postgres::new(&[]).await.unwrap(), Receiver::start(Behaviour::Accept).await.unwrap());
+    let folder = tempfile::tempdir().unwrap();
+    let both = [server.url(), folder.path().join("index").display().to_string()];
+    let flags = [&LOOPBACK[..], &["--readers", "3"]].concat();
+    let disaster = Disaster::strike_after(async |old| {
+        let (index, alice) = (index_on(old, 0, &both, &flags), old.alice.public());
+        assert_eq!(balance(&index, alice).await, 1120);
+        index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    })
+    .await;
+    let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
+    let (index, alice) = (index_on(&new, 0, &both, &flags), new.alice.public());
+    assert_eq!(balance(&index, alice).await, 20);
+    let coins = index.api.pages(alice, "coins?limit=1", "coins").await.unwrap();
+    let kept = [disaster.early, disaster.late].map(|it| it.coin.to_string());
+    assert!(coins.len() == 2 && kept.iter().all(|id| coins.iter().any(|it| it["coin"] == *id)), "{coins:?}");
+    let told = async || receiver.accepted().into_iter().find(|(_, it)| it["type"] == "ledger.restored");
+    eventually("word of the restore", told).await;
+
+    new.accept_all(&[disaster.parent.clone(), disaster.orphan.clone()]).await;
+    assert_eq!(balance(&index, alice).await, 1120);
+    assert_eq!(assert_statement_adds_up(&index, alice, "").await.len(), 4);
+    assert_eq!(index.api.status().await.unwrap()["epoch"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cover_is_accounted_for_by_an_old_index_a_new_one_and_one_from_the_export() {
+    let mut kept = Vec::new();
+    let disaster = Disaster::strike_after(async |old| {
+        kept = sqlite(old, "old");
+        assert_eq!(balance(&index_on(old, 0, &kept, &[]), old.alice.public()).await, 1120);
+    })
+    .await;
+    let key = disaster.old.local.issuer_path();
+    let new =
+        disaster.restore(&disaster.plan("--retire --cover"), &["--issuer-key", key.to_str().unwrap()]).await;
+    let indexes = [
+        index_on(&new, 0, &kept, &[]),
+        index_on(&new, 1, &sqlite(&new, "new"), &[]),
+        index_on(&new, 2, &sqlite(&new, "exported"), &["--from-export"]),
+    ];
+    let alice = new.alice.public();
+    for index in &indexes {
+        assert_eq!(balance(index, alice).await, new.audit().await.unspent as i128);
+        assert_eq!(balance(index, alice).await, 120);
+        assert_statement_adds_up(index, alice, "").await;
+    }
+    assert_eq!(number(&indexes[0].api.get(alice, "statement").await.unwrap()["covered"]), 100);
+}

@@ -1,0 +1,72 @@
+//! A token sees only its own owners, on every route.
+
+use serde_json::json;
+use tollgate_index_rig::{Behaviour, Receiver};
+use tollgate_payment::Address;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_sees_only_its_own_owners_and_a_revoked_one_nothing() {
+    let cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let (index, shop) = (index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK), new_key());
+    let credential = |arguments: &str| {
+        let output = cluster.local.command().arg("credential").args(arguments.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        index.api.with_token(Some(String::from_utf8(output.stdout).unwrap().trim()))
+    };
+    let own = credential(&format!("issue shop --scope feed --owner {}", Address(shop.public())));
+    let auditor = credential("issue auditor --scope feed");
+    let (receiver, control) =
+        tokio::try_join!(Receiver::start(Behaviour::Accept), Receiver::start(Behaviour::Accept)).unwrap();
+    own.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+    index.api.set_webhook(shop.public(), &control.url, Receiver::SECRET).await.unwrap();
+    mint(&cluster, &shop, &[5], b"").await;
+    for api in [&own, &auditor] {
+        assert_eq!(api.get(shop.public(), "balance?wait_for=now").await.unwrap()["balance"], "5");
+    }
+    assert_eq!(refusal(&auditor, shop.public(), "webhooks").await, "403 other_owner");
+    eventually("a webhook", async || receiver.accepted().pop()).await;
+
+    let description = IndexApi::answer(own.request(Method::GET, "/v1/openapi.json")).await.unwrap().1;
+    let assert_refused = async |api: &IndexApi, owner: PublicKey, expected: &str| {
+        let mut routes = 0;
+        for (path, methods) in
+            description["paths"].as_object().unwrap().iter().filter(|it| it.0 != "/v1/index")
+        {
+            for method in methods.as_object().unwrap().keys() {
+                let path = path.replace("{address}", &owner.to_string()).replace("{id}", "0");
+                let request = api.request(method.to_uppercase().parse().unwrap(), &path).json(&json!({}));
+                assert_eq!(describe(IndexApi::answer(request).await.unwrap()), expected, "{method} {path}");
+                routes += 1;
+            }
+        }
+        assert!(routes >= 8);
+    };
+    assert_refused(&own, cluster.alice.public(), "403 other_owner").await;
+    assert_refused(&own.with_token(None), shop.public(), "401 credential_missing").await;
+    assert_refused(&own.with_token(Some("guess")), shop.public(), "401 credential_unknown").await;
+    assert_refused(
+        &own.with_token(Some(&cluster.local.client_token().unwrap())),
+        shop.public(),
+        "403 scope_missing",
+    )
+    .await;
+
+    let waiting =
+        own.about(Method::GET, shop.public(), "payments?reference=late&wait_for_match=true&timeout_s=60");
+    let waiting = tokio::spawn(IndexApi::answer(waiting));
+    credential("revoke shop");
+    assert_refused(&own, shop.public(), "401 credential_revoked").await;
+    mint(&cluster, &shop, &[6], b"late").await;
+    assert_eq!(describe(waiting.await.unwrap().unwrap()), "401 credential_revoked");
+    let is_held = async || {
+        let hooks = index.api.get(shop.public(), "webhooks").await.unwrap().to_string();
+        (hooks.contains("no longer valid") && control.accepted().len() == 2).then_some(())
+    };
+    eventually("the revoked token's webhook to be held", is_held).await;
+    assert_eq!(receiver.requests(), 1);
+
+    index.api.set_webhook(shop.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+    eventually("the held webhook", async || (receiver.accepted().len() == 2).then_some(())).await;
+}

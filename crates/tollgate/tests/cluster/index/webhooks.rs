@@ -1,0 +1,99 @@
+//! Webhooks arrive, are retried, and go only where they may.
+
+use std::collections::BTreeSet;
+
+use serde_json::json;
+use tollgate_index_rig::{Behaviour, Postgres, Receiver};
+
+use super::*;
+
+fn told(receiver: &Receiver) -> BTreeSet<String> {
+    receiver.accepted().iter().map(|(_, it)| it["data"]["payment"]["id"].as_str().unwrap().into()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn webhooks_outlast_failures_and_a_kill_and_dead_receivers_delay_nobody() {
+    let (cluster, server) = tokio::join!(small_cluster(), Postgres::new(&[]));
+    let (databases, shop) = ([sqlite(&cluster, "index"), vec![server.as_ref().unwrap().url()]], new_key());
+    let run = async |number: u16| {
+        let mut index = index_on(&cluster, number, &databases[usize::from(number)], &LOOPBACK);
+        let (owner, start) =
+            (shop.for_invoice(&number.to_string()), async |it| Receiver::start(it).await.unwrap());
+        let (healthy, failing, hung) =
+            (start(Behaviour::Accept).await, start(Behaviour::Fail).await, start(Behaviour::Hang).await);
+        for receiver in [&hung, &failing, &healthy] {
+            index.api.set_webhook(owner.public(), &receiver.url, Receiver::SECRET).await.unwrap();
+        }
+        let mints =
+            Vec::from_iter((0..200).map(|_| cluster.sign(&Draft::mint(rand::random(), vec![to(&owner, 3)]))));
+        let all = BTreeSet::from_iter(mints.iter().map(|it| it.id().to_string()));
+        cluster.accept_all(&mints).await;
+        eventually("the healthy receiver's webhooks", async || (told(&healthy) == all).then_some(())).await;
+        assert!((1..=64).contains(&hung.requests()), "its first round is still under way");
+        let (_, event) = &healthy.accepted()[0];
+        assert_eq!(
+            (&event["type"], &event["data"]["payment"]["received"]),
+            (&json!("payment.received"), &json!("3"))
+        );
+        let says_why = async || {
+            index.api.get(owner.public(), "webhooks").await.unwrap().to_string().find("answered 500")
+        };
+        eventually("the failure to be shown", says_why).await;
+
+        index.kill();
+        let missed = mint(&cluster, &owner, &[1], b"").await.id().to_string();
+        [&failing, &hung].iter().for_each(|it| it.behave(Behaviour::Accept));
+        index.start().unwrap();
+        let all = &all | &BTreeSet::from([missed]);
+        for receiver in [&healthy, &failing, &hung] {
+            eventually("every webhook", async || (told(receiver) == all).then_some(())).await;
+            let ids = BTreeSet::from_iter(receiver.accepted().iter().map(|(_, it)| it["id"].to_string()));
+            assert_eq!(ids.len(), all.len(), "a repeat has the same ID");
+        }
+
+        let hook = index.api.set_webhook(owner.public(), &hung.url, Receiver::SECRET).await.unwrap();
+        for status in [204, 404] {
+            let remove = index.api.about(
+                Method::DELETE,
+                owner.public(),
+                &format!("webhooks/{}", hook["id"].as_str().unwrap()),
+            );
+            assert_eq!(IndexApi::answer(remove).await.unwrap().0, status);
+        }
+        assert_eq!(
+            index.api.get(owner.public(), "webhooks").await.unwrap()["webhooks"].as_array().unwrap().len(),
+            2
+        );
+    };
+    tokio::join!(run(0), run(1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_webhook_follows_a_redirect_or_goes_to_a_private_address_by_default() {
+    let (cluster, inner) = (small_cluster().await, Receiver::start(Behaviour::Accept).await.unwrap());
+    let (database, alice) = (sqlite(&cluster, "index"), cluster.alice.public());
+    let outer = Receiver::start(Behaviour::RedirectTo(inner.url.clone())).await.unwrap();
+    let trouble = async |index: &IndexProcess, words: &str, count: usize| {
+        let is_shown = async || {
+            let hooks = index.api.get(alice, "webhooks").await.unwrap().to_string();
+            (hooks.matches(words).count() == count).then_some(())
+        };
+        eventually(words, is_shown).await;
+    };
+    let (lenient, by_name) =
+        (index_on(&cluster, 0, &database, &LOOPBACK), outer.url.replace("127.0.0.1", "localhost"));
+    for url in [&outer.url, &by_name] {
+        lenient.api.set_webhook(alice, url, Receiver::SECRET).await.unwrap();
+    }
+    mint(&cluster, &cluster.alice, &[1], b"").await;
+    trouble(&lenient, "answered 307", 2).await;
+    drop(lenient);
+
+    let strict = index_on(&cluster, 0, &database, &[]);
+    for url in [inner.url.clone(), inner.url.replace("127.0.0.1", "localhost")] {
+        let set = strict.api.about(Method::POST, alice, "webhooks").json(&json!({ "url": url }));
+        assert_eq!(describe(IndexApi::answer(set).await.unwrap()), "400 bad_request url");
+    }
+    trouble(&strict, "not public", 2).await;
+    assert_eq!(inner.requests(), 0);
+}

@@ -1,0 +1,176 @@
+//! One database of the index: which owners it has, and how it is made.
+
+use anyhow::{Context, Result, ensure};
+use tollgate_payment::{Input, LedgerId, PublicKey};
+
+use crate::rewind::restart_at;
+use crate::sql::{Access, Pool, Transaction, Value, row};
+use crate::{Position, Totals, coins};
+
+/// The version of the tables, and of what is encoded in them.
+const FORMAT: u32 = 1;
+const COINS_AT_ONCE: u32 = 50_000;
+
+/// It needs a Tokio runtime with several threads.
+pub struct Database {
+    pub(crate) pool: Pool,
+    layout: Layout,
+}
+
+/// A database's place among those that divide the owners. It never changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Layout {
+    pub number: u32,
+    pub databases: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct State {
+    pub ledger: LedgerId,
+    /// The database's owners are divided again, so that several transactions can settle at once.
+    pub partitions: u32,
+    pub readers: u32,
+    pub epoch: u32,
+    /// The database has nothing of an earlier epoch beyond this time.
+    pub cut_us: u64,
+    /// The time of the export from which it began, or zero. It has balances from then on, and only later payments.
+    pub start_us: u64,
+}
+
+/// The index has been set up wrongly, so trying again will not help.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Misfit(pub String);
+
+/// Tables that nobody sees until they are [finished](Self::finish).
+pub struct Creation<'a> {
+    transaction: Transaction<'a>,
+    database: &'a Database,
+}
+
+impl Layout {
+    /// The number of the database that has this owner.
+    pub fn database_of(owner: &PublicKey, databases: usize) -> usize {
+        let prefix = u32::from_be_bytes([owner.0[0], owner.0[1], owner.0[2], owner.0[3]]);
+        ((u64::from(prefix) * databases as u64) >> 32) as usize
+    }
+}
+
+impl State {
+    pub(crate) fn partition_of(&self, owner: &PublicKey) -> u32 {
+        partition_of(owner, self.partitions)
+    }
+}
+
+pub(crate) fn partition_of(owner: &PublicKey, partitions: u32) -> u32 {
+    u32::from(owner.0[4]) % partitions
+}
+
+impl Database {
+    /// Takes a `postgres://` URL or the path of an SQLite file. It connects only when it is used.
+    pub fn new(location: &str, layout: Layout) -> Result<Self> {
+        Ok(Self { pool: Pool::new(location)?, layout })
+    }
+
+    pub fn partitions(&self) -> u32 {
+        self.pool.writers()
+    }
+
+    /// `None` if it has no tables yet.
+    pub async fn state(&self) -> Result<Option<State>> {
+        let mut transaction = self.pool.begin(Access::Read).await?;
+        let state = match transaction.has_table("state").await? {
+            true => Some(self.read_state(&mut transaction).await?),
+            false => None,
+        };
+        transaction.commit().await.map(|()| state)
+    }
+
+    /// `None` if it has its tables already.
+    pub async fn create(&self) -> Result<Option<Creation<'_>>> {
+        let mut transaction = self.pool.begin(Access::Exclusive).await?;
+        if transaction.has_table("state").await? {
+            return transaction.commit().await.map(|()| None);
+        }
+        transaction.script(include_str!("schema.sql")).await?;
+        Ok(Some(Creation { transaction, database: self }))
+    }
+
+    pub(crate) async fn begin(&self, access: Access) -> Result<(Transaction<'_>, State)> {
+        let mut transaction = self.pool.begin(access).await?;
+        let state = self.read_state(&mut transaction).await?;
+        Ok((transaction, state))
+    }
+
+    async fn read_state(&self, transaction: &mut Transaction<'_>) -> Result<State> {
+        let row = transaction.run("SELECT * FROM state", row![]).await?.pop().context("it has no state")?;
+        let small = |column: usize| row[column].number() as u32;
+        ensure!(
+            small(0) == FORMAT,
+            Misfit(format!("its tables have format {}, and this build reads {FORMAT}", small(0)))
+        );
+        let (number, databases) = (small(2), small(3));
+        ensure!(
+            Layout { number, databases } == self.layout,
+            Misfit(format!(
+                "it was made as database {} of {databases}; name the same databases, in the same order",
+                number + 1
+            ))
+        );
+        Ok(State {
+            ledger: row[1].decode()?,
+            partitions: small(4),
+            readers: small(5),
+            epoch: small(6),
+            cut_us: row[7].number(),
+            start_us: row[8].number(),
+        })
+    }
+}
+
+impl Creation<'_> {
+    /// Adds coins that were unspent at the start.
+    pub async fn add(&mut self, coins: &[Input]) -> Result<()> {
+        let mut keys = Vec::from_iter(coins.iter().map(|coin| row![&coins::key(coin)[..]]));
+        keys.sort_unstable();
+        self.transaction.insert("coins", &keys).await
+    }
+
+    /// The coins that were added must be those of the ledger at `start_us`, in this epoch.
+    pub async fn finish(mut self, ledger: LedgerId, readers: u32, epoch: u32, start_us: u64) -> Result<()> {
+        let (Layout { number, databases }, partitions) = (self.database.layout, self.database.partitions());
+        let state =
+            row![FORMAT, &ledger.0[..], number, databases, partitions, readers, epoch, start_us, start_us];
+        self.transaction.insert("state", &[state]).await?;
+        let partitions = Vec::from_iter((0..partitions).map(|number| row![number, start_us]));
+        self.transaction.insert("partitions", &partitions).await?;
+        restart_at(&mut self.transaction, readers, start_us).await?;
+        self.open_balances(start_us).await?;
+        self.transaction.commit().await
+    }
+
+    async fn open_balances(&mut self, start_us: u64) -> Result<()> {
+        let (mut after, mut open) = (Value::from(Vec::new()), None::<(PublicKey, Totals)>);
+        let entry = |(owner, totals): (PublicKey, Totals)| {
+            let key = Position::end_of(start_us).key(&owner.0);
+            row![key, Value::Null, start_us, Value::encode(&totals), Value::Null]
+        };
+        loop {
+            let sql = "SELECT key FROM coins WHERE key > $1 ORDER BY key LIMIT $2";
+            let (keys, mut entries) =
+                (self.transaction.run(sql, row![after, COINS_AT_ONCE]).await?, Vec::new());
+            let Some(last) = keys.last() else {
+                return self.transaction.insert("entries", open.map(entry).as_slice()).await;
+            };
+            for key in &keys {
+                let coin = coins::coin(key[0].bytes())?;
+                entries.extend(open.take_if(|(owner, _)| *owner != coin.owner).map(entry));
+                let (_, totals) = open.get_or_insert((coin.owner, Totals::default()));
+                totals.balance += u128::from(coin.amount.get());
+                totals.coins += 1;
+            }
+            self.transaction.insert("entries", &entries).await?;
+            after = last[0].clone();
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The index's tables, in SQLite or PostgreSQL. `docs/index.md` describes the whole.
+//!
+//! Payments come in no order, and some come twice. So a reader only [appends](Database::append) their [`Posting`]s to an
+//! inbox. Once every reader has passed a time, the inbox is [settled](Database::settle) up to that time: sorted, rid of
+//! duplicates, and turned into entries with running totals, and into coins.
+//!
+//! Invariants:
+//! 1. Every posting that a reader's stored cursor has passed is in the inbox or is settled.
+//! 2. A partition's entries and coins are exactly the ledger at its settled time. One transaction moves all three, and it
+//!    takes only postings later than that time, so none counts twice.
+//! 3. Only a [rewind](Database::rewind) moves that time back, and it takes every cursor along.
+//!
+//! Each database keeps these by itself. No transaction spans two.
+
+mod coins;
+mod database;
+mod hooks;
+mod inbox;
+mod posting;
+mod rewind;
+mod settle;
+mod snapshot;
+mod sql;
+
+pub use database::{Creation, Database, Layout, Misfit, State};
+pub use hooks::{Delivery, Event, Hook, HookId, Outcome, Round};
+pub use inbox::{Appended, complete_time, reader_range};
+pub use posting::{Entry, Position, Posting, Totals};
+pub use rewind::Rewind;
+pub use snapshot::{Page, Snapshot};

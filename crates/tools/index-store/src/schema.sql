@@ -1,0 +1,41 @@
+-- Keys are concatenated big-endian bytes, so that one range of keys answers each question. Other bytes are borsh.
+-- Times are Unix microseconds.
+
+-- One row. See `State`.
+CREATE TABLE state (
+    format bigint NOT NULL, ledger {bytes} NOT NULL, number bigint NOT NULL, databases bigint NOT NULL,
+    partitions bigint NOT NULL, readers bigint NOT NULL, epoch bigint NOT NULL, cut bigint NOT NULL, start bigint NOT NULL
+);
+CREATE TABLE readers (number bigint PRIMARY KEY, place {bytes} NOT NULL, complete bigint NOT NULL);
+CREATE TABLE partitions (number bigint PRIMARY KEY, settled bigint NOT NULL);
+
+CREATE TABLE inbox (
+    part bigint NOT NULL, earliest bigint NOT NULL, latest bigint NOT NULL, size bigint NOT NULL, postings {bytes} NOT NULL
+);
+CREATE INDEX inbox_by_time ON inbox (part, earliest);
+{uncompressed inbox};
+
+-- `key` is the owner and the position. `label` has the reference between them. An opening balance has no posting.
+CREATE TABLE entries (
+    key {bytes} NOT NULL PRIMARY KEY, label {bytes}, time bigint NOT NULL, totals {bytes} NOT NULL, posting {bytes}
+);
+CREATE INDEX entries_by_label ON entries (label) WHERE label IS NOT NULL;
+CREATE INDEX entries_by_time ON entries {appended} (time);
+
+-- `key` is the owner, the amount and the coin's ID.
+CREATE TABLE coins (key {bytes} NOT NULL PRIMARY KEY) {clustered};
+-- Coins that are spent, and whose parents the ledger has lost.
+CREATE TABLE unbacked (key {bytes} NOT NULL PRIMARY KEY) {clustered};
+
+-- `due` is null while a hook has no deliveries. `free` is when its lease or its pause ends.
+CREATE TABLE hooks (
+    id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, hook {bytes} NOT NULL, since bigint NOT NULL,
+    due bigint, free bigint NOT NULL, failing bigint NOT NULL, trouble {bytes}
+);
+CREATE INDEX hooks_by_owner ON hooks (owner);
+CREATE INDEX hooks_by_due ON hooks (failing, due) WHERE due IS NOT NULL;
+CREATE TABLE deliveries (
+    key {bytes} NOT NULL PRIMARY KEY, hook {bytes} NOT NULL, time bigint NOT NULL, due bigint NOT NULL,
+    attempts bigint NOT NULL, event {bytes} NOT NULL
+);
+CREATE INDEX deliveries_by_due ON deliveries (hook, due);

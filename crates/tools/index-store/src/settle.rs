@@ -1,0 +1,125 @@
+//! Turning the inbox into entries and coins, in the order of time.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result};
+use tollgate_payment::{Input, PublicKey};
+
+use crate::coins::CoinChanges;
+use crate::inbox::complete_until;
+use crate::posting::label_head;
+use crate::sql::{Access, Transaction, Value, row};
+use crate::{Database, Position, Posting, Totals};
+
+/// About how many postings a transaction settles. More would write fewer pages twice, but keep SQLite's readers of the
+/// feed waiting for longer, and with them the webhooks.
+const POSTINGS_AT_ONCE: u64 = 20_000;
+const ROWS_AT_ONCE: u32 = 4_096;
+
+impl Database {
+    /// Settles the next part of a partition's inbox. Returns whether more could be settled at once.
+    pub async fn settle(&self, partition: u32) -> Result<bool> {
+        let (mut transaction, _) = self.begin(Access::Partition(partition)).await?;
+        let settled = settled(&mut transaction, partition).await?;
+        // This is read before the inbox, which then has everything up to it.
+        let complete = complete_until(&mut transaction).await?;
+        if complete <= settled {
+            return transaction.commit().await.map(|()| false);
+        }
+        let until = choose_time(&mut transaction, partition, settled, complete).await?;
+        let window = || row![partition, until];
+        let mut postings = Vec::new();
+        for row in
+            transaction.run("SELECT postings FROM inbox WHERE part = $1 AND earliest <= $2", window()).await?
+        {
+            let is_due = |it: &Posting| settled < it.timestamp_us && it.timestamp_us <= until;
+            postings.extend(row[0].decode::<Vec<Posting>>()?.into_iter().filter(is_due));
+        }
+        postings.sort_by_cached_key(|it| (it.owner, it.position()));
+        postings.dedup_by_key(|it| (it.owner, it.position()));
+        post(&mut transaction, &postings).await?;
+        transaction
+            .run("DELETE FROM inbox WHERE part = $1 AND earliest <= $2 AND latest <= $2", window())
+            .await?;
+        transaction.run("UPDATE partitions SET settled = $2 WHERE number = $1", window()).await?;
+        transaction.commit().await.map(|()| until < complete)
+    }
+}
+
+pub(crate) async fn settled(transaction: &mut Transaction<'_>, partition: u32) -> Result<u64> {
+    let rows = transaction.run("SELECT settled FROM partitions WHERE number = $1", row![partition]).await?;
+    Ok(rows.first().context("there is no such partition")?[0].number())
+}
+
+/// A time above `settled`, up to which there is no more than a transaction's worth.
+async fn choose_time(
+    transaction: &mut Transaction<'_>,
+    partition: u32,
+    settled: u64,
+    complete: u64,
+) -> Result<u64> {
+    let sql = "SELECT earliest, size FROM inbox WHERE part = $1 AND earliest > $2 AND earliest <= $3
+        ORDER BY earliest LIMIT $4";
+    let mut postings = 0;
+    for (row, count) in
+        transaction.run(sql, row![partition, settled, complete, ROWS_AT_ONCE]).await?.iter().zip(1..)
+    {
+        postings += row[1].number();
+        if postings > POSTINGS_AT_ONCE || count == ROWS_AT_ONCE {
+            return Ok(row[0].number());
+        }
+    }
+    Ok(complete)
+}
+
+/// The postings are sorted by owner, and then by position.
+async fn post(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result<()> {
+    let mut changes = CoinChanges::default();
+    postings.iter().for_each(|it| changes.note(it.spent(), it.made()));
+    let unbacked = changes.write(transaction).await?;
+    let by_owner = || postings.chunk_by(|a, b| a.owner == b.owner);
+    let owners = Vec::from_iter(by_owner().map(|it| it[0].owner));
+    let before = totals_at(transaction, &owners, u64::MAX).await?;
+    let mut entries = Vec::with_capacity(postings.len());
+    for postings in by_owner() {
+        let mut totals = before.get(&postings[0].owner).copied().unwrap_or_default();
+        for it in postings {
+            add(&mut totals, it, &unbacked).context("an owner's coins and entries disagree")?;
+            let label = match &it.reference[..] {
+                [] => Value::Null,
+                reference => it.position().key(&label_head(&it.owner, reference)).into(),
+            };
+            let key = it.position().key(&it.owner.0);
+            entries.push(row![key, label, it.timestamp_us, Value::encode(&totals), Value::encode(it)]);
+        }
+    }
+    transaction.insert("entries", &entries).await
+}
+
+fn add(totals: &mut Totals, posting: &Posting, unbacked: &HashSet<Input>) -> Option<()> {
+    for coin in posting.made().filter(|it| !unbacked.contains(it)) {
+        totals.balance += u128::from(coin.amount.get());
+        totals.coins += 1;
+    }
+    for coin in posting.spent().filter(|it| !unbacked.contains(it)) {
+        totals.balance = totals.balance.checked_sub(coin.amount.get().into())?;
+        totals.coins = totals.coins.checked_sub(1)?;
+    }
+    totals.received += u128::from(posting.received());
+    totals.sent += u128::from(posting.sent());
+    Some(())
+}
+
+/// Leaves out the owners that had no entry by then.
+pub(crate) async fn totals_at(
+    transaction: &mut Transaction<'_>,
+    owners: &[PublicKey],
+    time_us: u64,
+) -> Result<HashMap<PublicKey, Totals>> {
+    let sql = "SELECT c1, (SELECT totals FROM entries WHERE key > c1 AND key <= c2 ORDER BY key DESC LIMIT 1)
+        FROM {given}";
+    let ranges =
+        Vec::from_iter(owners.iter().map(|it| row![&it.0[..], Position::end_of(time_us).key(&it.0)]));
+    let found = transaction.run_on(sql, &ranges).await?.into_iter().filter(|row| row[1] != Value::Null);
+    found.map(|row| Ok((row[0].decode()?, row[1].decode()?))).collect()
+}

@@ -1,0 +1,94 @@
+//! Reading one owner's money. Each question is one range of an index, so its cost does not grow with the owner's history.
+
+use anyhow::Result;
+use tollgate_payment::{Input, PublicKey};
+
+use crate::posting::label_head;
+use crate::settle::{settled, totals_at};
+use crate::sql::{Access, Transaction, row};
+use crate::{Database, Entry, Position, State, Totals, coins};
+
+/// An owner's entries and coins, as of one time. [Close](Self::close) it, so that its connection is used again.
+pub struct Snapshot<'a> {
+    transaction: Transaction<'a>,
+    owner: PublicKey,
+    pub state: State,
+    /// It has every payment up to this time, and none later.
+    pub complete_until_us: u64,
+}
+
+/// Which entries to read.
+#[derive(Debug, Clone)]
+pub struct Page {
+    /// They lie after the first position, and not after the second.
+    pub within: (Position, Position),
+    pub reference: Option<Vec<u8>>,
+    pub is_newest_first: bool,
+    pub limit: u32,
+}
+
+impl Database {
+    pub async fn snapshot(&self, owner: PublicKey) -> Result<Snapshot<'_>> {
+        let (mut transaction, state) = self.begin(Access::Read).await?;
+        let complete_until_us = settled(&mut transaction, state.partition_of(&owner)).await?;
+        Ok(Snapshot { transaction, owner, state, complete_until_us })
+    }
+
+    /// The state, and the time up to which every partition is settled.
+    pub async fn progress(&self) -> Result<(State, u64)> {
+        let (mut transaction, state) = self.begin(Access::Read).await?;
+        let settled = transaction.run("SELECT min(settled) FROM partitions", row![]).await?[0][0].number();
+        transaction.commit().await.map(|()| (state, settled))
+    }
+}
+
+impl Snapshot<'_> {
+    /// After every payment at or below this time.
+    pub async fn totals(&mut self, time_us: u64) -> Result<Totals> {
+        Ok(totals_at(&mut self.transaction, &[self.owner], time_us)
+            .await?
+            .remove(&self.owner)
+            .unwrap_or_default())
+    }
+
+    pub async fn entries(&mut self, page: &Page) -> Result<Vec<Entry>> {
+        let (column, head) = match &page.reference {
+            Some(reference) => ("label", label_head(&self.owner, reference)),
+            None => ("key", self.owner.0.into()),
+        };
+        let order = if page.is_newest_first { "DESC" } else { "ASC" };
+        let sql = format!(
+            "SELECT posting, totals FROM entries WHERE {column} > $1 AND {column} <= $2
+            ORDER BY {column} {order} LIMIT $3"
+        );
+        let after = page.within.0.max(Position::end_of(self.state.start_us));
+        let rows =
+            self.transaction.run(&sql, row![after.key(&head), page.within.1.key(&head), page.limit]).await?;
+        rows.iter().map(|row| Ok(Entry { posting: row[0].decode()?, after: row[1].decode()? })).collect()
+    }
+
+    /// The unspent coins, largest first, that come after `last`.
+    pub async fn coins(&mut self, last: Option<Input>, limit: u32) -> Result<Vec<Input>> {
+        let below = last.map_or_else(
+            || self.end_of_coins(),
+            |coin| coins::key(&Input { owner: self.owner, ..coin }).into(),
+        );
+        let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key DESC LIMIT $3";
+        let rows = self.transaction.run(sql, row![&self.owner.0[..], below, limit]).await?;
+        rows.iter().map(|row| coins::coin(row[0].bytes())).collect()
+    }
+
+    pub async fn smallest_coin_of_at_least(&mut self, amount: u64) -> Result<Option<Input>> {
+        let range = row![[&self.owner.0[..], &amount.to_be_bytes()].concat(), self.end_of_coins()];
+        let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key LIMIT 1";
+        self.transaction.run(sql, range).await?.first().map(|row| coins::coin(row[0].bytes())).transpose()
+    }
+
+    pub async fn close(self) -> Result<()> {
+        self.transaction.commit().await
+    }
+
+    fn end_of_coins(&self) -> Vec<u8> {
+        [&self.owner.0[..], &[u8::MAX; coins::KEY_BYTES]].concat()
+    }
+}

@@ -1,0 +1,201 @@
+//! PostgreSQL, where a statement takes all its rows in one round trip.
+
+use std::collections::{HashMap, HashSet};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, Config, Statement};
+use tokio_postgres_rustls::MakeRustlsConnect;
+
+use super::{Access, Row, Value, list, translate};
+
+/// For reading, and as many again for writing, so that neither starves the other.
+const CONNECTIONS: usize = 16;
+const CONNECT_WITHIN: Duration = Duration::from_secs(5);
+/// The first half of the keys of our advisory locks.
+const LOCKS: i32 = i32::from_be_bytes(*b"toll");
+const WORDS: &[(&str, &str)] = &[
+    ("{bytes}", "bytea"),
+    ("{uncompressed inbox}", "ALTER TABLE inbox ALTER postings SET STORAGE EXTERNAL"),
+    ("{clustered}", ""),
+    ("{appended}", "USING brin"),
+    ("{for update}", "FOR UPDATE"),
+    ("{skip locked}", "SKIP LOCKED"),
+    ("{find table}", "SELECT FROM pg_tables WHERE schemaname = current_schema() AND tablename ="),
+];
+/// Every statement has an index to follow. The tables grow too fast for the planner's statistics, so it gets no choice.
+/// The timeout frees the locks of a process that has been paused or cut off.
+const SETTINGS: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
+    SET enable_sort = off; SET enable_memoize = off; SET jit = off; SET plan_cache_mode = force_generic_plan;
+    SET client_min_messages = error; SET idle_in_transaction_session_timeout = '10s'";
+
+pub struct Pool {
+    config: Config,
+    tls: MakeRustlsConnect,
+    readers: Semaphore,
+    writers: Semaphore,
+    idle: Mutex<Vec<Connection>>,
+}
+
+struct Connection {
+    client: Client,
+    statements: HashMap<String, Statement>,
+    socket: tokio::task::AbortHandle,
+}
+
+/// Only a commit gives the connection back. Otherwise it is closed.
+pub struct Transaction<'a> {
+    connection: Connection,
+    pool: &'a Pool,
+    _turn: SemaphorePermit<'a>,
+}
+
+type Parameter<'a> = Box<dyn ToSql + Send + Sync + 'a>;
+
+impl Pool {
+    pub fn new(url: &str) -> Result<Self> {
+        let mut config: Config = url.parse().context("a database is a postgres:// URL or a file")?;
+        config.application_name("tollgate index").keepalives_idle(Duration::from_secs(10));
+        config.tcp_user_timeout(Duration::from_secs(30));
+        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+        let (tls, _unreadable) = MakeRustlsConnect::with_native_certs()
+            .map_err(|errors| anyhow::anyhow!("cannot read the system's certificates: {errors:?}"))?;
+        let [readers, writers] = [CONNECTIONS; 2].map(Semaphore::new);
+        Ok(Self { config, tls, readers, writers, idle: Mutex::default() })
+    }
+
+    pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
+        let turn = if access == Access::Read { &self.readers } else { &self.writers }.acquire().await?;
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
+        let connection = match idle {
+            Some(connection) => connection,
+            None => {
+                tokio::time::timeout(CONNECT_WITHIN, self.connect()).await.context("cannot connect")??
+            }
+        };
+        let write = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock";
+        let begin = match access {
+            Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY".into(),
+            Access::Write => format!("{write}_shared({LOCKS}, -1)"),
+            Access::Partition(n) => {
+                format!("{write}_shared({LOCKS}, -1), pg_advisory_xact_lock({LOCKS}, {n})")
+            }
+            // Loading an export waits for the archive in mid-transaction.
+            Access::Exclusive => {
+                format!("{write}({LOCKS}, -1); SET LOCAL idle_in_transaction_session_timeout = '10min'")
+            }
+        };
+        connection.client.batch_execute(&begin).await?;
+        Ok(Transaction { connection, pool: self, _turn: turn })
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        let (client, socket) = self.config.connect(self.tls.clone()).await?;
+        let connection =
+            Connection { client, statements: HashMap::new(), socket: tokio::spawn(socket).abort_handle() };
+        connection.client.batch_execute(SETTINGS).await?;
+        Ok(connection)
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.socket.abort();
+    }
+}
+
+impl Transaction<'_> {
+    pub async fn script(&mut self, sql: &str) -> Result<()> {
+        Ok(self.connection.client.batch_execute(&translate(sql, WORDS)).await?)
+    }
+
+    pub async fn run(&mut self, sql: &str, parameters: &Row) -> Result<Vec<Row>> {
+        let typed = parameters.iter().map(|value| match value {
+            Value::Number(number) => (Box::new(number) as Parameter, Type::INT8),
+            _ => (Box::new(bytes_or_null(value)) as Parameter, Type::BYTEA),
+        });
+        self.query(sql, typed.collect()).await
+    }
+
+    pub async fn run_on(&mut self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
+        let count = given[0].len();
+        let column = |n: usize| match given[0][n] {
+            Value::Number(_) => {
+                let numbers = Vec::from_iter(given.iter().map(|row| row[n].number() as i64));
+                (Box::new(numbers) as Parameter, Type::INT8_ARRAY)
+            }
+            _ => {
+                let bytes = Vec::from_iter(given.iter().map(|row| bytes_or_null(&row[n])));
+                (Box::new(bytes) as Parameter, Type::BYTEA_ARRAY)
+            }
+        };
+        let (arrays, names) = (list(count, |n| format!("${n}")), list(count, |n| format!("c{n}")));
+        let sql = sql.replace("{given}", &format!("unnest({arrays}) AS given({names})"));
+        self.query(&sql, (0..count).map(column).collect()).await
+    }
+
+    pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
+        let kind = |value: &Value| if let Value::Number(_) = value { Type::INT8 } else { Type::BYTEA };
+        let types = Vec::from_iter(rows[0].iter().map(kind));
+        let copy = self.prepare(&format!("COPY {table} FROM STDIN BINARY"), &[]).await?;
+        let mut writer = pin!(BinaryCopyInWriter::new(self.connection.client.copy_in(&copy).await?, &types));
+        for row in rows {
+            let values = Vec::from_iter(row.iter().map(|value| match value {
+                Value::Null => &None::<&[u8]> as &(dyn ToSql + Sync),
+                Value::Number(number) => number,
+                Value::Bytes(bytes) => bytes,
+            }));
+            writer.as_mut().write(&values).await?;
+        }
+        Ok(writer.finish().await.map(drop)?)
+    }
+
+    pub async fn delete(&mut self, table: &str, keys: &[Row]) -> Result<Vec<Row>> {
+        let sql = format!("DELETE FROM {table} USING {{given}} WHERE key = c1 RETURNING key");
+        let deleted = self.run_on(&sql, keys).await?;
+        if deleted.len() == keys.len() {
+            return Ok(Vec::new());
+        }
+        let deleted = HashSet::<&[u8]>::from_iter(deleted.iter().map(|row| row[0].bytes()));
+        Ok(keys.iter().filter(|row| !deleted.contains(row[0].bytes())).cloned().collect())
+    }
+
+    pub async fn commit(self) -> Result<()> {
+        self.connection.client.batch_execute("COMMIT").await?;
+        self.pool.idle.lock().push(self.connection);
+        Ok(())
+    }
+
+    async fn prepare(&mut self, sql: &str, types: &[Type]) -> Result<Statement> {
+        let Connection { client, statements, .. } = &mut self.connection;
+        if !statements.contains_key(sql) {
+            statements.insert(sql.into(), client.prepare_typed(&translate(sql, WORDS), types).await?);
+        }
+        Ok(statements[sql].clone())
+    }
+
+    async fn query(&mut self, sql: &str, parameters: Vec<(Parameter<'_>, Type)>) -> Result<Vec<Row>> {
+        let (values, types): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
+        let statement = self.prepare(sql, &types).await?;
+        let values = Vec::from_iter(values.iter().map(|it| &**it as &(dyn ToSql + Sync)));
+        let read = |row: &tokio_postgres::Row, n: usize| {
+            let value = match *row.columns()[n].type_() {
+                Type::INT8 => row.try_get::<_, Option<i64>>(n)?.map(Value::Number),
+                _ => row.try_get::<_, Option<Vec<u8>>>(n)?.map(Value::Bytes),
+            };
+            Ok(value.unwrap_or(Value::Null))
+        };
+        let rows = self.connection.client.query(&statement, &values).await?;
+        rows.iter().map(|row| (0..row.len()).map(|n| read(row, n)).collect()).collect()
+    }
+}
+
+fn bytes_or_null(value: &Value) -> Option<&[u8]> {
+    (*value != Value::Null).then(|| value.bytes())
+}

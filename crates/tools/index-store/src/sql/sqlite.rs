@@ -1,0 +1,154 @@
+//! SQLite, in one file with a write-ahead log.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rusqlite::types::{Assign, ValueRef};
+use rusqlite::{Connection, Statement, ToSql, params_from_iter};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::{Access, Row, Value, list, translate};
+
+const READERS: usize = 16;
+const WORDS: &[(&str, &str)] = &[
+    ("$", "?"),
+    ("{bytes}", "BLOB"),
+    ("{uncompressed inbox}", ""),
+    ("{clustered}", "WITHOUT ROWID"),
+    ("{appended}", ""),
+    ("{for update}", ""),
+    ("{skip locked}", ""),
+    ("{find table}", "SELECT 1 FROM sqlite_schema WHERE name ="),
+];
+/// Commits are synced, since a webhook's secret cannot be read again from the feed.
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY";
+/// 256 MiB of cache, and a log of 128 MiB, so that a page which changes often is copied to the file seldom.
+const WRITER_SETTINGS: &str = "PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 32768";
+
+pub struct Pool {
+    path: PathBuf,
+    readers: Connections,
+    writer: Connections,
+}
+
+struct Connections {
+    turns: Semaphore,
+    idle: Mutex<Vec<Connection>>,
+}
+
+pub struct Transaction<'a> {
+    /// It is taken only by `drop`.
+    connection: Option<Connection>,
+    home: &'a Connections,
+    _turn: SemaphorePermit<'a>,
+}
+
+impl Pool {
+    pub fn new(path: PathBuf) -> Self {
+        let connections = |count| Connections { turns: Semaphore::new(count), idle: Mutex::default() };
+        Self { path, readers: connections(READERS), writer: connections(1) }
+    }
+
+    pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
+        let writes = access != Access::Read;
+        let home = if writes { &self.writer } else { &self.readers };
+        let turn = home.turns.acquire().await?;
+        tokio::task::block_in_place(|| {
+            let idle = home.idle.lock().pop();
+            let connection = idle.map_or_else(|| self.connect(writes), Ok)?;
+            connection.execute_batch(if writes { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
+            Ok(Transaction { connection: Some(connection), home, _turn: turn })
+        })
+    }
+
+    fn connect(&self, writes: bool) -> Result<Connection> {
+        use std::os::unix::fs::OpenOptionsExt;
+        // The file holds the webhooks' secrets. Closing a file that exists would drop SQLite's locks on it.
+        _ = std::fs::File::options().write(true).create_new(true).mode(0o600).open(&self.path);
+        let connection = Connection::open(&self.path)?;
+        connection.busy_timeout(Duration::from_secs(10))?;
+        connection.set_prepared_statement_cache_capacity(64);
+        connection.execute_batch(SETTINGS)?;
+        connection.execute_batch(if writes { WRITER_SETTINGS } else { "" })?;
+        Ok(connection)
+    }
+}
+
+impl Transaction<'_> {
+    fn connection(&self) -> &Connection {
+        self.connection.as_ref().expect("it has not been dropped")
+    }
+
+    pub fn script(&self, sql: &str) -> Result<()> {
+        Ok(self.connection().execute_batch(&translate(sql, WORDS))?)
+    }
+
+    pub fn run(&self, sql: &str, parameters: &Row) -> Result<Vec<Row>> {
+        let mut found = Vec::new();
+        query(&mut *self.connection().prepare_cached(&translate(sql, WORDS))?, parameters, &mut found)?;
+        Ok(found)
+    }
+
+    pub fn run_on(&self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
+        let one_row = format!("(SELECT {}) AS given", list(given[0].len(), |n| format!("?{n} AS c{n}")));
+        let sql = translate(sql, WORDS).replace("{given}", &one_row);
+        let (mut statement, mut found) = (self.connection().prepare_cached(&sql)?, Vec::new());
+        given.iter().try_for_each(|row| query(&mut statement, row, &mut found))?;
+        Ok(found)
+    }
+
+    pub fn insert(&self, table: &str, rows: &[Row]) -> Result<()> {
+        // Any error ends the transaction anyway, and saying so spares each statement a journal of its own.
+        let sql = format!("INSERT OR FAIL INTO {table} VALUES ({})", list(rows[0].len(), |_| "?".into()));
+        let mut statement = self.connection().prepare_cached(&sql)?;
+        Ok(rows.iter().try_for_each(|row| statement.execute(params_from_iter(row)).map(drop))?)
+    }
+
+    pub fn delete(&self, table: &str, keys: &[Row]) -> Result<Vec<Row>> {
+        let mut statement =
+            self.connection().prepare_cached(&format!("DELETE FROM {table} WHERE key = ?"))?;
+        let mut absent = Vec::new();
+        for key in keys {
+            if statement.execute(params_from_iter(key))? == 0 {
+                absent.push(key.clone());
+            }
+        }
+        Ok(absent)
+    }
+
+    pub fn commit(self) -> Result<()> {
+        Ok(self.connection().execute_batch("COMMIT")?)
+    }
+}
+
+impl Drop for Transaction<'_> {
+    fn drop(&mut self) {
+        let is_clean = |it: &Connection| it.is_autocommit() || it.execute_batch("ROLLBACK").is_ok();
+        self.home.idle.lock().extend(self.connection.take().filter(is_clean));
+    }
+}
+
+fn query(statement: &mut Statement<'_>, parameters: &Row, found: &mut Vec<Row>) -> Result<()> {
+    let columns = statement.column_count();
+    let mut rows = statement.query(params_from_iter(parameters))?;
+    while let Some(row) = rows.next()? {
+        found.push(Vec::from_iter((0..columns).map(|column| match row.get_ref_unwrap(column) {
+            ValueRef::Integer(number) => Value::Number(number),
+            ValueRef::Blob(bytes) => bytes.into(),
+            _ => Value::Null,
+        })));
+    }
+    Ok(())
+}
+
+impl ToSql for Value {
+    fn to_sql(&self, parameter: Assign) -> rusqlite::Result<()> {
+        match self {
+            Self::Null => parameter.assign_null(),
+            Self::Number(number) => parameter.assign_int(*number),
+            Self::Bytes(bytes) => parameter.assign_transient_blob(bytes),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Who is asking, and about whom.
+//!
+//! The cluster judges the token of every request, and nothing is cached. So a revocation holds here as soon as it holds there.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, Path};
+use axum::http::{StatusCode, request::Parts};
+use parking_lot::Mutex;
+use sha2::{Digest, Sha256};
+use tollgate_admission::refusal_of_unknown;
+use tollgate_api::{ApiError, Denied, Scope, bearer_token};
+use tollgate_index_store::{Database, Layout, Snapshot};
+use tollgate_payment::{Address, PublicKey};
+use tollgate_proto::v1::access::Level;
+
+use super::{Api, database_failed, unavailable};
+use crate::{RETRY_AFTER, opening};
+
+const REQUESTS_PER_TOKEN: usize = 256;
+
+/// How many requests each token has under way.
+pub(super) type Quota = Mutex<HashMap<Option<[u8; 32]>, usize>>;
+
+/// An extractor. A handler that takes one runs only for a token that may see the route's `{address}`.
+pub(super) struct Caller {
+    pub api: Arc<Api>,
+    pub owner: PublicKey,
+    pub token_sha256: Option<[u8; 32]>,
+    /// Whether the token is the owner's own or an admin's, and not one that reads all owners.
+    pub is_owner: bool,
+    if_unknown: Denied,
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, ApiError> {
+        let bad_address = |why: String| ApiError::bad_request(why).at_field("address");
+        let path = Path::<HashMap<String, String>>::from_request_parts(parts, api).await;
+        let path = path.map_err(|it| bad_address(it.to_string()))?;
+        let Address(owner) =
+            Address::parse_or_key(&path["address"]).map_err(|it| bad_address(it.to_string()))?;
+        let token = bearer_token(&parts.headers);
+        let token_sha256 = token.map(|it| Sha256::digest(it).into());
+        let if_unknown = refusal_of_unknown(token.unwrap_or_default(), || true);
+        let under_way = *api.quota.lock().entry(token_sha256).and_modify(|count| *count += 1).or_insert(1);
+        let mut caller = Self { api: api.clone(), owner, token_sha256, is_owner: false, if_unknown };
+        if under_way > REQUESTS_PER_TOKEN {
+            let why = format!("a token may have {REQUESTS_PER_TOKEN} requests under way");
+            return Err(
+                ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", why).retry_after(RETRY_AFTER)
+            );
+        }
+        caller.is_owner = caller.judge().await?;
+        Ok(caller)
+    }
+}
+
+impl Drop for Caller {
+    fn drop(&mut self) {
+        let mut quota = self.api.quota.lock();
+        let left = quota.remove(&self.token_sha256).map_or(0, |count| count - 1);
+        quota.extend((left > 0).then_some((self.token_sha256, left)));
+    }
+}
+
+impl Caller {
+    /// Asks the cluster, as must be done again after any wait. Returns whether the token is the owner's.
+    pub async fn judge(&self) -> Result<bool, ApiError> {
+        let denied = match self.api.index.client.access(self.token_sha256, self.owner).await {
+            Ok(Level::Owner) => return Ok(true),
+            Ok(Level::Reader) => return Ok(false),
+            Ok(Level::Unknown) => self.if_unknown,
+            Ok(Level::Missing) => Denied::Missing,
+            Ok(Level::Expired) => Denied::Expired,
+            Ok(Level::Revoked) => Denied::Revoked,
+            Ok(Level::ScopeMissing) => Denied::ScopeMissing(Scope::Feed),
+            Ok(Level::OtherOwner) => Denied::OtherOwner,
+            Err(error) => return Err(cluster_failed(error)),
+        };
+        Err(denied.into())
+    }
+
+    pub fn database_number(&self) -> usize {
+        Layout::database_of(&self.owner, self.api.index.databases.len())
+    }
+
+    pub fn database(&self) -> &Database {
+        &self.api.index.databases[self.database_number()]
+    }
+
+    /// Reads from one snapshot of the owner.
+    pub async fn snapshot(&self) -> Result<Snapshot<'_>, ApiError> {
+        let snapshot = self.database().snapshot(self.owner).await.map_err(database_failed)?;
+        opening::check_ledger(&self.api.index, &snapshot.state).map_err(database_failed)?;
+        Ok(snapshot)
+    }
+}
+
+pub(super) fn cluster_failed(error: tollgate_client::Error) -> ApiError {
+    tracing::warn!("a request has failed: {error}");
+    unavailable("cluster_unavailable", "the index cannot ask the cluster")
+}

@@ -1,0 +1,263 @@
+//! An owner's balance, coins and payments.
+
+use axum::Json;
+use serde::{Deserialize, Serialize};
+use tollgate_api::ApiError;
+use tollgate_export::show_time;
+use tollgate_index_store::{Page, Position, Snapshot};
+use tollgate_payment::{Address, Amount, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
+use utoipa::{IntoParams, ToSchema};
+
+use super::caller::Caller;
+use super::cursor::Cursors;
+use super::replies::{Coin, Complete, Number, Payment};
+use super::request::{Order, Query, Time, known, page_size, period};
+use super::waiting::{MAX_TIMEOUT_S, WaitFor};
+use super::{Failures, Reply, database_failed, unavailable};
+use crate::now_us;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct BalanceQuery {
+    /// Count the payments up to and including this time: a date, an RFC 3339 time or Unix microseconds.
+    #[param(value_type = Option<String>)]
+    at: Option<Time>,
+    /// The ID of a payment that has been acked, or `now` for all of them.
+    #[param(value_type = Option<String>)]
+    wait_for: Option<WaitFor>,
+    /// How long to wait: 10 unless given, and at most 60.
+    timeout_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Balance {
+    #[schema(value_type = String)]
+    owner: Address,
+    balance: Number,
+    /// How many unspent coins make it up.
+    coins: u64,
+    /// The time that was asked for, or else `complete_until`.
+    at: String,
+    #[serde(flatten)]
+    complete: Complete,
+}
+
+/// The balance, now or at a time
+#[utoipa::path(get, path = "/v1/owners/{address}/balance", tag = "money", params(("address" = String, Path), BalanceQuery),
+    responses((status = 200, body = Balance, description = "An owner that was never paid has zero."), Failures))]
+pub(super) async fn get_balance(caller: Caller, Query(query): Query<BalanceQuery>) -> Reply<Balance> {
+    let at_us = query.at.map(|it| it.0);
+    if at_us > Some(now_us() + MAX_TIMEOUT_S * 1_000_000) {
+        return Err(ApiError::bad_request("that time has yet to come").at_field("at"));
+    }
+    caller.wait(query.wait_for, at_us.unwrap_or(0), query.timeout_s).await?;
+    let mut snapshot = caller.snapshot().await?;
+    let at_us = known(at_us.unwrap_or(snapshot.complete_until_us), &snapshot.state, "at")?;
+    if at_us > snapshot.complete_until_us {
+        return Err(unavailable("not_complete", "the index has just gone back"));
+    }
+    let totals = snapshot.totals(at_us).await.map_err(database_failed)?;
+    let (owner, complete) = (Address(caller.owner), finish(snapshot).await?);
+    Ok(Json(Balance {
+        owner,
+        balance: totals.balance.into(),
+        coins: totals.coins,
+        at: show_time(at_us),
+        complete,
+    }))
+}
+
+pub(super) async fn finish(snapshot: Snapshot<'_>) -> Result<Complete, ApiError> {
+    let complete = Complete::of(&snapshot);
+    snapshot.close().await.map(|()| complete).map_err(database_failed)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct CoinsQuery {
+    /// Give few coins that add up to at least this, and no more than one payment can spend.
+    #[param(value_type = Option<String>)]
+    amount: Option<Amount>,
+    /// 100 unless given, and at most 1,000.
+    limit: Option<u32>,
+    /// The last page's `next_cursor`.
+    cursor: Option<String>,
+    /// The ID of a payment that has been acked, or `now` for all of them.
+    #[param(value_type = Option<String>)]
+    wait_for: Option<WaitFor>,
+    /// How long to wait: 10 unless given, and at most 60.
+    timeout_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Coins {
+    /// Largest first.
+    coins: Vec<Coin>,
+    /// Of these coins.
+    total: Number,
+    /// Whether they reach `amount`, if that was given.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_enough: Option<bool>,
+    /// Null on the last page.
+    next_cursor: Option<String>,
+    #[serde(flatten)]
+    complete: Complete,
+}
+
+/// The unspent coins, or enough of them for an amount
+#[utoipa::path(get, path = "/v1/owners/{address}/coins", tag = "money", params(("address" = String, Path), CoinsQuery),
+    responses((status = 200, body = Coins, description = "Nothing is reserved by asking."), Failures))]
+pub(super) async fn get_coins(caller: Caller, Query(query): Query<CoinsQuery>) -> Reply<Coins> {
+    if query.amount.is_some() && (query.limit.is_some() || query.cursor.is_some()) {
+        return Err(ApiError::bad_request("coins for an amount have no pages").at_field("amount"));
+    }
+    let (limit, cursors) = (page_size(query.limit)?, Cursors::of(caller.owner, "coins"));
+    caller.wait(query.wait_for, 0, query.timeout_s).await?;
+    let (mut snapshot, mut next_cursor) = (caller.snapshot().await?, None);
+    let coins = if let Some(amount) = query.amount {
+        enough(&mut snapshot, amount.get()).await.map_err(database_failed)?
+    } else {
+        let epoch = snapshot.state.epoch;
+        let last = cursors.read(query.cursor.as_deref(), epoch)?;
+        let last = last.map(|(coin, amount)| Input { coin, owner: caller.owner, amount });
+        let mut coins = snapshot.coins(last, limit + 1).await.map_err(database_failed)?;
+        next_cursor =
+            last_before_more(&mut coins, limit).map(|it| cursors.write(epoch, (it.coin, it.amount)));
+        coins
+    };
+    let total: u128 = coins.iter().map(|it| u128::from(it.amount.get())).sum();
+    Ok(Json(Coins {
+        coins: coins.into_iter().map(Coin::from).collect(),
+        total: total.into(),
+        is_enough: query.amount.map(|it| total >= it.get().into()),
+        next_cursor,
+        complete: finish(snapshot).await?,
+    }))
+}
+
+/// The smallest coin that is enough by itself, or else the largest ones.
+async fn enough(snapshot: &mut Snapshot<'_>, amount: u64) -> anyhow::Result<Vec<Input>> {
+    if let Some(coin) = snapshot.smallest_coin_of_at_least(amount).await? {
+        return Ok(vec![coin]);
+    }
+    let (mut coins, mut missing) = (Vec::<Input>::new(), amount);
+    // Few coins are mostly enough, so a few are read first.
+    for limit in [32, MAX_INPUTS as u32 - 32] {
+        for coin in snapshot.coins(coins.last().copied(), limit).await? {
+            coins.push(coin);
+            missing = missing.saturating_sub(coin.amount.get());
+            if missing == 0 {
+                return Ok(coins);
+            }
+        }
+    }
+    Ok(coins)
+}
+
+/// Cuts a list that was read with one item too many. Returns its last item if another page follows.
+pub(super) fn last_before_more<T>(items: &mut Vec<T>, limit: u32) -> Option<&T> {
+    let has_more = items.len() > limit as usize;
+    items.truncate(limit as usize);
+    items.last().filter(|_| has_more)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PaymentsQuery {
+    /// Only payments with exactly this reference.
+    reference: Option<String>,
+    /// The same, for one that is not text.
+    reference_hex: Option<String>,
+    /// Only payments at or after this time: a date, an RFC 3339 time or Unix microseconds.
+    #[param(value_type = Option<String>)]
+    from: Option<Time>,
+    /// Only payments before this time.
+    #[param(value_type = Option<String>)]
+    to: Option<Time>,
+    /// Which come first: `newest` unless given.
+    order: Option<Order>,
+    /// 100 unless given, and at most 1,000.
+    limit: Option<u32>,
+    /// The last page's `next_cursor`.
+    cursor: Option<String>,
+    /// The ID of a payment that has been acked, or `now` for all of them.
+    #[param(value_type = Option<String>)]
+    wait_for: Option<WaitFor>,
+    /// While no payment matches, wait for one. The list is empty if the time runs out.
+    wait_for_match: Option<bool>,
+    /// How long to wait: 10 unless given, and at most 60.
+    timeout_s: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct Payments {
+    payments: Vec<Payment>,
+    /// Null on the last page.
+    next_cursor: Option<String>,
+    /// If the index began from an export, it has no payment at or below this timestamp. Otherwise it is zero.
+    start_us: Number,
+    #[serde(flatten)]
+    complete: Complete,
+}
+
+/// The payments in which the owner has an input or an output
+#[utoipa::path(get, path = "/v1/owners/{address}/payments", tag = "money", params(("address" = String, Path), PaymentsQuery),
+    responses((status = 200, body = Payments, description = "The pages have each payment once."), Failures))]
+pub(super) async fn get_payments(caller: Caller, Query(query): Query<PaymentsQuery>) -> Reply<Payments> {
+    let (reference, limit) = (query.reference()?, page_size(query.limit)?);
+    let (after_us, until_us) = period(query.from, query.to)?;
+    let is_newest_first = query.order.unwrap_or_default() == Order::Newest;
+    let cursors = Cursors::of(caller.owner, ("payments", &reference, after_us, until_us, is_newest_first));
+    let deadline = caller.wait(query.wait_for, 0, query.timeout_s).await?;
+    let mut has_waited = false;
+    loop {
+        let mut snapshot = caller.snapshot().await?;
+        let (state, complete_us) = (snapshot.state, snapshot.complete_until_us);
+        let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
+        let mut within = (Position::end_of(after_us), Position::end_of(known(until_us, &state, "to")?));
+        if let Some((timestamp_us, prefix)) = cursors.read(query.cursor.as_deref(), state.epoch)? {
+            *if is_newest_first { &mut within.1 } else { &mut within.0 } = Position { timestamp_us, prefix };
+        }
+        let page = Page { within, reference: reference.clone(), is_newest_first, limit: limit + 1 };
+        let entries = snapshot.entries(&page).await.map_err(database_failed)?;
+        let complete = finish(snapshot).await?;
+        if entries.is_empty() && query.wait_for_match == Some(true) && until_us > complete_us {
+            has_waited = true;
+            if caller.wait_beyond(complete_us, deadline).await? {
+                continue;
+            }
+        }
+        if has_waited {
+            caller.judge().await?;
+        }
+        // A page includes its upper end, and not its lower one.
+        let edge =
+            entries.get(limit as usize - 1..=limit as usize).map(|pair| &pair[usize::from(is_newest_first)]);
+        let next_cursor =
+            edge.map(|it| cursors.write(state.epoch, (it.posting.timestamp_us, it.posting.id.prefix())));
+        let payments = entries.iter().take(limit as usize).map(Payment::from).collect();
+        return Ok(Json(Payments { payments, next_cursor, start_us: state.start_us.into(), complete }));
+    }
+}
+
+impl PaymentsQuery {
+    fn reference(&self) -> Result<Option<Vec<u8>>, ApiError> {
+        let (field, bytes) = match (&self.reference, &self.reference_hex) {
+            (None, None) => return Ok(None),
+            (Some(text), None) => ("reference", Ok(text.clone().into_bytes())),
+            (None, Some(digits)) => ("reference_hex", hex::decode(digits).map_err(ApiError::bad_request)),
+            _ => {
+                ("reference", Err(ApiError::bad_request("give `reference` or `reference_hex`, and not both")))
+            }
+        };
+        let bytes = bytes.map_err(|error| error.at_field(field))?;
+        if !(1..=MAX_REFERENCE_BYTES).contains(&bytes.len()) {
+            return Err(ApiError::bad_request(format!("a reference has 1 to {MAX_REFERENCE_BYTES} bytes"))
+                .at_field(field));
+        }
+        Ok(Some(bytes))
+    }
+}

@@ -1,0 +1,246 @@
+//! Statements: the payments of a period, between an opening and a closing balance.
+
+use axum::Json;
+use axum::body::Body;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tollgate_api::ApiError;
+use tollgate_export::show_time;
+use tollgate_index_store::{Entry, Page, Position, Totals};
+use tollgate_payment::Address;
+use utoipa::{IntoParams, ToSchema};
+
+use super::caller::Caller;
+use super::cursor::{Cursors, restored};
+use super::money::{finish, last_before_more};
+use super::replies::{Complete, Number, Payment};
+use super::request::{MAX_LIMIT, Query, Time, known, page_size, period};
+use super::waiting::WaitFor;
+use super::{Failures, Reply, database_failed, unavailable};
+use crate::now_us;
+
+/// It begins with a byte order mark, without which Excel does not read UTF-8.
+const CSV_HEADER: &str =
+    "\u{feff}time,kind,payment,received,sent,change,covered,balance,reference,counterparties\r\n";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatementQuery {
+    /// The period begins at this time: a date, an RFC 3339 time or Unix microseconds.
+    #[param(value_type = Option<String>)]
+    from: Option<Time>,
+    /// It ends just before this one. If that has yet to come, it ends at `complete_until`.
+    #[param(value_type = Option<String>)]
+    to: Option<Time>,
+    /// 100 unless given, and at most 1,000. CSV has no pages.
+    limit: Option<u32>,
+    /// The last page's `next_cursor`.
+    cursor: Option<String>,
+    /// The ID of a payment that has been acked, or `now` for all of them.
+    #[param(value_type = Option<String>)]
+    wait_for: Option<WaitFor>,
+    /// How long to wait: 10 unless given, and at most 60.
+    timeout_s: Option<u64>,
+}
+
+/// `opening + received - sent + covered = closing`, for the whole period, on every page.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Statement {
+    #[schema(value_type = String)]
+    owner: Address,
+    from: String,
+    to: String,
+    opening: Number,
+    received: Number,
+    sent: Number,
+    /// Zero, unless the owner spent coins whose parents the ledger then lost.
+    covered: Number,
+    closing: Number,
+    /// Oldest first.
+    payments: Vec<Payment>,
+    /// Null on the last page.
+    next_cursor: Option<String>,
+    #[serde(flatten)]
+    complete: Complete,
+}
+
+struct Sheet {
+    /// The period has the timestamps above the first, up to and including the second.
+    period_us: (u64, u64),
+    opening: Totals,
+    closing: Totals,
+    entries: Vec<Entry>,
+    next_cursor: Option<String>,
+    complete: Complete,
+}
+
+/// A statement, in pages
+#[utoipa::path(get, path = "/v1/owners/{address}/statement", tag = "money", params(("address" = String, Path), StatementQuery),
+    responses((status = 200, body = Statement, description = "Later pages keep the first one's period."), Failures))]
+pub(super) async fn get_statement(caller: Caller, Query(query): Query<StatementQuery>) -> Reply<Statement> {
+    let limit = page_size(query.limit)?;
+    query.wait(&caller).await?;
+    let Sheet { period_us, opening, closing, entries, next_cursor, complete } =
+        query.read(&caller, limit).await?;
+    Ok(Json(Statement {
+        owner: Address(caller.owner),
+        from: show_time(period_us.0 + 1),
+        to: show_time(period_us.1 + 1),
+        opening: opening.balance.into(),
+        received: (closing.received - opening.received).into(),
+        sent: (closing.sent - opening.sent).into(),
+        covered: covered(&opening, &closing),
+        closing: closing.balance.into(),
+        payments: entries.iter().map(Payment::from).collect(),
+        next_cursor,
+        complete,
+    }))
+}
+
+/// A whole statement, for a spreadsheet
+///
+/// The first row is `opening`, and the last is `closing`. An apostrophe precedes each reference, so that it stays text.
+#[utoipa::path(get, path = "/v1/owners/{address}/statement.csv", tag = "money", params(("address" = String, Path), StatementQuery),
+    responses((status = 200, body = String, content_type = "text/csv", description = "In UTF-8, with a byte order mark.",
+        headers(("Tollgate-Complete-Until" = String))), Failures))]
+pub(super) async fn get_statement_csv(
+    caller: Caller,
+    Query(query): Query<StatementQuery>,
+) -> Result<Response, ApiError> {
+    if query.limit.is_some() || query.cursor.is_some() {
+        return Err(ApiError::bad_request("CSV has no pages, so it takes no `limit` or `cursor`"));
+    }
+    query.wait(&caller).await?;
+    let first = query.read(&caller, MAX_LIMIT).await?;
+    let headers = [
+        (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".into()),
+        (CONTENT_DISPOSITION.as_str(), "attachment; filename=statement.csv".into()),
+        ("tollgate-complete-until", first.complete.complete_until.clone()),
+    ];
+    let mut before = first.opening;
+    let head = [
+        CSV_HEADER.into(),
+        csv(vec![balance_row("opening", first.period_us.0, &before)]),
+        rows(&first, &mut before),
+    ];
+    // An error breaks the connection, and the closing row is then missing.
+    let rest =
+        stream::try_unfold((caller, query, first, before), async |(caller, mut query, last, mut before)| {
+            query.cursor = last.next_cursor;
+            if query.cursor.is_none() {
+                return Ok(None);
+            }
+            caller.judge().await?;
+            let next = query.read(&caller, MAX_LIMIT).await?;
+            Ok::<_, ApiError>(Some((rows(&next, &mut before), (caller, query, next, before))))
+        });
+    let body =
+        stream::iter([Ok(head.concat())]).chain(rest).map(|it| it.map_err(|error| format!("{error:?}")));
+    Ok((headers, Body::from_stream(body)).into_response())
+}
+
+impl StatementQuery {
+    /// A period that is over is never given in part.
+    async fn wait(&self, caller: &Caller) -> Result<(), ApiError> {
+        let (after_us, until_us) = period(self.from, self.to)?;
+        if after_us > Some(now_us()) {
+            return Err(ApiError::bad_request("that time has yet to come").at_field("from"));
+        }
+        let needed_us = if until_us < now_us() { until_us } else { after_us.unwrap_or(0) };
+        caller.wait(self.wait_for, needed_us, self.timeout_s).await.map(drop)
+    }
+
+    async fn read(&self, caller: &Caller, limit: u32) -> Result<Sheet, ApiError> {
+        let (after_us, until_us) = period(self.from, self.to)?;
+        let cursors = Cursors::of(caller.owner, ("statement", after_us, until_us));
+        let mut snapshot = caller.snapshot().await?;
+        let (state, complete_us) = (snapshot.state, snapshot.complete_until_us);
+        let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
+        let place = cursors.read::<(u64, u64, u32, Totals)>(self.cursor.as_deref(), state.epoch)?;
+        let until_us = known(place.map_or(until_us.min(complete_us), |it| it.0), &state, "to")?;
+        if !(after_us..=complete_us).contains(&until_us) {
+            return Err(unavailable("not_complete", "the index has just gone back"));
+        }
+        let after = place.map_or(Position::end_of(after_us), |(_, timestamp_us, prefix, _)| Position {
+            timestamp_us,
+            prefix,
+        });
+        let page = Page {
+            within: (after, Position::end_of(until_us)),
+            reference: None,
+            is_newest_first: false,
+            limit: limit + 1,
+        };
+        let opening = snapshot.totals(after_us).await.map_err(database_failed)?;
+        let closing = snapshot.totals(until_us).await.map_err(database_failed)?;
+        if place.is_some_and(|it| it.3 != closing) {
+            return Err(restored());
+        }
+        let mut entries = snapshot.entries(&page).await.map_err(database_failed)?;
+        let last = last_before_more(&mut entries, limit).map(|it| it.posting.position());
+        let next_cursor =
+            last.map(|it| cursors.write(state.epoch, (until_us, it.timestamp_us, it.prefix, closing)));
+        Ok(Sheet {
+            period_us: (after_us, until_us),
+            opening,
+            closing,
+            entries,
+            next_cursor,
+            complete: finish(snapshot).await?,
+        })
+    }
+}
+
+fn covered(before: &Totals, after: &Totals) -> Number {
+    let unexplained = |it: &Totals| (it.balance + it.sent) as i128 - it.received as i128;
+    Number(unexplained(after) - unexplained(before))
+}
+
+type Row = [String; 10];
+
+fn rows(sheet: &Sheet, before: &mut Totals) -> Vec<u8> {
+    let rows = sheet.entries.iter().map(|Entry { posting, after }| {
+        let reference = match std::str::from_utf8(&posting.reference) {
+            Ok("") => String::new(),
+            // Otherwise a spreadsheet would run `=1+1`, and make a number of `007`.
+            Ok(text) if !text.contains(char::is_control) => format!("'{text}"),
+            _ => format!("hex:{}", hex::encode(&posting.reference)),
+        };
+        [
+            show_time(posting.timestamp_us),
+            format!("{:?}", posting.kind()).to_lowercase(),
+            posting.id.to_string(),
+            posting.received().to_string(),
+            posting.sent().to_string(),
+            posting.change().to_string(),
+            covered(&std::mem::replace(before, *after), after).0.to_string(),
+            after.balance.to_string(),
+            reference,
+            Vec::from_iter(posting.counterparties.iter().map(|it| Address(*it).to_string())).join(" "),
+        ]
+    });
+    let closing =
+        sheet.next_cursor.is_none().then(|| balance_row("closing", sheet.period_us.1, &sheet.closing));
+    csv(rows.chain(closing).collect())
+}
+
+/// `time_us` is the last timestamp that the balance counts.
+fn balance_row(kind: &str, time_us: u64, totals: &Totals) -> Row {
+    let mut row = Row::default();
+    (row[0], row[1], row[7]) = (show_time(time_us + 1), kind.into(), totals.balance.to_string());
+    row
+}
+
+/// All text is quoted, since some spreadsheets also split a row at semicolons.
+fn csv(rows: Vec<Row>) -> Vec<u8> {
+    let mut builder = csv::WriterBuilder::new();
+    let mut writer = builder
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .terminator(csv::Terminator::CRLF)
+        .from_writer(Vec::new());
+    rows.iter().for_each(|row| writer.write_record(row).expect("a vector takes any write"));
+    writer.into_inner().expect("a vector takes any write")
+}

@@ -1,0 +1,121 @@
+//! `tollgate index`: a reader of the feed that keeps every owner's money, serves it over HTTP, and sends webhooks.
+//!
+//! All its state is in the databases, whose rules are in `tollgate-index-store`. So any number of processes may run, and
+//! any may be killed. `docs/balances.md` describes the API, and `docs/index.md` how to run it.
+
+mod api;
+mod opening;
+mod present;
+mod reader;
+mod settings;
+mod webhooks;
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use tollgate_client::{Client, Endpoint, Error};
+use tollgate_index_store::{Database, Layout};
+use tollgate_payment::LedgerId;
+
+pub use crate::opening::Export;
+use crate::present::Clock;
+pub use crate::settings::Settings;
+use crate::webhooks::Guard;
+
+/// How often a task that has found no work looks again.
+const POLL_EVERY: Duration = Duration::from_millis(40);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A question to the cluster gets this long, which is enough to try another node.
+const ASK_WITHIN: Duration = Duration::from_secs(8);
+
+/// What the tasks of one process share.
+struct Index {
+    ledger: LedgerId,
+    databases: Vec<Database>,
+    readers: u32,
+    endpoints: Vec<Endpoint>,
+    client: Client,
+    clock: Clock,
+    guard: Guard,
+}
+
+/// Returns only if the index cannot go on. `export` is called only if a database is empty.
+pub async fn run(
+    settings: Settings,
+    endpoints: Vec<Endpoint>,
+    export: Option<impl AsyncFnOnce() -> Result<Export>>,
+) -> Result<()> {
+    let (count, readers) = (settings.database.len() as u32, settings.readers);
+    ensure!(
+        settings.reader.is_none_or(|it| it < readers),
+        "--reader counts from 0, so it must be below --readers"
+    );
+    let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
+    let open =
+        |(location, number): (&String, u32)| Database::new(location, Layout { number, databases: count });
+    let databases = settings.database.iter().zip(0..).map(open).collect::<Result<_>>()?;
+    let listener = api::Listener::bind(&settings).await?;
+    let client = Client::new(endpoints.clone())?.with_deadline(ASK_WITHIN);
+    let index = Arc::new(Index {
+        ledger: ledger_of(&client).await?,
+        databases,
+        readers,
+        endpoints,
+        clock: Clock::new(client.clone()),
+        client,
+        guard: Guard::new(settings.allow_webhooks_to.clone()),
+    });
+    let mut tasks = JoinSet::new();
+    if !settings.api_only {
+        opening::prepare(&index, export).await?;
+        let is_mine = |reader: u32| settings.reader.is_none_or(|it| it == reader % readers);
+        (0..readers).filter(|it| is_mine(*it)).for_each(|it| _ = tasks.spawn(reader::run(index.clone(), it)));
+        let partitions = index.databases.iter().enumerate();
+        let partitions =
+            partitions.flat_map(|(number, it)| (0..it.partitions()).map(move |part| (number, part)));
+        for ((database, partition), _) in partitions.zip(0..).filter(|(_, turn)| is_mine(*turn)) {
+            tasks.spawn(settle(index.clone(), database, partition));
+        }
+        (0..index.databases.len())
+            .for_each(|database| _ = tasks.spawn(webhooks::run(index.clone(), database)));
+    }
+    tasks.spawn(api::serve(index.clone(), listener, settings.allow_origin));
+    tokio::select! {
+        ended = tasks.join_next() => ended.context("there are no tasks")??,
+        () = index.clock.run() => Ok(()),
+    }
+}
+
+async fn ledger_of(client: &Client) -> Result<LedgerId> {
+    loop {
+        match client.ledger().await {
+            Err(error @ Error::Unavailable(_)) => tracing::warn!("{error}"),
+            ledger => return Ok(ledger?.id),
+        }
+    }
+}
+
+async fn settle(index: Arc<Index>, database: usize, partition: u32) -> Result<()> {
+    loop {
+        match index.databases[database].settle(partition).await {
+            Ok(true) => {}
+            Ok(false) => sleep(POLL_EVERY).await,
+            Err(error) => {
+                tracing::warn!("cannot settle partition {partition} of {}: {error:#}", name(database));
+                sleep(RETRY_AFTER).await;
+            }
+        }
+    }
+}
+
+/// A database's URL may hold its password, so messages give its number.
+fn name(database: usize) -> String {
+    format!("database {}", database + 1)
+}
+
+fn now_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
