@@ -5,6 +5,7 @@
 //! own, and at the end tries to spend the coins involved. Then [`check`] judges the [`record`]. Lost or reordered
 //! messages and the loss of unsynced writes are left to the simulator.
 
+mod aftermath;
 pub mod check;
 mod command;
 mod faults;

@@ -74,6 +74,8 @@ pub enum RecordEntry {
     /// The first prefix of each shard of an outside cluster, as the run began. It comes before any exchange.
     /// Shards split but never merge, so two prefixes that it separates stay apart.
     Shards(Vec<u32>),
+    /// The cluster has ended for good, so payments that were in doubt stay so.
+    Destroyed,
 }
 
 /// One request to one endpoint, and its reply. A retry is an exchange of its own.
@@ -264,6 +266,10 @@ impl Recorder {
 
     pub fn finish(&self) -> Result<()> {
         self.write(&RecordEntry::End);
+        self.flush()
+    }
+
+    pub fn flush(&self) -> Result<()> {
         match &mut *self.file.lock() {
             Ok(file) => file.flush().context("writing the record"),
             Err(error) => anyhow::bail!("writing the record: {error}"),

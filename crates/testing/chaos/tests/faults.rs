@@ -1,5 +1,9 @@
 //! Every fault scenario, for one round under a light load.
 
+#[path = "../../../server/archive/tests/archive/programs.rs"]
+#[expect(dead_code, reason = "the scenarios need no S3 server")]
+mod programs;
+
 use std::process::Command;
 use std::sync::LazyLock;
 
@@ -41,6 +45,32 @@ scenarios! {
     old_disk empty_disk corrupt_disk full_disk slow_disk clock_jump mixed rolling_restart relays http
     scale_out scale_in heal reshard_faults feed archive_outage store_and_node old_ledger
     zone_and_store loss_and_restart last_second witness_faults witness_loss witness_old_disk
+}
+
+#[tokio::test]
+async fn restore() {
+    restore_by("restore").await;
+}
+
+#[tokio::test]
+async fn restore_with_follower() {
+    restore_by("restore-with-follower").await;
+}
+
+#[tokio::test]
+async fn restore_with_disks() {
+    restore_by("restore-with-disks").await;
+}
+
+async fn restore_by(scenario: &str) {
+    let (python, _room) = (&*programs::DUCKDB_PYTHON, ROOM.acquire().await);
+    let mut chaos = Command::new(CHAOS);
+    report(
+        chaos
+            .args(["--scenario", scenario, "--seconds", "0"])
+            .args(LIGHT)
+            .env("TOLLGATE_DUCKDB_PYTHON", python),
+    );
 }
 
 #[tokio::test]

@@ -98,7 +98,7 @@ impl Facts {
             RecordEntry::CalledSpentBeforeExpiry(parent) => {
                 _ = self.called_spent_before_expiry.insert(*parent)
             }
-            RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
+            RecordEntry::Claim { .. } | RecordEntry::Failure(..) | RecordEntry::Destroyed => {}
             RecordEntry::Archived(_)
             | RecordEntry::ArchiveRead
             | RecordEntry::Fed(_)
@@ -167,6 +167,7 @@ impl Facts {
                 let decided = history_of.acked.min(history_of.rejected).min(history_of.expired);
                 judgement.in_doubt += u64::from(history_of.sent < part.closing && part.closing <= decided);
                 if !accepted
+                    && !judgement.has_lasting_doubts
                     && decided == NEVER
                     && history_of.last_not_found < part.closing.max(history_of.sent)
                 {

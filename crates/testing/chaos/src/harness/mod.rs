@@ -4,6 +4,7 @@
 //! [`Harness::wait`], which also notices nodes that stop by themselves.
 
 mod archive;
+mod ending;
 mod feed;
 mod inject;
 mod watch;
@@ -61,6 +62,9 @@ pub struct Harness {
     last_round_starts: Instant,
     /// When the first fault came since the cluster was last healthy.
     disturbed_since: Option<Micros>,
+    record: std::path::PathBuf,
+    /// When the cluster was [ended](Self::end_cluster), after which there are no closing checks.
+    ended: Option<Micros>,
 }
 
 /// Plays one scenario on a cluster of its own, and judges the record.
@@ -140,6 +144,8 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         absent: BTreeSet::new(),
         last_round_starts: Instant::now(),
         disturbed_since: None,
+        record: record.clone(),
+        ended: None,
         cluster,
         operator,
         traffic,
@@ -243,6 +249,10 @@ impl Harness {
     }
 
     async fn close(&mut self) -> Result<()> {
+        if let Some(ended) = self.ended {
+            self.possible_outage(ended..self.now(), &[IdRange::ALL]);
+            return Ok(());
+        }
         let recovered = self.recover().await;
         if self.traffic.run().is_some() {
             self.stop_load().await?;

@@ -24,6 +24,7 @@ mod partition;
 mod pause;
 mod relays;
 mod reshard_faults;
+mod restore;
 mod rolling_restart;
 mod scale_in;
 mod scale_out;
@@ -52,6 +53,9 @@ pub const ALL: &[Scenario] = &[
     bad_days::ZONE_AND_STORE,
     bad_days::LOSS_AND_RESTART,
     kill_all::SCENARIO,
+    restore::ARCHIVE,
+    restore::FOLLOWER,
+    restore::DISKS,
     lost_disk::OLD,
     lost_disk::EMPTY,
     last_second::SCENARIO,
