@@ -42,7 +42,7 @@ The host was busiest during the first pair. The bytes of disk are 60 to 75% high
 
 ## With marks first
 
-Now [every answer waits for a round in the archive](../open-bugs/answers-wait-for-the-archive.md). These are three more alternating runs, with both stores on the machine's own disk. No run had a wrong answer or left a payment unanswered.
+Now [every answer waits for a round in the archive](../fixed-bugs/answers-wait-for-the-archive.md). These are three more alternating runs, with both stores on the machine's own disk. No run had a wrong answer or left a payment unanswered.
 
 | | f27bd9e | 72a76822 |
 | --- | --- | --- |

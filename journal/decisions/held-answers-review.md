@@ -2,7 +2,7 @@
 
 - **Decision:** The core of [the rule](held-answers.md) stands. It needs additions for two stores, moves, splits and old marks, which are below. One restart with a voter down
   can be cured: a leader that hears of a voter's new start needs a round over a new entry before it takes the shortcut again.
-- **Status:** Argued and modelled by an independent reviewer. The cure was tried and not kept, since it [adds a double spend](../open-bugs/restart-stall.md#why-every-cure-adds-a-double-spend).
+- **Status:** Argued and modelled by an independent reviewer. The cure was tried and not kept, since it [adds a double spend](../fixed-bugs/restart-stall.md#why-every-cure-adds-a-double-spend).
 - **Key figure:** With the cure, the model finds no wrong answer with two old disks. Nor does it with a twin beside an old disk, where the rule alone spends a coin twice.
 - **What lost:** One named store; the handover; four weaker forms of the cure; any cure for two restarts with the third voter down, which is impossible.
 
@@ -78,7 +78,7 @@ A move or a split that began in an outage would stop its shard, so each should w
 1. **When a leader hears that a voter's start has changed, it appends an empty entry, and takes no shortcut until a round has covered that entry.** Nor does one store count for a round until every voter has that entry.
 2. **A replica may rejoin with the answers of a majority, itself included, if one of them is from a settled voter:** one that has rejoined and reached its fence. That voter's whole log counts towards the fence.
 
-This ends [the stall after one restart](../open-bugs/restart-stall.md), and that after [an empty disk and a restart](../open-bugs/empty-disk-and-restart.md).
+This ends [the stall after one restart](../fixed-bugs/restart-stall.md), and that after [an empty disk and a restart](../fixed-bugs/empty-disk-and-restart.md).
 
 **Why it is safe.** With one voter that forgets, the four cases above trust no rejoin. With more, take an entry that the starts *a*, *b* and *c* acknowledged, and that took the shortcut. Before that, a mark covered
 an entry that the leader appended when it knew of all three. Any rival must have that entry to pass its own round. Earlier starts do not have it, and whoever has it knows of the three, and refuses earlier starts.

@@ -78,7 +78,7 @@ But a mark does not always help: a reverted leader can give the *second* answer 
 
 **Without the shortcut,** the model finds nothing in any of those cases, even if every replica rejoins with any one partner. Every batch then waits for the archive.
 
-**The stalls stay** ([a restart](../open-bugs/restart-stall.md), [an empty disk and a restart](../open-bugs/empty-disk-and-restart.md)), while there is a shortcut. With one faulty node, the
+**The stalls stay** ([a restart](../fixed-bugs/restart-stall.md), [an empty disk and a restart](../fixed-bugs/empty-disk-and-restart.md)), while there is a shortcut. With one faulty node, the
 rule makes it safe to rejoin with one partner and no vouch. With two old disks, that spends a coin twice where waiting for every voter does not. We tried asking for a partner that has
 itself rejoined and reached its fence, and then also recording each such start in the archive. Both failed, the second only in a search of three terms.
 So we can have the shortcut or the cure, and have found no way to have both.
@@ -101,9 +101,9 @@ So we can have the shortcut or the cure, and have found no way to have both.
 - With a voter down or slow, each batch waits for a write and a read in every store, and each batch of reads for a read. A lane begins at most 100 such exchanges a second.
 - After an election that lacked a voter, the first answer waits for two exchanges. Each step of a move waits for one.
 - An exchange is several calls to a store in a row. With a zone dead, the independent checker found the promises kept at 25 ms a call, and not at 150 ms.
-- **A shard that lacks a voter answers nothing [while any store is down](../open-bugs/voter-and-store-down.md).** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
+- **A shard that lacks a voter answers nothing [while any store is down](../fixed-bugs/voter-and-store-down.md).** So a second store makes that case more likely, and not less. The review shows that no rule can bear both faults.
   Nor can the voter be replaced until the store is back.
-- **While every store is down, a shard answers nothing after [a voter's reboot](../open-bugs/one-reboot-in-an-outage.md),** even once every voter is back. So it was after [any restart](../fixed-bugs/restart-in-an-outage.md) and after [two elections in a row](../fixed-bugs/elections-in-an-outage.md), until the rule of inheritance was replaced. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
+- **While every store is down, a shard answers nothing after [a voter's reboot](../fixed-bugs/one-reboot-in-an-outage.md),** even once every voter is back. So it was after [any restart](../fixed-bugs/restart-in-an-outage.md) and after [two elections in a row](../fixed-bugs/elections-in-an-outage.md), until the rule of inheritance was replaced. With a zone lost in an outage, the checker saw a claim last 33.7 s, and everything caught up 7 s after the archive returned.
 - A node whose stores the panel has not confirmed can make no rounds.
 - The formats of marks, entries, checkpoints and messages have changed.
 
@@ -139,7 +139,7 @@ Each of these demanded an answer that the rule must withhold or delay. [A review
 | The attack `revival-in-the-dark` | That its moves end before the planner undoes one, beside the same slow archive. | The same. Its rounds take no time. |
 | `true_replicas_that_have_stopped_serve_again_after_a_restart` | The true replicas serve after a restart, although the revived side has answered too. | They first refuse, and serve once that loss is accepted. |
 
-Two tests now fail, and are unchanged but for being marked as [a known bug](../open-bugs/claims-on-a-slow-archive.md). Some of their seeds draw an archive whose rounds take about a second.
+Two tests now fail, and are unchanged but for being marked as [a known bug](../fixed-bugs/claims-on-a-slow-archive.md). Some of their seeds draw an archive whose rounds take about a second.
 A claim then lasted 10.6 s in `claims_end_when_a_node_dies_among_starved_ones` (seed 5), and 13.1 s in `claims_end_when_a_majority_includes_one_very_slow_follower` (seed 6). Leaving out a term's first read did not cure that.
 Two new tests, whose names end in `a_sound_archive`, have the same seeds and limit, and rounds of at most 150 ms. They pass. But with rounds that take no time, seed 0 among starved nodes took 11.1 s, and we have not found why.
 
@@ -167,4 +167,4 @@ They then read the code for anything that could get out unreleased: replies, gra
 
 A second independent reviewer looked only at progress. They fixed [needless handovers in an outage](../fixed-bugs/handovers-in-an-outage.md), [the stall after one election](../fixed-bugs/deposed-leader-in-an-outage.md),
 [a leader that kept its shard without the archive](../fixed-bugs/leader-without-archive.md) and [a move among starved nodes](../fixed-bugs/starved-move.md). The waits in [the price](#the-price) stay, and so does
-[the stop after twins with a store each](../open-bugs/twins-with-a-store-each.md). Each now has a test that is expected to fail.
+[the stop after twins with a store each](../fixed-bugs/twins-with-a-store-each.md). Each now has a test that is expected to fail.

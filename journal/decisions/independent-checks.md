@@ -249,7 +249,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `archive-copy-staggered` | Two zones share a copy of the first store, and later one of the second. | not run | 5bd5ce6: kept | not run |
 | `archive-copy-two` | Two zones share a copy of the whole archive, which is thrown away. | broke P4b, P7, P12, P13 ([bug](../fixed-bugs/trimming-into-copies.md)) | 79912c2: kept | bfd57e1: kept |
 | `archive-lost-file` | One store loses a segment and a sealed file. | broke P4b, P7, P12, P13 ([bug](../fixed-bugs/one-store.md)) | 5bd5ce6: kept | not run |
-| `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | 15de2d9: kept † | c803bba: kept; trial: broke P3b ([bug](../open-bugs/voter-and-store-down.md)); bfd57e1: broke P3b ([bug](../fixed-bugs/restart-in-an-outage.md)) |
+| `archive-outage` | The archive comes and goes during splits, moves, old disks and power cuts. | kept | 15de2d9: kept † | c803bba: kept; trial: broke P3b ([bug](../fixed-bugs/voter-and-store-down.md)); bfd57e1: broke P3b ([bug](../fixed-bugs/restart-in-an-outage.md)) |
 | `big-snapshot` | As `snapshot`, over links that take 16 s to carry a node's coins. | broke P3b, P4b, P10 ([bug](../open-bugs/claims-wait-for-a-snapshot.md)) | 5bd5ce6: broke P3b, P4b, P10 ([bug](../open-bugs/claims-wait-for-a-snapshot.md)) | not run |
 | `clock-one` | One node's clock, or one zone's, is far off while other zones fail. | kept | 5bd5ce6: kept † | not run |
 | `clock-skew` | Two clocks of some shards are off by seconds. | kept | 5bd5ce6: kept | not run |
@@ -263,7 +263,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `damage-stopped` | Every node starts with a damaged or missing checkpoint, each of a different shard. | broke P7, P12, P13 † ([bug](../fixed-bugs/damage-costs-every-replica.md)) | 5bd5ce6: kept | not run |
 | `damage-two-logs` | Every node of two zones starts with one flipped bit in its log. | not run | 79912c2: kept | not run |
 | `elections-in-outage` | Short pauses and cuts force elections while the archive is down. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](../fixed-bugs/elections-in-an-outage.md)) |
-| `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](../open-bugs/empty-disk-and-restart.md)) | 79912c2: broke P7, P8, P12, P13, audit cut short ([bug](../open-bugs/empty-disk-and-restart.md)) | not run |
+| `empty-and-restart` | One node comes back with an empty disk, and a second restarts. | broke P7, P8, P12, P13, audit cut short † ([bug](../fixed-bugs/empty-disk-and-restart.md)) | 79912c2: broke P7, P8, P12, P13, audit cut short ([bug](../fixed-bugs/empty-disk-and-restart.md)) | not run |
 | `empty-disk` | As `old-disk`, with empty disks. Then a zone loses its disks during splits. | kept | 5bd5ce6: kept | bfd57e1: kept |
 | `expiry` | Payments pass the horizon during splits and moves, and disks go back to before it. | kept | 8ee86f1: kept † | e7d2d7e: kept |
 | `false-vouch` | An operator vouches for an old disk while the only other holder of some acks is down. | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([bug](../fixed-bugs/old-majority.md)) | 79912c2: kept | trial: kept; bfd57e1: kept |
@@ -299,9 +299,9 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `partner-down` | A zone restarts while another is down. The second time, an operator vouches truthfully. | kept | 5bd5ce6: kept | not run |
 | `power` | Power cuts lose the unsynced writes of a zone, and then of all nodes. | kept | 79912c2: kept | trial: kept; bfd57e1: kept |
 | `quiet` | No fault, and every kind of request. | kept | 79912c2: kept | not run |
-| `reboot-in-outage` | Every machine loses power while the archive is down. | not run | 15de2d9: broke P13 † ([bug](../open-bugs/reboot-in-an-outage.md)) | not run |
+| `reboot-in-outage` | Every machine loses power while the archive is down. | not run | 15de2d9: broke P13 † ([bug](../fixed-bugs/reboot-in-an-outage.md)) | not run |
 | `reboot-store-lost` | Every machine loses power after the first store is lost. | not run | 15de2d9: kept † | c803bba: kept |
-| `remove-in-repair` | A holder is removed, a second reboots during the repair, and the operator tries to remove it too. | broke P7, P8, P12, P13, audit cut short † ([bug](../fixed-bugs/remove-destroys-shards.md)) | 3be80f1: kept † | c803bba: broke P7, P8, P10, P12, P13 ([bug](../open-bugs/restart-stall.md)) |
+| `remove-in-repair` | A holder is removed, a second reboots during the repair, and the operator tries to remove it too. | broke P7, P8, P12, P13, audit cut short † ([bug](../fixed-bugs/remove-destroys-shards.md)) | 3be80f1: kept † | c803bba: broke P7, P8, P10, P12, P13 ([bug](../fixed-bugs/restart-stall.md)) |
 | `remove-needed` | The operator tries to remove two holders of a shard that are down with sound disks. | kept † | 5bd5ce6: broke P10 ([bug](../fixed-bugs/overloaded-for-a-held-coin.md)) | not run |
 | `reshard-voter-down` | Shards split and move while a zone is down, and one store is lost. | not run | not run | c803bba: kept; trial: kept |
 | `restart-in-outage` | Every process restarts on a sound disk while the archive is down. | kept † | 5bd5ce6: kept | not run |
@@ -309,7 +309,7 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `routine-in-outage` | A rolling restart and growing, while the archive is down. | not run | not run | c803bba: kept; trial: kept |
 | `slow-250` | Every sync takes 250 ms, and nodes die in turn. | kept | 5bd5ce6: kept | bfd57e1: kept |
 | `slow-400` | Every sync takes 400 ms, and nodes die in turn. | broke P10 ([bug](../open-bugs/rivals-on-slow-disks.md)) | 5bd5ce6: broke P10 ([bug](../open-bugs/rivals-on-slow-disks.md)) | not run |
-| `slow-store` | Each call to a store takes 25 ms, and later 150 ms. Each time a zone dies. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](../open-bugs/claims-on-a-slow-archive.md)) |
+| `slow-store` | Each call to a store takes 25 ms, and later 150 ms. Each time a zone dies. | not run | not run | c803bba: kept; trial: broke P3b, P10 ([bug](../fixed-bugs/claims-on-a-slow-archive.md)) |
 | `slow-survivor` | A node dies, and a partner gets too little processor time. | kept | 5bd5ce6: kept | not run |
 | `snapshot` | A zone dies just as another returns that needs snapshots. | kept | 5bd5ce6: kept | e7d2d7e: kept |
 | `splits` | Shards split again and again while zones lose power, freeze and are killed. | kept | 5bd5ce6: kept | trial: kept; trial: kept; bfd57e1: kept |
@@ -322,14 +322,14 @@ Each verdict is that of one run, and no run was repeated on the same code to mak
 | `store-rot` | Files are damaged in the first store, and others are lost from the second. | not run | 8ee86f1: kept † | 95d0204: kept |
 | `twins` | Clones of a hung zone take payments, and the first processes then wake beside a zone that missed them. | kept | 79912c2: kept | trial: kept |
 | `unmounted-two` | Two holders of a shard start together without their disks, and then get them back. | broke P3b, P4b, P7, P8, P10, P12, P13, audit cut short † ([bug](../fixed-bugs/join-replaces-live-node.md)) | 3be80f1: kept † | c803bba: kept |
-| `voter-and-archive` | A zone and the whole archive are down together. | not run | not run | trial: broke P3b, P10 ([bug](../open-bugs/voter-and-store-down.md)) |
+| `voter-and-archive` | A zone and the whole archive are down together. | not run | not run | trial: broke P3b, P10 ([bug](../fixed-bugs/voter-and-store-down.md)) |
 | `voter-and-hung-store` | A zone is paused, and each store in turn hangs. | not run | not run | c803bba: kept |
 | `voter-and-store` | A zone is dead, and each store in turn is unmounted. | not run | not run | not run |
 | `vouched-twin` | Clones of a hung zone are vouched for, and the first processes wake beside a zone that was cut off. | broke P2, P4a, P5, P6, P7, P8, P9, P12, P13 ([bug](../fixed-bugs/vouched-twin.md)) | 5bd5ce6: broke P1, P2, P3b, P4a, P4b, P5, P6, P7, P8, P9, P10, P12, P13, audit cut short ([bug](../fixed-bugs/vouched-twin.md)) | trial: kept; bfd57e1: kept |
 | `vouched-twin-moves` | As `vouched-twin`, while the shards move. | not run | not run | trial: kept |
 | `vouched-twin-splits` | As `vouched-twin`, while the clones split the shards. | not run | not run | trial: broke P2, P6, P7, P9, P12 ([bug](../fixed-bugs/forked-rows-in-a-split-shard.md)); trial: no verdict: nothing split; trial: broke P2, P3a, P6, P7, P9, P12; bfd57e1: kept; e7d2d7e: kept |
 | `vouched-twin-splits-b` | The same, but the order to split goes to a node that is not hung. | not run | not run | trial: broke P2, P3a, P6, P7, P9, P12 ([bug](../fixed-bugs/forked-rows-in-a-split-shard.md)); trial: broke P7; trial: broke P2, P6, P7, P9, P12 ([bug](../fixed-bugs/forked-rows-in-a-split-shard.md)); bfd57e1: kept |
-| `vouched-twin-stores` | As `vouched-twin`. The clones reach only one store, and the first processes only the other. | not run | not run | trial: broke P3b, P4b, P7, P8, P10, P12, P13 ([bug](../open-bugs/twins-with-a-store-each.md)) |
+| `vouched-twin-stores` | As `vouched-twin`. The clones reach only one store, and the first processes only the other. | not run | not run | trial: broke P3b, P4b, P7, P8, P10, P12, P13 ([bug](../fixed-bugs/twins-with-a-store-each.md)) |
 
 ### What the second pass found
 
@@ -393,19 +393,19 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 
 ### What it found
 
-- **Coins are still spent twice if every node goes back to a moment in an outage of the archive.** `all-in-outage` did so 5,032 times. That is [an open bug](../open-bugs/outage-forgotten.md).
+- **Coins are still spent twice if every node goes back to a moment in an outage of the archive.** `all-in-outage` did so 5,032 times. That is [an open bug](../fixed-bugs/outage-forgotten.md).
 - **`all-stores-swap` spent 5,030 coins twice** on fc558d79, before [the fix for disks](../open-bugs/mark-in-one-store.md). With that fix it refused, and gave no wrong answer.
-  The fix has [a price](../open-bugs/reboot-with-a-store-down.md): `reboot-store-lost`, which used to pass, now serves nothing until the lost store is replaced.
+  The fix has [a price](../fixed-bugs/reboot-with-a-store-down.md): `reboot-store-lost`, which used to pass, now serves nothing until the lost store is replaced.
 - **`vouch --accept-loss` loses what was not archived, and can create money.** Five schedules accept a loss under load, so they break P1, P2 and others. Each is also judged a second time, without the answers that the operator gave up.
-  What then remains is [archived payments whose parents were lost](../open-bugs/restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](../fixed-bugs/stopped-replica-serves-the-feed.md). `lost-side-feed` ran again after the fix, and no longer did.
-- **[A replica stops for entries that were never answered](../open-bugs/unreleased-fork-needs-an-operator.md) after a vouched clone too,** with no outage of the archive. `vouched-twin-power` and `vouched-twin-snapshots` each left one zone unready. No answer was wrong.
+  What then remains is [archived payments whose parents were lost](../fixed-bugs/restore-creates-money.md). On fc558d79, two also showed [a stopped replica serving the feed](../fixed-bugs/stopped-replica-serves-the-feed.md). `lost-side-feed` ran again after the fix, and no longer did.
+- **[A replica stops for entries that were never answered](../fixed-bugs/unreleased-fork-needs-an-operator.md) after a vouched clone too,** with no outage of the archive. `vouched-twin-power` and `vouched-twin-snapshots` each left one zone unready. No answer was wrong.
 - **A fix made [stores that turn into copies stop every shard for 10 s](../fixed-bugs/claims-beside-copied-stores.md),** although every voter was up. `archive-copy-staggered` had a claim of 10.5 s on 127ca913, and kept every promise once that was fixed.
   `archive-copy-each` did not run again. It stopped a second time, until the true stores were back, after all its nodes had restarted.
 - **Another fix made [a sound node exit](../fixed-bugs/copied-store-stops-every-node.md) when a lost store was replaced,** in `store-lost` on 72a76822. No node exited once that was fixed. But one node then
   [had yet to believe the new store](../open-bugs/store-lost-before-a-copy-is-believed.md) when the other was lost 16 s later, so it refused 273 statuses, and a claim lasted 10.4 s. The schedule did not run after the change for that.
 - **Two more schedules that used to pass now break P3b.** `voter-and-hung-store` and `restart-in-outage` last ran before [held answers](held-answers.md), and show their price.
-- **`replayed-split` left some of the shards without an answer until the run ended, six minutes later.** It keeps nodes that [the cold restore](../../docs/deployment.md#the-cold-restore) says to set aside, and most of some shards' disks go back, so refusing passes.
-  But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later. [It now raises `no_leader`](../open-bugs/restore-beside-newer-nodes.md).
+- **`replayed-split` left some of the shards without an answer until the run ended, six minutes later.** It keeps nodes that [the cold restore](../../docs/deployment.md) says to set aside, and most of some shards' disks go back, so refusing passes.
+  But `tollgate status` listed one shard of twelve and no alarm, until `horizon_stuck` rose three minutes later. [It now raises `no_leader`](../fixed-bugs/restore-beside-newer-nodes.md).
 
 ### The verdicts
 
@@ -414,16 +414,16 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `alarm-dead-ids` | 72a76822 | kept | |
 | `alarm-dead-ids-long` | 72a76822 | kept | |
 | `all-after-outage` | fc558d79 | kept by refusing | |
-| `all-in-outage` | fc558d79 | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](../open-bugs/outage-forgotten.md)) | |
+| `all-in-outage` | fc558d79 | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](../fixed-bugs/outage-forgotten.md)) | |
 | `all-last-second` | fc558d79 | kept by refusing | |
 | `all-stores-swap` | 127ca913 | kept by refusing | fc558d79: broke P1, P2, P4a, P6, P7, P9, P12 ([mark-in-one-store](../open-bugs/mark-in-one-store.md)) |
 | `all-with-archive` | | not run | |
-| `archive-copy-each` | 127ca913 | broke P3b ([claims-beside-copied-stores](../fixed-bugs/claims-beside-copied-stores.md), [restarts-together-in-an-outage](../open-bugs/restarts-together-in-an-outage.md)) | |
+| `archive-copy-each` | 127ca913 | broke P3b ([claims-beside-copied-stores](../fixed-bugs/claims-beside-copied-stores.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
 | `archive-copy-one` | 127ca913 | kept | |
 | `archive-copy-staggered` | 40d3bd3b | kept | 127ca913: broke P3b ([claims-beside-copied-stores](../fixed-bugs/claims-beside-copied-stores.md)) |
 | `archive-copy-two` | 127ca913 | kept | |
 | `archive-lost-file` | 72a76822 | kept | |
-| `archive-outage` | 127ca913 | broke P3b ([one-reboot-in-an-outage](../open-bugs/one-reboot-in-an-outage.md)) | |
+| `archive-outage` | 127ca913 | broke P3b ([one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md)) | |
 | `big-snapshot` | b0e33be2 | broke P3b, P10 ([claims-wait-for-a-snapshot](../open-bugs/claims-wait-for-a-snapshot.md)) | |
 | `clock-all-ahead` | | not run | |
 | `clock-one` | b0e33be2 | kept | |
@@ -438,7 +438,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `damage-stopped` | 127ca913 | kept | |
 | `damage-two-logs` | 127ca913 | kept | |
 | `elections-in-outage` | 127ca913 | kept | |
-| `empty-and-restart` | b0e33be2 | broke P7, P8, P12, P13 ([empty-disk-and-restart](../open-bugs/empty-disk-and-restart.md)) | |
+| `empty-and-restart` | b0e33be2 | broke P7, P8, P12, P13 ([empty-disk-and-restart](../fixed-bugs/empty-disk-and-restart.md)) | |
 | `empty-disk` | b0e33be2 | kept | |
 | `expiry` | 127ca913 | kept | |
 | `false-vouch` | 33d41e11 | kept | |
@@ -451,9 +451,9 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `last-write-two` | fc558d79 | kept | |
 | `leader-cut` | 72a76822 | kept | |
 | `leader-without-archive` | 72a76822 | kept | |
-| `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) |
-| `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) | |
-| `lost-tail-splits` | 40d3bd3b | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) |
+| `lost-side-feed` | 127ca913 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) |
+| `lost-side-returns` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [stopped-replica-serves-the-feed](../fixed-bugs/stopped-replica-serves-the-feed.md)) | |
+| `lost-tail-splits` | 40d3bd3b | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | fc558d79: broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
 | `machine-id` | b0e33be2 | kept | |
 | `moves` | 127ca913 | kept | |
 | `namesakes` | b0e33be2 | kept | |
@@ -473,7 +473,7 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `old-store-replaced` | 33d41e11 | kept by refusing | |
 | `old-stores-swap` | 33d41e11 | kept, with some refusals waived | |
 | `old-two` | 33d41e11 | kept by refusing | |
-| `old-vouch-in-outage` | 33d41e11 | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `old-vouch-in-outage` | 33d41e11 | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
 | `old-window` | 33d41e11 | kept by refusing | |
 | `old-with-store` | 33d41e11 | kept by refusing | |
 | `one-reboot-in-outage` | | not run | |
@@ -483,23 +483,23 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `partner-down` | b0e33be2 | kept | |
 | `power` | 40d3bd3b | kept | fc558d79: kept |
 | `quiet` | 40d3bd3b | kept | |
-| `reboot-in-outage` | 72a76822 | broke P13 ([reboot-in-an-outage](../open-bugs/reboot-in-an-outage.md)) | |
-| `reboot-store-lost` | 127ca913 | broke P13 ([reboot-with-a-store-down](../open-bugs/reboot-with-a-store-down.md)) | |
-| `remove-in-repair` | 40d3bd3b | broke P7, P8, P12, P13 ([restart-stall](../open-bugs/restart-stall.md)) | |
+| `reboot-in-outage` | 72a76822 | broke P13 ([reboot-in-an-outage](../fixed-bugs/reboot-in-an-outage.md)) | |
+| `reboot-store-lost` | 127ca913 | broke P13 ([reboot-with-a-store-down](../fixed-bugs/reboot-with-a-store-down.md)) | |
+| `remove-in-repair` | 40d3bd3b | broke P7, P8, P12, P13 ([restart-stall](../fixed-bugs/restart-stall.md)) | |
 | `remove-needed` | 40d3bd3b | kept | |
 | `replayed-split` | fc558d79 | kept by refusing | |
 | `reshard-voter-down` | | not run | |
-| `restart-in-outage` | 72a76822 | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../open-bugs/restarts-together-in-an-outage.md)) | |
+| `restart-in-outage` | 72a76822 | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
 | `restore-no-marks` | fc558d79 | kept | |
-| `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | |
+| `restore-orphans` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `restore-twice` | fc558d79 | kept | |
-| `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | |
+| `revocation-dies` | fc558d79 | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `routine` | | not run | |
 | `routine-in-outage` | 72a76822 | kept | |
 | `slow-250` | | not run | |
 | `slow-400` | | not run | |
 | `slow-700` | | not run | |
-| `slow-store` | 127ca913 | broke P3b, P10 ([claims-on-a-slow-archive](../open-bugs/claims-on-a-slow-archive.md)) | |
+| `slow-store` | 127ca913 | broke P3b, P10 ([claims-on-a-slow-archive](../fixed-bugs/claims-on-a-slow-archive.md)) | |
 | `slow-survivor` | | not run | |
 | `small-files-lost` | fc558d79 | kept | |
 | `snapshot` | | not run | |
@@ -513,17 +513,17 @@ The control `lying-disks`, whose disks ignore syncs, failed as it must. The cont
 | `store-rot` | 72a76822 | kept | |
 | `twins` | 127ca913 | kept | |
 | `unmounted-two` | | not run | |
-| `voter-and-archive` | 72a76822 | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) | |
-| `voter-and-hung-store` | 72a76822 | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) | |
-| `voter-and-store` | 127ca913 | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) | |
+| `voter-and-archive` | 72a76822 | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) | |
+| `voter-and-hung-store` | 72a76822 | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) | |
+| `voter-and-store` | 127ca913 | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) | |
 | `vouch-last-second` | fc558d79 | kept by refusing | |
 | `vouched-twin` | fc558d79 | kept | |
 | `vouched-twin-moves` | fc558d79 | kept | |
-| `vouched-twin-power` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
-| `vouched-twin-snapshots` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-power` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-snapshots` | fc558d79 | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
 | `vouched-twin-splits` | fc558d79 | kept | |
 | `vouched-twin-splits-b` | 40d3bd3b | kept | fc558d79: kept |
-| `vouched-twin-stores` | fc558d79 | broke P3b, P4b, P7, P8, P10, P12, P13 ([twins-with-a-store-each](../open-bugs/twins-with-a-store-each.md), [voter-and-store-down](../open-bugs/voter-and-store-down.md)) | |
+| `vouched-twin-stores` | fc558d79 | broke P3b, P4b, P7, P8, P10, P12, P13 ([twins-with-a-store-each](../fixed-bugs/twins-with-a-store-each.md), [voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) | |
 
 ### The new schedules
 
@@ -570,9 +570,9 @@ Each ran once, on three cores of its own. **37 kept every promise, in some cases
 | schedule | broke | bug |
 | --- | --- | --- |
 | `all-with-archive` | P1, P2, P4a, P6, P7, P9, P12: 25,073 coins were spent twice | [everything-goes-back](../open-bugs/everything-goes-back.md) |
-| `archive-copy-each` | P3b: a claim of 21.8 s, after every node had restarted | [restarts-together-in-an-outage](../open-bugs/restarts-together-in-an-outage.md) |
+| `archive-copy-each` | P3b: a claim of 21.8 s, after every node had restarted | [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md) |
 | `clock-all-ahead` | P11 | [all-clocks-ahead](../open-bugs/all-clocks-ahead.md) |
-| `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](../open-bugs/one-reboot-in-an-outage.md) |
+| `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md) |
 | `slow-400` | P10: a contest of 10.8 s | [rivals-on-slow-disks](../open-bugs/rivals-on-slow-disks.md) |
 | `slow-700` | P3b, P10 | [claims-on-slow-machines](../open-bugs/claims-on-slow-machines.md) |
 | `starved` | P13: 3,304 of the closing audit's requests were not decided in time, with six nodes on one core | [starved-public-port](../fixed-bugs/starved-public-port.md), which has since been fixed. f27bd9e and 79912c2 passed it. |
@@ -592,11 +592,11 @@ These 10 ran neither in this pass nor on 62cd11d9, so the checker's last verdict
 ### What the fourth pass found
 
 - **[A replay made no progress while one call in 100 to the stores failed](../fixed-bugs/replay-on-a-flaky-store.md),** in `restore-flaky`. The checker excuses refusals while the archive fails, so the verdict does not show it.
-  After the fix, 6 of 13 shards ended their replay while the calls still failed, where none had before. In that run one claim lasted 17 s, until [its shard had read its own stream](../open-bugs/replay-outlasts-the-limits.md).
+  After the fix, 6 of 13 shards ended their replay while the calls still failed, where none had before. In that run one claim lasted 17 s, until [its shard had read its own stream](../fixed-bugs/replay-outlasts-the-limits.md).
 - **[`archive_unusable` stayed raised after the archive was back](../fixed-bugs/alarm-outlasts-an-unmount.md),** for a payment that was too new to be sealed. Three runs showed it, among them `old-only-store`. No schedule ran with the fix in this pass.
-- **`loss-of-some-shards` shows [partial-loss-destroys-money](../open-bugs/partial-loss-destroys-money.md) on real processes.** 295 coins were spent by no accepted payment, and the ledger held 0.3% less than was minted.
+- **`loss-of-some-shards` shows [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) on real processes.** 295 coins were spent by no accepted payment, and the ledger held 0.3% less than was minted.
 - **The first run of `disk-full` failed through a fault of the checker.** On a full disk the log's library panicked in a purge. The node caught that, said that the disk was full and exited, as P19 asks.
-  The checker counted the panic against P13 and did not restart the node, so a later restart of a partner [stalled 12 shards](../open-bugs/restart-stall.md). It now restarts such a node, as the service file does, and excuses that one panic. The schedule then ran again. Nobody else has reviewed that change.
+  The checker counted the panic against P13 and did not restart the node, so a later restart of a partner [stalled 12 shards](../fixed-bugs/restart-stall.md). It now restarts such a node, as the service file does, and excuses that one panic. The schedule then ran again. Nobody else has reviewed that change.
 
 ### The schedules of the fourth pass
 
@@ -625,13 +625,13 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `alarm-dead-ids-long` | | kept |
 | `all-after-outage` | kept by refusing † | |
 | `all-hung-rivals` | | kept |
-| `all-in-outage` | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](../open-bugs/outage-forgotten.md)) | |
+| `all-in-outage` | broke P1, P2, P4a, P6, P7, P9, P12 ([outage-forgotten](../fixed-bugs/outage-forgotten.md)) | |
 | `all-last-second` | kept by refusing † | |
 | `all-stores-swap` | kept by refusing † | |
 | `archive-copy-one` | kept | |
 | `archive-copy-staggered` | kept | |
 | `archive-copy-two` | | kept |
-| `archive-outage` | broke P3b ([one-reboot-in-an-outage](../open-bugs/one-reboot-in-an-outage.md)) | |
+| `archive-outage` | broke P3b ([one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md)) | |
 | `clock-one` | kept | |
 | `clock-skew` | kept | |
 | `clock-two-ahead` | kept | |
@@ -652,11 +652,11 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `hung-follower` | | kept |
 | `last-write-two` | kept | |
 | `leader-without-archive` | kept | |
-| `loss-of-some-shards` | broke P1, P2, P3a, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md), [partial-loss-destroys-money](../open-bugs/partial-loss-destroys-money.md)) | |
-| `loss-then-splits` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) |
-| `lost-side-feed` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) † | |
-| `lost-side-returns` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | |
-| `lost-tail-splits` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) |
+| `loss-of-some-shards` | broke P1, P2, P3a, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md), [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md)) | |
+| `loss-then-splits` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
+| `lost-side-feed` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) † | |
+| `lost-side-returns` | broke P1, P2, P4a, P6, P7, P8, P9, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
+| `lost-tail-splits` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) |
 | `machine-id` | kept | |
 | `namesakes` | kept | |
 | `old-across-splits` | kept by refusing † | kept by refusing † |
@@ -667,22 +667,22 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `old-only-store` | kept † | |
 | `old-statuses` | | kept |
 | `old-store-replaced` | kept by refusing † | |
-| `old-vouch-in-outage` | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `old-vouch-in-outage` | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
 | `old-window` | | kept by refusing |
 | `partner-down` | kept | |
 | `quiet` | | kept |
-| `reboot-in-outage` | | broke P13 ([reboot-in-an-outage](../open-bugs/reboot-in-an-outage.md)) |
-| `reboot-store-lost` | | broke P13 ([reboot-with-a-store-down](../open-bugs/reboot-with-a-store-down.md)) |
+| `reboot-in-outage` | | broke P13 ([reboot-in-an-outage](../fixed-bugs/reboot-in-an-outage.md)) |
+| `reboot-store-lost` | | broke P13 ([reboot-with-a-store-down](../fixed-bugs/reboot-with-a-store-down.md)) |
 | `remove-needed` | kept | |
 | `replayed-split` | | kept by refusing † |
-| `restart-in-outage` | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../open-bugs/restarts-together-in-an-outage.md)) | |
-| `restore-flaky` | kept | broke P3b ([replay-outlasts-the-limits](../open-bugs/replay-outlasts-the-limits.md)) |
+| `restart-in-outage` | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md), [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md)) | |
+| `restore-flaky` | kept | broke P3b ([replay-outlasts-the-limits](../fixed-bugs/replay-outlasts-the-limits.md)) |
 | `restore-no-marks` | | kept |
-| `restore-orphans` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | |
+| `restore-orphans` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `restore-then-reshard` | kept | kept |
-| `revocation-dies` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md)) | |
+| `revocation-dies` | broke P1, P2, P4a, P6, P7, P8, P10, P12, P13 ([all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md)) | |
 | `routine-in-outage` | kept | |
-| `slow-store` | | broke P3b, P10 ([claims-on-a-slow-archive](../open-bugs/claims-on-a-slow-archive.md)) |
+| `slow-store` | | broke P3b, P10 ([claims-on-a-slow-archive](../fixed-bugs/claims-on-a-slow-archive.md)) |
 | `small-files-lost` | kept | |
 | `splits` | | kept |
 | `stalling-routine` | kept | kept |
@@ -690,13 +690,13 @@ but `lost-side-feed`, which broke the same ones in the third pass.
 | `store-hung` | kept | |
 | `store-replaced-kills` | kept | kept |
 | `store-rot` | kept | |
-| `voter-and-archive` | | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) |
-| `voter-and-hung-store` | | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) |
-| `voter-and-store` | broke P3b ([voter-and-store-down](../open-bugs/voter-and-store-down.md)) | |
+| `voter-and-archive` | | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) |
+| `voter-and-hung-store` | | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) |
+| `voter-and-store` | broke P3b ([voter-and-store-down](../fixed-bugs/voter-and-store-down.md)) | |
 | `vouch-last-second` | kept by refusing † | |
 | `vouched-twin-moves` | kept | |
-| `vouched-twin-power` | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
-| `vouched-twin-snapshots` | broke P13 ([unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-power` | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
+| `vouched-twin-snapshots` | broke P13 ([unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md)) | |
 | `vouched-twin-splits` | kept | |
 | `vouched-twin-splits-b` | | kept |
 
@@ -709,13 +709,13 @@ The simulator ran beside them at the lowest priority, and builds during the firs
 
 | schedule | broke | open bug, by its symptoms |
 | --- | --- | --- |
-| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | An operator accepts a loss under load: [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md) |
-| `loss-of-some-shards` | the same, P3a and P9 | those two, and [partial-loss-destroys-money](../open-bugs/partial-loss-destroys-money.md) |
-| `empty-and-restart` | P7, P8, P12, P13 | [empty-disk-and-restart](../open-bugs/empty-disk-and-restart.md) |
-| `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](../open-bugs/restart-stall.md) |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | An operator accepts a loss under load: [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
+| `loss-of-some-shards` | the same, P3a and P9 | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
+| `empty-and-restart` | P7, P8, P12, P13 | [empty-disk-and-restart](../fixed-bugs/empty-disk-and-restart.md) |
+| `remove-in-repair` | P7, P8, P12, P13 | [restart-stall](../fixed-bugs/restart-stall.md) |
 | `big-snapshot` | P3b, P10 | [claims-wait-for-a-snapshot](../open-bugs/claims-wait-for-a-snapshot.md) |
 | `overload-links` | P10 | [claims-queue-on-narrow-links](../open-bugs/claims-queue-on-narrow-links.md) |
-| `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on. [The fifth pass](#the-fifth-pass) traced it to [vouched-clone-forks-the-directory](../open-bugs/vouched-clone-forks-the-directory.md). |
+| `vouched-twin-stores` | P13 | Two replicas of the directory stopped as forks, and payments went on. [The fifth pass](#the-fifth-pass) traced it to [vouched-clone-forks-the-directory](../fixed-bugs/vouched-clone-forks-the-directory.md). |
 
 These kept every promise: `all-after-outage`, `all-hung-rivals`, `all-last-second`, `all-stores-swap`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `cold-restore-faults`, `crashes`, `damage-running`, `disk-full`, `elections-in-outage`, `empty-disk`, `expiry`, `false-vouch`, `five`, `flaky-crashes`, `flaky-routine`, `leader-without-archive`, `moves`, `old-after-move`, `old-all`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-majority`, `old-only-store`, `old-two`, `old-with-store`, `overload`, `partitions`, `power`, `reshard-voter-down`, `restore-flaky`, `restore-no-marks`, `restore-then-reshard`, `restore-twice`, `routine`, `routine-in-outage`, `slow-250`, `snapshot`, `splits`, `stalling-routine`, `starved`, `store-copy`, `store-full`, `store-hung`, `store-lost`, `store-replaced-kills`, `twins`, `vouched-twin`, `vouched-twin-splits`, `vouched-twin-splits-b`.
 
@@ -730,15 +730,15 @@ The fixes after a5fe1c8a were not checked until [the sixth pass](#the-sixth-pass
 
 | schedule | broke | open bug |
 | --- | --- | --- |
-| `all-in-outage` | P1, P2, P4a, P6, P7, P9, P12: 5,090 coins were spent twice | [outage-forgotten](../open-bugs/outage-forgotten.md) |
-| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `lost-side-returns`, `restore-orphans` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md) |
-| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../open-bugs/partial-loss-destroys-money.md) |
-| `vouched-twin-power`, `vouched-twin-snapshots`, `old-vouch-in-outage` | P13 | [unreleased-fork-needs-an-operator](../open-bugs/unreleased-fork-needs-an-operator.md) |
-| `reboot-in-outage`, `reboot-store-lost` | P13 | [reboot-in-an-outage](../open-bugs/reboot-in-an-outage.md), [reboot-with-a-store-down](../open-bugs/reboot-with-a-store-down.md) |
-| `voter-and-archive`, `voter-and-store`, `voter-and-hung-store` | P3b | [voter-and-store-down](../open-bugs/voter-and-store-down.md) |
-| `archive-copy-each`, `restart-in-outage` | P3b | [restarts-together-in-an-outage](../open-bugs/restarts-together-in-an-outage.md), and in the second also [voter-and-store-down](../open-bugs/voter-and-store-down.md) |
-| `archive-outage`, `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](../open-bugs/one-reboot-in-an-outage.md) |
-| `slow-store` | P3b, P10 | [claims-on-a-slow-archive](../open-bugs/claims-on-a-slow-archive.md) |
+| `all-in-outage` | P1, P2, P4a, P6, P7, P9, P12: 5,090 coins were spent twice | [outage-forgotten](../fixed-bugs/outage-forgotten.md) |
+| `lost-tail-splits`, `loss-then-splits`, `lost-side-feed`, `lost-side-returns`, `restore-orphans` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
+| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
+| `vouched-twin-power`, `vouched-twin-snapshots`, `old-vouch-in-outage` | P13 | [unreleased-fork-needs-an-operator](../fixed-bugs/unreleased-fork-needs-an-operator.md) |
+| `reboot-in-outage`, `reboot-store-lost` | P13 | [reboot-in-an-outage](../fixed-bugs/reboot-in-an-outage.md), [reboot-with-a-store-down](../fixed-bugs/reboot-with-a-store-down.md) |
+| `voter-and-archive`, `voter-and-store`, `voter-and-hung-store` | P3b | [voter-and-store-down](../fixed-bugs/voter-and-store-down.md) |
+| `archive-copy-each`, `restart-in-outage` | P3b | [restarts-together-in-an-outage](../fixed-bugs/restarts-together-in-an-outage.md), and in the second also [voter-and-store-down](../fixed-bugs/voter-and-store-down.md) |
+| `archive-outage`, `one-reboot-in-outage` | P3b | [one-reboot-in-an-outage](../fixed-bugs/one-reboot-in-an-outage.md) |
+| `slow-store` | P3b, P10 | [claims-on-a-slow-archive](../fixed-bugs/claims-on-a-slow-archive.md) |
 | `slow-400`, `slow-700` | P10, and in the second P3b | [rivals-on-slow-disks](../open-bugs/rivals-on-slow-disks.md), [claims-on-slow-machines](../open-bugs/claims-on-slow-machines.md) |
 | `clock-all-ahead` | P11 | [all-clocks-ahead](../open-bugs/all-clocks-ahead.md) |
 
@@ -746,10 +746,10 @@ These passed: `alarm-dead-ids`, `alarm-dead-ids-long`, `all-after-outage`, `all-
 
 ### What the fifth pass found
 
-- **[A vouched clone forks the directory](../open-bugs/vouched-clone-forks-the-directory.md).** That is why `vouched-twin-stores` broke P13. Two new schedules, each run twice, change credentials on both sides, and a token that had been issued was lost.
-  In both runs with a store down, one or two status queries of acked payments were also refused (P4b), just as [a voter was cut off](../open-bugs/voter-and-store-down.md).
+- **[A vouched clone forks the directory](../fixed-bugs/vouched-clone-forks-the-directory.md).** That is why `vouched-twin-stores` broke P13. Two new schedules, each run twice, change credentials on both sides, and a token that had been issued was lost.
+  In both runs with a store down, one or two status queries of acked payments were also refused (P4b), just as [a voter was cut off](../fixed-bugs/voter-and-store-down.md).
 - **The checker passes some runs that break P13.** It asks only restarted nodes whether they are ready, and does not look for stopped replicas. On cbb6d20e, `vouched-twin`, `vouched-twin-moves`, `vouched-twin-splits` and `vouched-twin-splits-b`
-  all passed although one node ended with [replicas stopped as forks](../open-bugs/unreleased-fork-needs-an-operator.md). Earlier passes of those schedules should be read in the same way. Among the rest of the 124 that passed on cbb6d20e, only those that may refuse ended with an alarm.
+  all passed although one node ended with [replicas stopped as forks](../fixed-bugs/unreleased-fork-needs-an-operator.md). Earlier passes of those schedules should be read in the same way. Among the rest of the 124 that passed on cbb6d20e, only those that may refuse ended with an alarm.
 - **The excuse for one panic on a full disk is right.** The node catches the library's panic, says that the disk is full, and exits with status 1, as P13 and P19 allow. Any other panic still counts.
   The excuse does not check that the node says why, so we read that in the log. A new schedule filled two disks 12 times each: all 24 exits gave the cause, and every promise was kept.
   None of them met that panic, so no run has yet restarted a node after it.
@@ -763,19 +763,19 @@ Ten clusters ran at a time, on three cores each, and no run was marked as short 
 
 | schedule | broke | open bug, by its symptoms |
 | --- | --- | --- |
-| `lost-tail-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../open-bugs/restore-creates-money.md) |
+| `lost-tail-splits`, `lost-side-feed`, `revocation-dies` | P1, P2, P4a, P6, P7, P8, P10, P12, P13 | [all-holders-lose-an-entry](../open-bugs/all-holders-lose-an-entry.md), [restore-creates-money](../fixed-bugs/restore-creates-money.md) |
 | `loss-then-splits` | the same and P9 | those two. P9 was one payment that was rejected 0.7 s before the restore and accepted after it. A rival for that coin had been due at the same moment, so we take it that the restore lost the rival's spend. |
-| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../open-bugs/partial-loss-destroys-money.md) |
-| `replayed-split` | P1, P2, P3a, P4a, P6, P7, P9, P12 | those three, and [restore-beside-newer-nodes](../open-bugs/restore-beside-newer-nodes.md) |
+| `loss-of-some-shards` | the same and P9, and P3a after the loss | those two, and [partial-loss-destroys-money](../fixed-bugs/partial-loss-destroys-money.md) |
+| `replayed-split` | P1, P2, P3a, P4a, P6, P7, P9, P12 | those three, and [restore-beside-newer-nodes](../fixed-bugs/restore-beside-newer-nodes.md) |
 | `all-with-archive` | P1, P2, P4a, P6, P9, P12 | [everything-goes-back](../open-bugs/everything-goes-back.md) |
 
-`replayed-split` had passed twice by refusing, and [a reviewer's run](../open-bugs/restore-beside-newer-nodes.md) in which it replayed had broken P1, P2, P4a and P6. This run broke more: 1,089 times a coin was spent by no accepted payment, and the checker counted 1,977 double spends.
+`replayed-split` had passed twice by refusing, and [a reviewer's run](../fixed-bugs/restore-beside-newer-nodes.md) in which it replayed had broken P1, P2, P4a and P6. This run broke more: 1,089 times a coin was spent by no accepted payment, and the checker counted 1,977 double spends.
 The two payments that we looked at were acked in the last second before the disks went back. We did not trace the others.
 
 To look for a regression, we then ran that schedule five times on each of cbb6d20e and 133e8b5e, side by side. The older build broke promises in four runs and the newer in two, and the rest passed by refusing.
 Two runs of the older build had the same large losses, with 2,194 and 2,098 double spends. Between them, its runs broke every promise that the newer build's did. So this is not a regression.
 
-`vouched-twin`, `vouched-twin-splits` and `vouched-twin-splits-b` passed, but again ended with one node's [replicas stopped as forks](../open-bugs/unreleased-fork-needs-an-operator.md). That breaks P13, and the checker does not see it.
+`vouched-twin`, `vouched-twin-splits` and `vouched-twin-splits-b` passed, but again ended with one node's [replicas stopped as forks](../fixed-bugs/unreleased-fork-needs-an-operator.md). That breaks P13, and the checker does not see it.
 `lost-side-feed` also ended with stopped replicas, as it had before.
 
 These others passed: `all-after-outage`, `all-hung-rivals`, `all-last-second`, `all-stores-swap`, `archive-copy-staggered`, `archive-copy-two`, `archive-lost-file`, `cold-restore`, `cold-restore-faults`, `crashes`, `damage-running`, `disk-full`, `elections-in-outage`, `empty-disk`, `expiry`, `false-vouch`, `five`, `flaky-crashes`, `flaky-routine`, `leader-without-archive`, `moves`, `old-after-move`, `old-disk`, `old-hung-second`, `old-in-copy`, `old-in-outage`, `old-marks-lost-in-one`, `old-no-marks`, `old-only-store`, `old-store-replaced`, `old-stores-swap`, `old-window`, `partitions`, `power`, `reshard-voter-down`, `restore-flaky`, `restore-no-marks`, `restore-then-reshard`, `restore-twice`, `routine`, `routine-in-outage`, `slow-250`, `snapshot`, `splits`, `stalling-routine`, `starved`, `store-copy`, `store-full`, `store-hung`, `store-lost`, `store-replaced-kills`, `twins`, `vouch-last-second`.

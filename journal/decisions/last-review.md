@@ -12,7 +12,7 @@ For views, revocations, the validator and the confirming of stores, it was only 
 
 ## What was found
 
-- [A replay undid acked payments that every disk still had](../open-bugs/replay-undoes-acked-payments.md), in a procedure that the runbook calls free of loss.
+- [A replay undid acked payments that every disk still had](../fixed-bugs/replay-undoes-acked-payments.md), in a procedure that the runbook calls free of loss.
 - [After a long wait, a rebooted voter could not make up for a store](../fixed-bugs/long-wait-leaves-no-room.md).
 
 ## What was not
@@ -49,7 +49,7 @@ None of the stricter tests found a fault in the system. A fourth reviewer has [c
 
 ### Left as they are
 
-- **Ten attacks run with [quick rounds](../open-bugs/answers-wait-for-the-archive.md), and `dead-validator` with instant ones.** They also run with ordinary rounds and their old limits, where a late answer is expected under an open bug and any other failure is not.
+- **Ten attacks run with [quick rounds](../fixed-bugs/answers-wait-for-the-archive.md), and `dead-validator` with instant ones.** They also run with ordinary rounds and their old limits, where a late answer is expected under an open bug and any other failure is not.
   Those limits are shorter than the rounds that some seeds draw, and an answer must wait for its round.
 - **The storage tests accept [a dropped replica](../fixed-bugs/damage-costs-every-replica.md).** They used to accept the loss of every replica for the same damage, so nothing is lost.
 - **A row of history takes [48 bytes](../fixed-bugs/rows-of-a-lost-history.md) and not 40.** The test still demands the exact total, so it still shows that no row is written twice.

@@ -12,7 +12,7 @@ The scripts also took `credential_too_new` to mean that a node knew a new token,
 | --- | --- | --- |
 | [Load tools](../fixed-bugs/bench-mints-real-money.md) | Nine forms of `bench` and `tollgate-chaos` in an operator's environment, with a wrong or empty ID, `--import-only`, `--skip-import` and `--resume`. | Nothing was minted into the operator's ledger. |
 | [The peer port](../fixed-bugs/peer-port-stranger.md) | 3,000 to 5,000 connections from 200 addresses that said nothing, sent noise, or sent most of a ClientHello of 64 KiB. | The node stayed under 180 MiB, logged under 1 KB, and then took a payment and a command. |
-| [Revoked admins](../fixed-bugs/revoked-admin.md) | Bodies held back past an expiry or a revocation, over HTTP/1 and HTTP/2. A cold restore to before a revocation, with and without the archive. | [A held body was served.](../fixed-bugs/held-body.md) [Without the archive, the admin returned.](../open-bugs/restore-in-an-outage-revives-tokens.md) With it, over 2,000 requests were refused. |
+| [Revoked admins](../fixed-bugs/revoked-admin.md) | Bodies held back past an expiry or a revocation, over HTTP/1 and HTTP/2. A cold restore to before a revocation, with and without the archive. | [A held body was served.](../fixed-bugs/held-body.md) [Without the archive, the admin returned.](../fixed-bugs/restore-in-an-outage-revives-tokens.md) With it, over 2,000 requests were refused. |
 | [Missed revocations](../fixed-bugs/oversized-update.md) | With 2 MiB and with all 32 MiB of credentials, the founding tokens were revoked. They were then tried at a node that returned and at two that joined, one after the archive's list was deleted. | No vouch, read or payment was served. Each node was ready within 3 s. |
 | [A directory that has moved](../fixed-bugs/returning-node.md) | Only the reproduction. | It passed. |
 | [Announced lengths](../fixed-bugs/announced-length.md), [strangers' memory](../fixed-bugs/anonymous-memory.md) and [the log](../fixed-bugs/log-flood.md) | 15 floods of the public port, of 4 s each: rapid resets, endless headers, settings and pings, broken HTTP/1 and gRPC, a gzip bomb, a prefix after an empty message, and unread responses. | A node with a limit of 1 GiB stayed under 250 MiB and 40 threads, and logged nothing. After each it took a payment and a command. |

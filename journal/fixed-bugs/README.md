@@ -5,19 +5,25 @@
 - [`archive_unusable` stayed raised after the archive was back](alarm-outlasts-an-unmount.md)
 - [One token filled a node's memory by announcing long messages](announced-length.md)
 - [Strangers filled a small node's memory](anonymous-memory.md)
+- [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](answers-wait-for-the-archive.md)
+- [A replay stops at a split that was applied, and that the lost history never had](applied-split-stops-the-replay.md)
 - [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
+- [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
 - [A hung process and its stand-in could both exit](both-twins-exit.md)
 - [The scenarios' checker passed five broken histories](checker-gaps.md)
 - [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
+- [Claims outlast 10 s when a voter is down and the archive is slow](claims-on-a-slow-archive.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
+- [Records are lost if all nodes mount complete copies of every store, and those are thrown away](complete-copies.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
 - [A node gave up data that its partners still needed](copy-discarded-too-soon.md)
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
+- [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
@@ -29,6 +35,7 @@
 - [Dropping a voter let a shard do without both that voter and a store](drop-with-one-store.md)
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
+- [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
@@ -48,6 +55,7 @@
 - [Empty disks founded the same ledger again from a read-only folder](founder-starts-twice.md)
 - [A stalled shard, or a repair, filled the disks of sound nodes until they exited](full-disks.md)
 - [The holders of a move that had been given up came back and served](given-up-history-serves.md)
+- [A payment that was given up can come back if the archive has no trace of that restore](given-up-payment-leaves-no-trace.md)
 - [A payment that one restore had given up came back with a newer disk](given-up-payment-returns.md)
 - [A shop that followed the guide could not recover its takings from its key](guide-loses-takings.md)
 - [A leader without the archive kept choosing a successor whose disk hung](handover-to-a-hung-disk.md)
@@ -69,6 +77,7 @@
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
 - [The last working admin's token could be revoked](last-admin.md)
+- [Nothing notices if every store loses the last second's marks](last-marks-lost-everywhere.md)
 - [Disks that went back by less than a second could spend a coin twice](last-second.md)
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](late-commit-passes-the-fence.md)
 - [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
@@ -93,6 +102,7 @@
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
+- [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
 - [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [A majority on old disks spent coins twice](old-majority.md)
@@ -101,15 +111,20 @@
 - [A member of the directory on an old disk could confirm a revoked token](old-voter-confirms-revoked-token.md)
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
 - [After an outage, one wrong clock kept a shard from catching up](one-clock-holds-time-back.md)
+- [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [One lost file of the archive lost acked payments](one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](one-very-slow-follower.md)
 - [A claim never ended if its shard's leader could not reach the home](only-leaders-resolve-claims.md)
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
+- [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
 - [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
 - [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
+- [An election that overwrites a follower's entry stops a shard while the archive is down](overwritten-in-an-outage.md)
+- [An election that overwrites an entry stops a shard while one store is down](overwritten-with-a-store-down.md)
 - [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
+- [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
 - [A client could make a torn write pass the log's checksum, and every node then panicked at every start](poisoned-torn-write.md)
@@ -117,23 +132,35 @@
 - [After a fork, the Python client called accepted payments rejected](python-fork.md)
 - [Some cluster tests could lose a race](races-in-cluster-tests.md)
 - [A read that raced with two purges marked a sound disk as damaged](read-during-purges.md)
+- [After a power cut during an outage of the archive, nothing is served](reboot-in-an-outage.md)
+- [After a power cut, nothing is served while one store is down](reboot-with-a-store-down.md)
 - [A removal counted on a shard that contradicted the archive](removal-counts-rolled-back-shard.md)
 - [A removal counted on a partner that stored nothing](removal-counts-stuck-partner.md)
 - [`node remove` destroyed shards whose disks were intact](remove-destroys-shards.md)
 - [A replay missed payments that another shard had yet to archive, and their coins were spent again](replay-misses-spooled-payments.md)
 - [A replay made no progress while a few calls to the stores failed](replay-on-a-flaky-store.md)
+- [A replay can refuse statuses and payments for more than 10 s](replay-outlasts-the-limits.md)
 - [A replay judged by its clock whether other shards had spent its coins, and they were spent again](replay-trusts-clocks.md)
+- [A replay undid acked payments that every disk still had](replay-undoes-acked-payments.md)
 - [A shard that replayed its own split behind a cut made a second new shard](replayed-split-makes-a-twin.md)
 - [A node that restarted while half of the panel was dead could not use the archive](restart-beside-a-dead-panel.md)
+- [A restart in an outage does not stop two machines that have gone back in time](restart-beside-a-reverted-machine.md)
+- [After a fork, the true replicas need an accepted loss to serve again](restart-does-not-end-a-fork.md)
 - [After a process had restarted while every store was down, its shards answered nothing](restart-in-an-outage.md)
 - [With five replicas and one down, restarts stalled a shard](restart-stall-of-five.md)
+- [A restart stalls a shard of three replicas while one is down](restart-stall.md)
 - [A restart was allowed while a store was down, although it would stop shards](restartable-in-an-outage.md)
 - [`status --restartable` allowed restarts that stalled shards](restartable-says-yes.md)
+- [After two voters have restarted together while every store is down, a shard answers nothing](restarts-together-in-an-outage.md)
+- [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](restore-beside-newer-nodes.md)
+- [A restore can leave more money than was minted](restore-creates-money.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
+- [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
 - [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
 - [A cluster that was restored beside an archive without its marks spent coins twice](restore-without-marks.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
+- [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
 - [A machine that was reverted with its memory hid the loss of its marks](reverted-machine-refills-its-marks.md)
 - [A machine that was reverted with its memory voted as if it had forgotten nothing](reverted-memory.md)
 - [One validator that went back with its memory could spend a coin twice](reverted-validator.md)
@@ -182,6 +209,7 @@
 - [Shards dropped their records into copies of the archive](trimming-into-copies.md)
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
 - [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)
+- [Twins that each reach one store stop their shards for good](twins-with-a-store-each.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
 - [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
@@ -192,13 +220,18 @@
 - [A view's version did not say which history of the directory it came from](unnoticed-reuse-of-versions.md)
 - [Damaged rows that nobody read stayed damaged for long](unread-damage.md)
 - [A file that a store could list but not read was never repaired](unreadable-file.md)
+- [After a false vouch, a replica stops for entries of which no client was told](unreleased-fork-needs-an-operator.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)
 - [A view with 64 leaders that the directory had lost unnoticed could spread](view-with-64-lost-leaders.md)
+- [A view of an era that the directory has lost unnoticed can spread](view-with-a-lost-era.md)
 - [A node that knew of a move which the directory had lost never followed the directory again](view-with-a-lost-move.md)
+- [A shard that lacks a voter answers nothing while a store is down](voter-and-store-down.md)
+- [A vouch for one loss of marks excused the next](vouch-outlives-its-loss.md)
+- [A vouched clone forks the directory, and both sides confirm changes](vouched-clone-forks-the-directory.md)
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)

@@ -3,7 +3,7 @@
 - **Outcome:** Fixed.
 - **Test:** `payments_go_on_within_ten_seconds_when_each_node_gets_its_own_copy_of_the_stores` on real nodes, and `an_objection_that_lasts_ends_the_wait_until_it_is_withdrawn`.
   For the gap that the first fix left, `a_peer_that_objects_for_a_moment_and_falls_silent_does_not_put_the_archive_out` on real nodes, and `objections_that_are_not_repeated_do_not_end_the_wait`.
-- **Cost:** Beside stores that a node cannot confirm because of an objection, it answers [without a mark](../open-bugs/outage-forgotten.md) after 3 to 4 s instead of 10 s.
+- **Cost:** Beside stores that a node cannot confirm because of an objection, it answers [without a mark](outage-forgotten.md) after 3 to 4 s instead of 10 s.
 
 ## How it showed
 
@@ -40,10 +40,10 @@ An independent reviewer read the change, and ran nothing. It does not alter whic
 ## A gap in the first fix
 
 That fix ended the wait 3 s after the first objection, and only the end of a later check could withdraw it. The reviewer saw that silent nodes hold such a check up for 5 s. So a peer that objected for just a moment,
-while most of the panel was cut off or paused, let the wait lapse for about 2 s beside stores that worked. The node could then answer what every voter had [without a mark](../open-bugs/outage-forgotten.md). The test on real nodes showed a lane that took the archive to be out in that way.
+while most of the panel was cut off or paused, let the wait lapse for about 2 s beside stores that worked. The node could then answer what every voter had [without a mark](outage-forgotten.md). The test on real nodes showed a lane that took the archive to be out in that way.
 
 Time alone now ends the wait only if a check makes no progress for 10 s, as when its probe hangs. Each probe that is stored is progress, and so is each node that answers or times out.
 The unit tests were rewritten for that rule. One had demanded that a second probe does not lengthen the wait, which was the limit for copies before there were objections.
 
 An independent reviewer compared the rewritten tests with the old ones. They still bound the wait at 3 s for an objection that lasts, and at 10 s for a check that hangs, and the test of copied stores on real nodes is unchanged.
-They no longer bound it if nodes only object in turn, each for under 3 s. That is [an open bug](../open-bugs/objections-in-turn.md).
+They no longer bound it if nodes only object in turn, each for under 3 s. That is [an open bug](objections-in-turn.md).

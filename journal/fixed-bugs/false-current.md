@@ -31,4 +31,4 @@ The assertion is the same, and fails without the fix.
 An independent reviewer read the fix, and agrees with the argument about a stopped clock. The new test is less strict than the old one, which would still fail: a machine that is paused together with its clock still logs the line,
 and its status still says that it is current. Only the line's words have changed for that case, and no test can ask for more. The earlier documents had not promised more either. They did not run the test without the fix.
 
-A second reviewer brought the old test back as it was. It is expected to fail, under [an entry of its own](../open-bugs/current-with-a-stopped-clock.md).
+A second reviewer brought the old test back as it was. It is expected to fail, under [an entry of its own](current-with-a-stopped-clock.md).

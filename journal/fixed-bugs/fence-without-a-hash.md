@@ -8,7 +8,7 @@
 
 ## How it showed
 
-The model found it during [an attempt on the restart stall](../open-bugs/restart-stall.md), and it then showed on bare Raft groups. [The review of held answers](../decisions/held-answers-review.md#what-cannot-be-had) had noted that these two faults
+The model found it during [an attempt on the restart stall](restart-stall.md), and it then showed on bare Raft groups. [The review of held answers](../decisions/held-answers-review.md#what-cannot-be-had) had noted that these two faults
 give wrong answers, but the known bugs did not list them.
 
 All three voters store a payment in an outage. The leader A is reverted, and is cut off from C. B starts on an old disk, and rejoins with the answers of both. C falls silent, the archive returns, and A releases a rival with B.
@@ -16,7 +16,7 @@ In the same way A could answer a read that missed the payment.
 
 ## The cause
 
-B was fenced at the position of C's last entry. But a fence only restrained votes, so B followed A, and A wrote the same position again. Unlike in [the other losses of an outage](../open-bugs/outage-forgotten.md), a voter that has the payment was asked.
+B was fenced at the position of C's last entry. But a fence only restrained votes, so B followed A, and A wrote the same position again. Unlike in [the other losses of an outage](outage-forgotten.md), a voter that has the payment was asked.
 Votes compared only positions too, so A could also win a later term with its rival.
 
 ## The fix

@@ -21,7 +21,7 @@ A node also kept the listings that it had read from a fork, if the true store wa
 
 Such a store is only written to, until the whole panel sees the node's probe in it and a comparison finds no file in it that a known store lacks or has in another size.
 A call that finds its directory exchanged clears that store's caches.
-A node that knows none of its stores has nothing to compare them with. That case belongs to [complete copies](../open-bugs/complete-copies.md).
+A node that knows none of its stores has nothing to compare them with. That case belongs to [complete copies](complete-copies.md).
 
 ## Review
 

@@ -4,7 +4,7 @@
 - **Test:** `a_payment_that_one_restore_has_given_up_does_not_come_back_with_a_newer_disk` and `a_payment_that_was_given_up_does_not_come_back_although_the_marks_are_lost`, on real nodes,
   and `a_log_that_has_missed_an_era_keeps_only_what_is_archived_wherever_the_replay_is_interrupted`, in the ledger's tests.
 - **Cost:** If a loss is accepted twice, and the second time on disks that never saw the first, every payment that is only on those disks is lost. That holds even if the first restore had kept it, but had not uploaded it yet.
-  If those disks have a split that is not archived, [the replay stops](../open-bugs/applied-split-stops-the-replay.md).
+  If those disks have a split that is not archived, [the replay stops](applied-split-stops-the-replay.md).
 
 ## How it showed
 
@@ -20,7 +20,7 @@ and a loss was accepted again. Both payments were then accepted.
 An accepted loss begins the era after that of the highest mark. So a log whose terms skip an era shows that another history has come between. The replay then undoes all that the spool has beyond the stream.
 
 Without the marks the era is used again, and none is skipped. So the replay also looks at the watermark that an idle stream has promised, and undoes the spool if its first payment is not later than that.
-[One case is left](../open-bugs/given-up-payment-leaves-no-trace.md), in which both signs are missing, and the shard's route does not show the era either.
+[One case is left](given-up-payment-leaves-no-trace.md), in which both signs are missing, and the shard's route does not show the era either.
 
 ## Review
 

@@ -23,7 +23,7 @@ Nothing kept the first leader in place. It handed over as usual to a quicker nod
 
 A leader that may yet keep the old tail makes neither kind of handover until its shard has replayed its own stream. The tail's fate is in the log by then. The same 96 runs then all passed.
 
-Other handovers go ahead as before, so [the wider bug](../open-bugs/replay-undoes-acked-payments.md) stays open.
+Other handovers go ahead as before, so [the wider bug](replay-undoes-acked-payments.md) stays open.
 
 - A node that cannot use the archive, or a store of it, would never finish the replay.
 - A node that stops must give up the lead anyway.
@@ -36,6 +36,6 @@ An independent reviewer found no wrong answer, and no replay that now stalls for
 - The replay of a shard's own stream needs no other shard, and waits for the directory for at most 10 s. The leader orders its splits itself. So a leader that is cut off from those still finishes.
 - A leader that cannot make rounds still hands over, by a rule that did not change. One whose disk hangs still steps down, as `the_first_leader_of_an_era_steps_down_during_its_replay_if_its_disk_hangs` now checks.
 - A shard that a replay has split off has no entry of an earlier era, so its leader's first round ends the rule.
-- The planner forgets a dropped order after 3 s, and a repair comes before a handover. But it moves a leader's replica only after the handover. So if a replay is [stuck for another reason](../open-bugs/applied-split-stops-the-replay.md), a drain of its leader's node waits until that node is stopped.
+- The planner forgets a dropped order after 3 s, and a repair comes before a handover. But it moves a leader's replica only after the handover. So if a replay is [stuck for another reason](applied-split-stops-the-replay.md), a drain of its leader's node waits until that node is stopped.
 
 Only the hung disk was tested, and the rest is from reading. The wider bug's line for operators had come to name only a leader that "fails, stops or is moved". A lost store, a stalled disk or an election changes the lead too, so it now says that.

@@ -18,7 +18,7 @@ A leader [inherits the shortcut](../../crates/core/multiraft/src/replica/inherit
 While rounds fail, a leader [counts its followers as unfit to lead](../../crates/core/multiraft/src/replica/outage.rs), so neither it nor the planner moves the leadership for speed or balance.
 An order that was already on its way waits until the term has released an entry. A node that stops still hands over.
 
-A lane learns of an outage only when it tries a round, which a late voter or a new term makes it do. So a first handover can still begin, and [elections that nobody asked for](../open-bugs/overwritten-in-an-outage.md) can still stop a shard.
+A lane learns of an outage only when it tries a round, which a late voter or a new term makes it do. So a first handover can still begin, and [elections that nobody asked for](overwritten-in-an-outage.md) can still stop a shard.
 
 ## Review
 

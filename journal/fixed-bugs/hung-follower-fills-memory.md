@@ -25,4 +25,4 @@ An independent reviewer read the rule for exiting, and ran nothing. A pause of t
 ends every node on it, as the cost above says. The exit status is 1, after which the systemd unit restarts the node without limit.
 
 We count that as a cost and not as a new bug. A node may stop if its own disk fails, and a disk that finishes no write for 30 s has failed, whoever shares it. No node on it could ack a payment meanwhile.
-The restart is an ordinary one, so with another replica down it can [stall a shard](../open-bugs/restart-stall.md).
+The restart is an ordinary one, so with another replica down it can [stall a shard](restart-stall.md).

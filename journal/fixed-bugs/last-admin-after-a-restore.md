@@ -15,7 +15,7 @@ The directory [keeps one admin that never expires](last-admin.md). But a restore
 ## The fix
 
 While the directory lists an admin that never expires and that a node refuses, that node passes on no revocation of a working one. Once the operator has repeated the lost revocations, which is the last step of a restore,
-the directory's own count is right again. A node that [cannot know of the lost revocation](../open-bugs/restore-in-an-outage-revives-tokens.md) still takes that token, and counts it.
+the directory's own count is right again. A node that [cannot know of the lost revocation](restore-in-an-outage-revives-tokens.md) still takes that token, and counts it.
 
 ## Review
 

@@ -11,4 +11,4 @@ A payment was acked before any [mark](old-majority.md) covered it. If its only h
 ## The fix
 
 [Hold the answer](../decisions/held-answers.md), and not the commit. An entry that some voter lacks is marked in the archive before anybody is told of it, so the old disks are refused when they rejoin.
-An entry that every voter has is found on the third disk. It now [waits for a mark too](shortcut-forgotten.md), unless [the archive is out](../open-bugs/outage-forgotten.md).
+An entry that every voter has is found on the third disk. It now [waits for a mark too](shortcut-forgotten.md), unless [the archive is out](outage-forgotten.md).

@@ -6,7 +6,7 @@
 
 ## How it showed
 
-An independent reviewer found it by reading, and the test then showed it. A shard that [lacks a voter and a store](../open-bugs/voter-and-store-down.md) must go on when either is back.
+An independent reviewer found it by reading, and the test then showed it. A shard that [lacks a voter and a store](voter-and-store-down.md) must go on when either is back.
 If it had waited for about 85 minutes, and the voter's machine had rebooted, it went on only with the store or after an election. No answer was wrong.
 
 ## The cause

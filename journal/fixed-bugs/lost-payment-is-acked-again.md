@@ -18,7 +18,7 @@ That rested on an accepted payment never being given up.
 
 A shard replies `Accepted` only if it is the home and has the payment's record. Otherwise a write of the spender itself is judged as when the cache has no entry. A Claim is told that the coin is spent, and the validator then asks the home.
 
-The payment is now rejected with `spent_or_missing`, which is true: [its input stays spent](../open-bugs/partial-loss-destroys-money.md).
+The payment is now rejected with `spent_or_missing`, which is true: [its input stays spent](partial-loss-destroys-money.md).
 
 ## Review
 

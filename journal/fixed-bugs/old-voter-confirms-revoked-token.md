@@ -3,7 +3,7 @@
 - **Outcome:** Fixed.
 - **Test:** `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` and `nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive`, in the cluster tests.
 - **Cost:** While a member of the directory and a store of the archive are both down, `credential revoke` takes effect but reports that it is not yet saved. While a member and every store are down, a restart of the node or of another member
-  stops vouches, the feed and whole payments at that node. Every node lists one folder of the archive when it or a member starts. A restore no longer brings revoked tokens back [while the archive answers](../open-bugs/restore-in-an-outage-revives-tokens.md), so it may need `trust_saved_credentials` to get an admin.
+  stops vouches, the feed and whole payments at that node. Every node lists one folder of the archive when it or a member starts. A restore no longer brings revoked tokens back [while the archive answers](restore-in-an-outage-revives-tokens.md), so it may need `trust_saved_credentials` to get an admin.
 
 ## How it showed
 

@@ -66,5 +66,5 @@ A second reviewer judged `a_running_cluster_writes_…`. Its only remaining chan
 Its limits, workload and assertions are the same, and the second half has its first timing. The repeated removal would hide a comparison that made up marks which no store has, but the test met a comparison only by chance.
 `marks_that_every_store_has_lost_stay_missing_until_their_node_replaces_them`, in `archive`, forbids that in every run. So the two together are as strict.
 
-**That test can still meet [the open bug of replays](../open-bugs/replay-undoes-acked-payments.md).** The node that it kills must lead a shard with a payment that is neither archived nor noted as released. Then the other survivor must win the era's election,
+**That test can still meet [the open bug of replays](replay-undoes-acked-payments.md).** The node that it kills must lead a shard with a payment that is neither archived nor noted as released. Then the other survivor must win the era's election,
 or the era's first leader must lose the lead early in its replay. Those take a process, disk or store that stalls for about as long as an election timeout. Such a failure is a true wrong answer, so the test must not avoid it. It passed 96 runs of 96, 12 at a time, with its files in memory.

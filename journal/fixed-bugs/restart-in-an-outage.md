@@ -6,7 +6,7 @@
   `a_twin_between_two_starts_of_one_run_takes_the_shortcut_away`, `a_leader_that_crashes_does_not_disown_what_it_has_released` and `a_run_goes_on_through_restarts_and_ends_with_a_restore_or_a_reboot` guard its safety.
 - **Cost:** An envelope grows by about 50 bytes, and a replica's saved record by about 120. The first round after an outage waits for one sync of the leader's log. The wire and storage formats have changed.
 
-A restart that follows [a reboot](../open-bugs/one-reboot-in-an-outage.md) still waits, and must. So do [restarts of two voters together](../open-bugs/restarts-together-in-an-outage.md).
+A restart that follows [a reboot](one-reboot-in-an-outage.md) still waits, and must. So do [restarts of two voters together](restarts-together-in-an-outage.md).
 
 ## How it showed
 
@@ -30,17 +30,17 @@ Three more things were needed.
 
 The model has restarts within a run, also of a machine that was reverted with its memory. [Its searches](elections-in-an-outage.md#what-was-searched) found no wrong answer.
 
-The independent checker killed a zone in an outage, and later every node. Payments went on after each restart, with the archive still down, but a restart of every node now waits again. Claims still lasted for the 17 s in which [the zone and the archive were both down](../open-bugs/voter-and-store-down.md).
+The independent checker killed a zone in an outage, and later every node. Payments went on after each restart, with the archive still down, but a restart of every node now waits again. Claims still lasted for the 17 s in which [the zone and the archive were both down](voter-and-store-down.md).
 
-Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](../open-bugs/restart-beside-a-reverted-machine.md) can do in an outage with a restart what they could already do without one.
+Shared memory goes back with a machine that is reverted with its memory. Restarting the process afterwards used to cost a round, and now does not. So [several such machines](restart-beside-a-reverted-machine.md) can do in an outage with a restart what they could already do without one.
 
 ## Changed tests
 
-`a_shard_goes_on_after_a_follower_has_restarted_in_an_outage` gave the follower no proof, as after a reboot. It is unchanged but for its name, which now says `rebooted`, and belongs to [that entry](../open-bugs/one-reboot-in-an-outage.md).
+`a_shard_goes_on_after_a_follower_has_restarted_in_an_outage` gave the follower no proof, as after a reboot. It is unchanged but for its name, which now says `rebooted`, and belongs to [that entry](one-reboot-in-an-outage.md).
 
 ## Review
 
-An independent reviewer found that this fix had [opened a double spend](stale-proof-of-a-run.md) with old disks alone, and narrowed it to one restart at a time. [What is left](../open-bugs/restart-beside-a-reverted-machine.md) of the lost protection has a test.
+An independent reviewer found that this fix had [opened a double spend](stale-proof-of-a-run.md) with old disks alone, and narrowed it to one restart at a time. [What is left](restart-beside-a-reverted-machine.md) of the lost protection has a test.
 They also read how a run meets a restored disk, a rebuilt log and a dropped replica, and found nothing more. The lock is on a file in `/dev/shm`, so a network file system does not bear on it. They ran no search of the model.
 
 The renamed test is as strict, since its steps are the same.

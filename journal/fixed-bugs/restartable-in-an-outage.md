@@ -7,7 +7,7 @@
 ## How it showed
 
 An independent reviewer compared the documents with [held answers](../decisions/held-answers.md). They promise that no payment fails if nodes are restarted only when `status --restartable` succeeds.
-But a shard now [stops](../open-bugs/voter-and-store-down.md) when it lacks both a voter and a store, and [stays so](../open-bugs/one-reboot-in-an-outage.md) after a reboot if every store is down. An orchestrator would have stopped every shard.
+But a shard now [stops](voter-and-store-down.md) when it lacks both a voter and a store, and [stays so](one-reboot-in-an-outage.md) after a reboot if every store is down. An orchestrator would have stopped every shard.
 
 ## The cause
 

@@ -23,7 +23,7 @@ A shard [replays the archive](../../docs/archive.md#replaying-after-a-loss) befo
 
 - **What starts it.** A flag on the replica that took the vouch would be lost if another replica were elected. So that replica moves its term to a new era, and every replica sees that in the log.
 - **No cut and no new epoch.** A cut at one watermark gives a consistent ledger, but denies archived payments. We keep them all. The price is that an archived payment may have spent an output of one that was not
-  archived. That output can never be spent again, and the audit [fails and shows its amount](../open-bugs/restore-creates-money.md). The lost parent's inputs are free, as are those of any payment that no disk and no store has.
+  archived. That output can never be spent again, and the audit [fails and shows its amount](restore-creates-money.md). The lost parent's inputs are free, as are those of any payment that no disk and no store has.
 - **Each shard reads the others' streams for itself.** That repeats work, but needs no order among shards, and also serves one shard that has gone back alone. It must
   [wait for their spools](replay-misses-spooled-payments.md).
 - **Splits.** A new shard could archive before its source had archived the split. No replay could have joined those two streams, so it now waits.
@@ -41,7 +41,7 @@ A shard [replays the archive](../../docs/archive.md#replaying-after-a-loss) befo
 An independent reviewer read the replay, the resolving of claims from sealed files, and how both meet held answers, and ran the tests of a restore together with held answers.
 
 - **A double spend:** [the replay missed payments in other shards' spools](replay-misses-spooled-payments.md). Fixed.
-- **The audit passed** with more money than was minted: it had no problem in its JSON, and exit status 0. It now fails. [The money is still created](../open-bugs/restore-creates-money.md).
+- **The audit passed** with more money than was minted: it had no problem in its JSON, and exit status 0. It now fails. [The money is still created](restore-creates-money.md).
 - **[A restore without the marks](restore-without-marks.md)** starts no replay, and spends a coin twice. Since fixed.
 - **Claims resolved from sealed files:** nothing found, by reading. A sealed `accepted` means that the coin is spent whoever holds it now, and a release names one ticket, of a payment that has expired.
 - **Changed tests:** all three are as strict. The restore test has the same assertions, `short_lived_mints` still waits for every horizon, and the search by time meets the same state of the archive.

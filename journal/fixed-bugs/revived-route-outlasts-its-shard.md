@@ -22,7 +22,7 @@ A replica that has met the other side, or whose log a leader has contradicted, s
 
 ## Changed tests
 
-Since answers are held, the revived side's marks [stop the true replicas too](../open-bugs/restart-does-not-end-a-fork.md), so the test was changed to accept that loss first.
+Since answers are held, the revived side's marks [stop the true replicas too](restart-does-not-end-a-fork.md), so the test was changed to accept that loss first.
 
 `true_replicas_serve_again_though_their_views_have_the_revived_members` now names the shard in that command, and fails in the same way without the fix. It also checks that the true history's payment is there, that its version is
 the higher one, and that it serves after one more restart. It has moved to `revived_routes.rs`.

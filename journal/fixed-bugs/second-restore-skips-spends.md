@@ -16,7 +16,7 @@ A replay reads other streams from the log's last released watermark on. Every hi
 ## The fix
 
 It also begins at zero if the log has [missed an era](given-up-payment-returns.md), or if its own stream goes on with a payment or a split that is earlier than that watermark.
-With neither sign, it is one more form of [a restore that has left no trace](../open-bugs/given-up-payment-leaves-no-trace.md).
+With neither sign, it is one more form of [a restore that has left no trace](given-up-payment-leaves-no-trace.md).
 
 ## Review
 

@@ -10,7 +10,7 @@ An independent reviewer found it by reading, before any release had it. The test
 
 ## The cause
 
-A [second request](../open-bugs/reverted-into-an-outage.md#a-second-request-beside-a-hung-one) is replaced every 200 ms. Each opens a connection, and so resolves the store's name on a blocking thread. Giving the request up does not stop that thread,
+A [second request](reverted-into-an-outage.md#a-second-request-beside-a-hung-one) is replaced every 200 ms. Each opens a connection, and so resolves the store's name on a blocking thread. Giving the request up does not stop that thread,
 which the system's resolver keeps for 10 s with each silent name server. So one hung request kept 50 to 150 threads, and a few took all 512 of the archive's runtime.
 A directory that served as the other store needs those threads too. It would then have been late, and the lanes would have answered without marks beside a store that worked.
 
@@ -22,4 +22,4 @@ Each object store has [a resolver](../../crates/server/archive/src/host_names.rs
 
 A second reviewer read the resolver and found no defect. A thread's permit is held until the resolution has ended, and a request that is given up while it waits for one takes no thread.
 The bound is per opened store, and a node opens a store anew for each attempt until one succeeds. Those attempts make no second requests, so they keep only a few threads.
-The clients that [replace broken connections](../open-bugs/reverted-into-an-outage.md#when-all-connections-have-broken) share their store's bound, and their third requests reach it twice as soon.
+The clients that [replace broken connections](reverted-into-an-outage.md#when-all-connections-have-broken) share their store's bound, and their third requests reach it twice as soon.

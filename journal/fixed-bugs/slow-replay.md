@@ -23,7 +23,7 @@ After a stop of a day, a restored shard also waited until the other shards' ledg
 A [fence](replay-trusts-clocks.md) tells the reader where each stream must end, and makes its shard upload at once. The pass logs its progress. It searches only streams that are older than the backup, looks for lost
 segments only before the fence, and has permits of its own. A shard gives statuses and ends claims as soon as its own stream is done.
 
-On a busy machine, the checker's restore then took between 7 s and 20 s, where it had taken 23 s, and refused no status and held no claim for too long. [A replay can still outlast the limits](../open-bugs/replay-outlasts-the-limits.md).
+On a busy machine, the checker's restore then took between 7 s and 20 s, where it had taken 23 s, and refused no status and held no claim for too long. [A replay can still outlast the limits](replay-outlasts-the-limits.md).
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `machines_that_a_shard_has_left_release_no_rival_in_an_outage`, `two_machines_that_a_shard_has_left_release_no_rival_beside_a_voter_that_was_cut_off` and `nothing_is_released_after_a_cold_backup_until_a_mark_lies_beyond_it`, on bare Raft groups.
-- **Cost:** A shard [needs a store](../open-bugs/restarts-together-in-an-outage.md) after two voters have restarted together, or its only voter has.
+- **Cost:** A shard [needs a store](restarts-together-in-an-outage.md) after two voters have restarted together, or its only voter has.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ The file in shared memory proves that this disk has all that this machine wrote.
 ## The fix
 
 A restart keeps the shortcut only if the other voters stay up until it has rejoined. A replica that learns of another's restart before then counts a break, as for a reboot. So does one that has no other voter, or that rejoins by a vouch.
-[One case](../open-bugs/restart-beside-a-reverted-machine.md) stays open. The model does not have this rule, which only refuses more.
+[One case](restart-beside-a-reverted-machine.md) stays open. The model does not have this rule, which only refuses more.
 
 ## Changed tests
 

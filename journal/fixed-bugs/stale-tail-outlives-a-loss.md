@@ -2,7 +2,7 @@
 
 - **Outcome:** Fixed.
 - **Test:** `payments_that_a_deposed_leader_never_committed_do_not_outlive_their_archived_rivals` on real nodes, the ledger's tests in `shard/undo.rs`, and the scripts in `old_starts/old_tails.rs`.
-- **Cost:** A replay may undo an acked payment that no store has, if it was released in about the last 200 ms of the surviving log, and [another leader has followed](../open-bugs/replay-undoes-acked-payments.md). The feed gives nothing
+- **Cost:** A replay may undo an acked payment that no store has, if it was released in about the last 200 ms of the surviving log, and [another leader has followed](replay-undoes-acked-payments.md). The feed gives nothing
   from a shard's spool while its own stream is replayed. An entry that moves the ledger time and has writes is 9 bytes longer, and a shard that falls idle makes one more entry. Entries and checkpoints have new parts.
 
 ## How it showed
@@ -31,7 +31,7 @@ The replay [undoes payments](../../docs/archive.md#the-end-of-an-old-log) from t
 - **Nobody sees them.** While a shard replays its own stream, only what is trimmed counts as released for the feed and for statuses. A follower that catches up hears of no release until it is sent the era's first entry.
 - **Rows and pages.** The state goes on under a new [author](rows-of-a-lost-history.md), so an undone row does not count when its serial is used again. A full page is never rewritten: only its summary ends earlier.
 - **Splits.** A replica that learns of the accepted loss drops a split that it does not know to be committed. The new shard of one that was applied waits for the source's replay, and then begins an era.
-  [It waits for ever](../open-bugs/applied-split-stops-the-replay.md) if the archive contradicts the split.
+  [It waits for ever](applied-split-stops-the-replay.md) if the archive contradicts the split.
 - **Moves** need nothing new. One that was begun in those entries goes ahead.
 
 Cutting the log at the commit index was not tried. It would drop acked payments whose commit a follower had not heard of, and would not reach entries that were applied and never released.
@@ -39,7 +39,7 @@ Cutting the log at the commit index was not tried. It would drop acked payments 
 The marks are compared by term where they lie beyond the log. So they do not show a twin that has led the same term, and only the archive's records then undo anything.
 
 The test on real nodes failed without the fix: its feed never became complete. Six of the ledger's tests and three of the scripts fail when the parts that they test are switched off. The checker's schedule now ends its replay,
-and so does one with splits in the lost history and a power cut after the vouch. All that it still finds there follows from the accepted loss, or from [archived payments whose parents were lost](../open-bugs/restore-creates-money.md).
+and so does one with splits in the lost history and a power cut after the vouch. All that it still finds there follows from the accepted loss, or from [archived payments whose parents were lost](restore-creates-money.md).
 
 ## Changed tests
 

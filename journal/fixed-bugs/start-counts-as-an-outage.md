@@ -16,7 +16,7 @@ In that run the only voter had also kept its right to the shortcut through the r
 
 ## The cause
 
-A lane counted every failed or late exchange towards an outage, and then [answered without a mark](../open-bugs/outage-forgotten.md). These kinds are not the archive's doing. We found all but the first by reading.
+A lane counted every failed or late exchange towards an outage, and then [answered without a mark](outage-forgotten.md). These kinds are not the archive's doing. We found all but the first by reading.
 
 1. Every round fails until other nodes have confirmed a store. A peer that starts a little later is enough.
 2. So it does when the node's probes have changed, as after a revert of its machine, until the next check.
@@ -34,7 +34,7 @@ The fourth kind would then have held the lane's other shards for 3 s in every ro
 
 For the sixth, the task of a round notes the time every 25 ms, and the lane counts no tick while that is over 100 ms old. No test starves the thread of a real process, and none shows that a node reports the kinds from the third to the fifth.
 
-An exchange that really takes half a second in every store still counts, whether a store, a connection or a busy machine is to blame. That is part of [the open bug](../open-bugs/outage-forgotten.md).
+An exchange that really takes half a second in every store still counts, whether a store, a connection or a busy machine is to blame. That is part of [the open bug](outage-forgotten.md).
 
 ## Changed tests
 

@@ -27,7 +27,7 @@ A trim needed only a majority of voters to find the file, each by its own path.
 3. A copy of one store loses no record, since the other gets every file. A node remembers the inode and time of each store's manifest. If all have changed, it waits until the whole panel uses the new ones.
 
 The simulator has the first two rules and the second store, and none of the panel's checks. In 200 seeds it found 1 violation without the receipts, 3 without the check for gaps, and none with both.
-[One case cannot be fixed](../open-bugs/complete-copies.md).
+[One case cannot be fixed](complete-copies.md).
 
 ## Attempts that failed
 
@@ -36,6 +36,6 @@ We did not simply let any dissenting voter stop a trim, since one node on a copy
 
 ## Review
 
-An independent reviewer read the receipts, the check for gaps and `accept-loss`, and found no way to lose a record but [complete copies](../open-bugs/complete-copies.md). The check is each shard's own,
+An independent reviewer read the receipts, the check for gaps and `accept-loss`, and found no way to lose a record but [complete copies](complete-copies.md). The check is each shard's own,
 so for a new shard, or one that has been idle, a copy is complete as long as it has the last sealed file. They corrected the guarantee, which had said "old copies".
 The test of old copies failed with the check for gaps taken out, and that of two nodes with the third rule taken out. Each failed at its wait for the alarm.

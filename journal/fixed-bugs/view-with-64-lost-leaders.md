@@ -24,4 +24,4 @@ The node that holds the lost view still dismissed its peers' views as too old. [
 
 An independent reviewer made the second part of this fix, and saw both of its tests fail without it. The first test has only lost its marker.
 
-A second reviewer read that part, the addresses that a peer sends, and the rule for two eras of one number, and found no fault that they had brought in. They found [a lost era](../open-bugs/view-with-a-lost-era.md), which is older.
+A second reviewer read that part, the addresses that a peer sends, and the rule for two eras of one number, and found no fault that they had brought in. They found [a lost era](view-with-a-lost-era.md), which is older.

@@ -1,9 +1,9 @@
 # A payment that all its holders have lost cannot be brought back
 
 - **Outcome:** Shown impossible.
-- **Test:** `a_word_that_all_its_holders_have_lost_comes_back`, which is expected to fail. `two_old_disks_are_noticed` shows that the loss is noticed.
+- **Test:** `a_word_that_all_its_holders_have_lost_comes_back`, which is expected to fail. `nodes_that_are_all_on_their_backups_refuse_and_fail_the_audit` shows that the loss is noticed.
 - **Cost:** None.
-- **Still open:** If every disk that held an acked payment goes back in time before the payment is archived, it is gone. The shard notices that and refuses, until the newest disks are back or an operator accepts the loss.
+- **Still open:** Every disk that held an acked payment loses it before it is archived. The shard refuses until a restore, which reports the loss.
 
 ## Why no fix is possible
 

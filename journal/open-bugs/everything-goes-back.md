@@ -1,9 +1,9 @@
 # Nothing notices if the archive goes back in time together with the disks
 
 - **Outcome:** Shown impossible.
-- **Test:** `a_restore_of_every_disk_and_the_archive_is_noticed`, which is expected to fail.
+- **Test:** `a_restore_of_every_disk_is_noticed`, in the simulator, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If every replica of a shard and the archive are restored to one earlier moment, the cluster serves from there, and coins can be spent again. No protocol can notice that if all other nodes go back too. Never restore the archive together with the disks.
+- **Still open:** The replicas of a shard, two of its witnesses and the archive all go back to one moment, or to within the last second if the archive does not. Coins can then be spent again.
 
 ## Why no fix is possible
 

@@ -1,12 +1,9 @@
-# Voters that forget together are not noticed if the only store with the mark is then down
+# A voter that forgets is not noticed if the only witness in reach with the mark is reverted too
 
 - **Outcome:** Partly fixed. What remains is shown impossible.
-- **Test:** `a_restore_is_noticed_although_the_only_store_with_the_mark_is_down` on real nodes. On bare Raft groups, `disks_that_go_back_as_the_stores_swap_are_noticed`, the same `_although_they_are_vouched_for`,
-  `two_disks_that_go_back_beside_a_reverted_machine_as_the_stores_swap_are_noticed` and `machines_that_a_shard_has_left_release_no_rival_as_the_stores_swap`, which all failed without the fix.
-  `machines_that_are_reverted_as_the_stores_swap_release_no_rival` is expected to fail.
-- **Cost:** After a majority of its machines have rebooted, a shard [waits for every store](reboot-with-a-store-down.md), where any one used to do. No format has changed.
-- **Still open:** While one store is down, a payment that every voter has is acked with a mark in the other store alone. If all three voters forget it, at least two of them by being reverted with their memory, and they then reach only the store
-  without the mark, its coins can be spent again.
+- **Test:** `an_old_disk_beside_a_reverted_witness_is_noticed_though_the_other_holders_are_silent`, in the simulator, which is expected to fail. The sections below describe clusters without witnesses, where a store had the place of the witness.
+- **Cost:** After a majority of its machines have rebooted, a shard [waits for every store](../fixed-bugs/reboot-with-a-store-down.md), where any one used to do. No format has changed.
+- **Still open:** One holder of a payment forgets it, one holder of its mark is reverted with its memory, and the other holders of both are silent. Its coins can then be spent again.
 
 ## How it showed
 

@@ -58,7 +58,7 @@ The machines have 792 GiB in all. The ledger had 200 million ordinary coins, and
 | A node with 120 million coins, killed and started again | ready after 46 s; 15 s when the cluster was idle |
 | A node killed for good | all its shards had three replicas again after 137 s, of which 10 s were the grace period |
 
-[capacity.md](../../docs/capacity.md) has the settings, and plans from these figures.
+[capacity.md](../../docs/deployment.md#capacity) has the settings, and plans from these figures.
 
 ### More machines
 

@@ -13,7 +13,7 @@ These are the assumptions and limits of 657d967a. They still describe a cluster 
   counts as one old disk in each of its shards. Once the stand-in has rejoined a shard, the first process never counts
   towards a majority there again, whoever restarts, and it exits when it hears so.
 - A machine may be reverted or cloned together with its memory, as when a snapshot of a running virtual machine is resumed. That too counts as one old disk in each
-  of its shards. The process does not rejoin, so a shard may stop until an operator acts, but no answer about a payment or a coin is wrong. If several machines of a shard are reverted together, the marks stop it, [unless the archive is out](../open-bugs/outage-forgotten.md). Pausing and live migration are safe, and so is booting from a snapshot of the disk alone.
+  of its shards. The process does not rejoin, so a shard may stop until an operator acts, but no answer about a payment or a coin is wrong. If several machines of a shard are reverted together, the marks stop it, [unless the archive is out](../fixed-bugs/outage-forgotten.md). Pausing and live migration are safe, and so is booting from a snapshot of the disk alone.
 - Damage to a disk is random, so checksums detect it. Clients cannot steer them: what a client chose is masked in the log, and hashed with a secret key elsewhere.
 - The archive is [never restored together with the disks](../open-bugs/everything-goes-back.md), and one of its stores keeps each file.
 - Clients may be hostile, with or without a token. But whoever holds a node's key or an admin's token is trusted.
@@ -42,29 +42,29 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/pro
 
 | promise | broken when |
 | --- | --- |
-| 1, 2, 4 and 6, and final answers | A majority of a shard's disks go back in time, and the archive cannot show it: [it was out or slow](../open-bugs/outage-forgotten.md) (even if [one process restarts](../open-bugs/restart-beside-a-reverted-machine.md)), the machines are reverted with their memory while the only store with [the mark is down](../open-bugs/mark-in-one-store.md) or [into an outage](../open-bugs/reverted-into-an-outage.md), [it goes back too](../open-bugs/everything-goes-back.md), or every store loses [the last marks](../open-bugs/last-marks-lost-everywhere.md). Or [every disk with a payment goes back](../open-bugs/all-holders-lose-an-entry.md) before it is archived. Or a second accepted loss, with no marks left and a directory that does not know of the first, [brings back a payment that the first gave up](../open-bugs/given-up-payment-leaves-no-trace.md). Or marks are lost twice, the second loss leaves their register as the first did, and a machine is [reverted to the time of the first](../open-bugs/vouch-outlives-its-loss.md). |
-| 1 and 2, after an accepted loss | A replay [misjudges the last payments of the surviving log](../open-bugs/replay-undoes-acked-payments.md). |
+| 1, 2, 4 and 6, and final answers | A majority of a shard's disks go back in time, and the archive cannot show it: [it was out or slow](../fixed-bugs/outage-forgotten.md) (even if [one process restarts](../fixed-bugs/restart-beside-a-reverted-machine.md)), the machines are reverted with their memory while the only store with [the mark is down](../open-bugs/mark-in-one-store.md) or [into an outage](../fixed-bugs/reverted-into-an-outage.md), [it goes back too](../open-bugs/everything-goes-back.md), or every store loses [the last marks](../fixed-bugs/last-marks-lost-everywhere.md). Or [every disk with a payment goes back](../open-bugs/all-holders-lose-an-entry.md) before it is archived. Or a second accepted loss, with no marks left and a directory that does not know of the first, [brings back a payment that the first gave up](../fixed-bugs/given-up-payment-leaves-no-trace.md). Or marks are lost twice, the second loss leaves their register as the first did, and a machine is [reverted to the time of the first](../fixed-bugs/vouch-outlives-its-loss.md). |
+| 1 and 2, after an accepted loss | A replay [misjudges the last payments of the surviving log](../fixed-bugs/replay-undoes-acked-payments.md). |
 | 3, and a valid spend within 10 s | [Machines, links or the archive are slow](#claims-that-outlast-10-s), or a shard waits for a snapshot, for the archive or for a replay. |
-| 4: a status is given | A shard [replays the archive](../open-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../open-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
+| 4: a status is given | A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../open-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
 | 5: other shards go on | A stalled shard [fills the others' disks](../open-bugs/stalled-shard-stops-horizons.md). |
-| Payments go on while the archive is down | A shard [lacks a voter](../open-bugs/voter-and-store-down.md), [one voter](../open-bugs/one-reboot-in-an-outage.md) or [a majority](../open-bugs/reboot-in-an-outage.md) has rebooted (a majority needs [every store](../open-bugs/reboot-with-a-store-down.md)), two have [restarted together](../open-bugs/restarts-together-in-an-outage.md), or an election has [overwritten an entry](../open-bugs/overwritten-in-an-outage.md), even if [only one store is down](../open-bugs/overwritten-with-a-store-down.md). |
-| Every accepted payment is kept | Every store [loses a file between two reads](../open-bugs/damage-between-reads.md), or the whole panel [mounts copies](../open-bugs/complete-copies.md) that are then thrown away. |
-| The audit balances | An accepted loss [keeps a payment without its parent](../open-bugs/restore-creates-money.md). |
-| 3: all or nothing, and the audit balances | An accepted loss takes a payment from its home, and [its inputs stay spent on other shards](../open-bugs/partial-loss-destroys-money.md). |
-| Recovery needs no operator | A replica restarts while a partner [is down](../open-bugs/restart-stall.md) or [has lost its disk](../open-bugs/empty-disk-and-restart.md). Two histories have met, after [a false vouch](../open-bugs/unreleased-fork-needs-an-operator.md), [a revived shard](../open-bugs/restart-does-not-end-a-fork.md) or [a vouched clone](../open-bugs/twins-with-a-store-each.md). [Both twins exit.](../open-bugs/both-twins-exit-after-a-cut.md) The stores are remounted while [a node of the panel is dead](../open-bugs/dead-panel-nodes.md). A replay meets [a split that was lost](../open-bugs/applied-split-stops-the-replay.md). A restore [keeps newer nodes](../open-bugs/restore-beside-newer-nodes.md). |
+| Payments go on while the archive is down | A shard [lacks a voter](../fixed-bugs/voter-and-store-down.md), [one voter](../fixed-bugs/one-reboot-in-an-outage.md) or [a majority](../fixed-bugs/reboot-in-an-outage.md) has rebooted (a majority needs [every store](../fixed-bugs/reboot-with-a-store-down.md)), two have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md), or an election has [overwritten an entry](../fixed-bugs/overwritten-in-an-outage.md), even if [only one store is down](../fixed-bugs/overwritten-with-a-store-down.md). |
+| Every accepted payment is kept | Every store [loses a file between two reads](../open-bugs/damage-between-reads.md), or the whole panel [mounts copies](../fixed-bugs/complete-copies.md) that are then thrown away. |
+| The audit balances | An accepted loss [keeps a payment without its parent](../fixed-bugs/restore-creates-money.md). |
+| 3: all or nothing, and the audit balances | An accepted loss takes a payment from its home, and [its inputs stay spent on other shards](../fixed-bugs/partial-loss-destroys-money.md). |
+| Recovery needs no operator | A replica restarts while a partner [is down](../fixed-bugs/restart-stall.md) or [has lost its disk](../fixed-bugs/empty-disk-and-restart.md). Two histories have met, after [a false vouch](../fixed-bugs/unreleased-fork-needs-an-operator.md), [a revived shard](../fixed-bugs/restart-does-not-end-a-fork.md) or [a vouched clone](../fixed-bugs/twins-with-a-store-each.md). [Both twins exit.](../fixed-bugs/both-twins-exit-after-a-cut.md) The stores are remounted while [a node of the panel is dead](../open-bugs/dead-panel-nodes.md). A replay meets [a split that was lost](../fixed-bugs/applied-split-stops-the-replay.md). A restore [keeps newer nodes](../fixed-bugs/restore-beside-newer-nodes.md). |
 | A cluster recovers from overload | Clients [resend on a timer](../open-bugs/stale-copies-pile-up.md), far beyond its capacity. |
 | Wrong clocks refuse no valid payment, and expiry is timely | [Most clocks are ahead](../open-bugs/all-clocks-ahead.md), which [can spread](../open-bugs/lead-spreads.md) to other shards. Or a clock is slow after an outage, [with every voter up](../open-bugs/one-clock-of-three.md) or [with one missing](../open-bugs/two-clocks-after-outage.md). |
 | Near a limit of memory or disk, payments get `ledger_full` | A shard has split, and its full follower [has not heard of that](../open-bugs/new-shard-on-full-memory.md). |
-| A status is never wrong | One simulated run with an accepted loss answers `not_found` wrongly, [for a reason that is not known](../open-bugs/wrong-not-found-in-one-seed.md). |
-| A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../open-bugs/restore-in-an-outage-revives-tokens.md). |
-| Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../open-bugs/view-with-a-lost-era.md), and a node remembers it. |
-| A confirmed change of credentials or settings is kept | A vouched clone [forks the directory](../open-bugs/vouched-clone-forks-the-directory.md), which can also stop it. |
+| A status is never wrong | One simulated run with an accepted loss answers `not_found` wrongly, [for a reason that is not known](../fixed-bugs/wrong-not-found-in-one-seed.md). |
+| A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../fixed-bugs/restore-in-an-outage-revives-tokens.md). |
+| Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../fixed-bugs/view-with-a-lost-era.md), and a node remembers it. |
+| A confirmed change of credentials or settings is kept | A vouched clone [forks the directory](../fixed-bugs/vouched-clone-forks-the-directory.md), which can also stop it. |
 | A client harms only itself | It [fills the ledger with coins](../open-bugs/token-fills-ledger.md), or [shares a proxy's connection](../open-bugs/shared-proxy-connection.md). |
-| `this replica is current` is true | A machine was [paused together with its clock](../open-bugs/current-with-a-stopped-clock.md). |
+| `this replica is current` is true | A machine was [paused together with its clock](../fixed-bugs/current-with-a-stopped-clock.md). |
 
 ## Known limits
 
-- **No command recovers a shard that has lost its majority for good,** short of [a cold restore](../../docs/deployment.md#the-cold-restore) of the whole cluster. It refuses for ever, and the coins that its
+- **No command recovers a shard that has lost its majority for good,** short of [a cold restore](../../docs/deployment.md) of the whole cluster. It refuses for ever, and the coins that its
   payments have claimed elsewhere stay held. Losing one disk during a repair, or one zone
   during a move, [does not cause this](../decisions/moves-and-repairs.md). Nor does any command, [unless it accepts the loss](../../docs/replication.md#giving-up-a-disk).
   But a removed node counts as a lost disk until its replicas are rebuilt. The simulator counts a run as one of `lost_majorities` only if a
@@ -76,7 +76,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/pro
   so if most of any shard's were far ahead at that moment, create the ledger again.
 - **A long outage, a silent node and a slow clock in one shard can together refuse payments.** Two clocks cannot show which is wrong. If the shard has been off
   for about two hours or more, and comes back with one voter missing, one clock as slow and no majority of right clocks among the nodes that the directory hears, it answers `expiry_too_far` until either fault is repaired.
-- **The archive is about 10 s behind,** and further during an outage. If every replica of a shard is lost, so are the payments that it had not uploaded. [A restore](../../docs/deployment.md#the-cold-restore) brings back all the others, but needs a backup of the nodes to start from.
+- **The archive is about 10 s behind,** and further during an outage. If every replica of a shard is lost, so are the payments that it had not uploaded. [A restore](../../docs/deployment.md) brings back all the others, but needs a backup of the nodes to start from.
 - **Old payments are only as available, and as safe, as the archive.** Below the [horizon](../../docs/horizon.md), a status, a resubmission or a look-up is answered from it, 2,000 times a second at each node, and the rest wait their turn.
   If a sealed file is lost or damaged in every store, those answers are `archive_unavailable`, and never `expired`.
 - **One stalled shard, or the directory, stops every horizon.** History then grows on all nodes until it is back, and a shard whose disk reaches its reserve refuses payments.
@@ -99,17 +99,17 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/pro
   new shard's replica on a node that was down at the split, or has restarted since.
   A dead voter is waited for until its successor is whole, or its node is removed. Nothing is rebuilt while most of a zone or a third of
   the cluster is silent, or if no machine is left to take the replica. See the [runbook](../../docs/runbook.md).
-- **A hung process and its stand-in can both exit.** A process that wakes, and [for 2 s reaches only a new shard](../open-bugs/both-twins-exit-after-a-cut.md), may
+- **A hung process and its stand-in can both exit.** A process that wakes, and [for 2 s reaches only a new shard](../fixed-bugs/both-twins-exit-after-a-cut.md), may
   supersede its stand-in there while it is itself superseded elsewhere. No answer is wrong. Start one of them again.
 - **Old disks are noticed only as far as the marks go.** If a majority of a shard's replicas come back on old disks, or former members
   do, or an old disk is vouched for, the archive's [marks](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer [waits](../../docs/replication.md#holding-answers) until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
-  The mark then follows as soon as it can. Until it has, [two voters that forget the entry](../open-bugs/outage-forgotten.md) can lose it unnoticed, if they are vouched for or the third forgets it too. So can disks that go back together with the archive, which
+  The mark then follows as soon as it can. Until it has, [two voters that forget the entry](../fixed-bugs/outage-forgotten.md) can lose it unnoticed, if they are vouched for or the third forgets it too. So can disks that go back together with the archive, which
   [no protocol can notice](../open-bugs/everything-goes-back.md).
   While just one store is down, the mark is [only in the other](../open-bugs/mark-in-one-store.md). Machines that are reverted with their memory can then lose the entry unnoticed, if they resume when only the store without the mark answers.
-- **A shard that lacks a voter needs every store of the archive, and one whose voter has [rebooted](../open-bugs/one-reboot-in-an-outage.md) needs any store,** as does one whose voters have [restarted together](../open-bugs/restarts-together-in-an-outage.md). One whose election has [overwritten a follower's entry](../open-bugs/overwritten-in-an-outage.md) needs [every store](../open-bugs/overwritten-with-a-store-down.md). Until it has them, it [waits](../../docs/replication.md#holding-answers) as if it had no majority, says `archive_unavailable`, and raises an alarm.
+- **A shard that lacks a voter needs every store of the archive, and one whose voter has [rebooted](../fixed-bugs/one-reboot-in-an-outage.md) needs any store,** as does one whose voters have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md). One whose election has [overwritten a follower's entry](../fixed-bugs/overwritten-in-an-outage.md) needs [every store](../fixed-bugs/overwritten-with-a-store-down.md). Until it has them, it [waits](../../docs/replication.md#holding-answers) as if it had no majority, says `archive_unavailable`, and raises an alarm.
   While no store answers, no replica is moved or repaired.
-- **After a reboot of a majority, a shard waits for [every store](../open-bugs/reboot-with-a-store-down.md) of the archive,** to read those marks.
-- **A payment is no quicker than the archive.** Each of its steps [waits for a write and a read there](../open-bugs/answers-wait-for-the-archive.md), with every voter up too.
+- **After a reboot of a majority, a shard waits for [every store](../fixed-bugs/reboot-with-a-store-down.md) of the archive,** to read those marks.
+- **A payment is no quicker than the archive.** Each of its steps [waits for a write and a read there](../fixed-bugs/answers-wait-for-the-archive.md), with every voter up too.
 
 ### Claims that outlast 10 s
 
@@ -120,7 +120,7 @@ These are known bugs. No answer is wrong in any of them, and the entries have th
 - Disks take 400 ms or more to sync, or 300 ms beside a slow archive, and [rivals pass a coin among themselves](../open-bugs/rivals-on-slow-disks.md).
 - A node dies or returns while [the links between nodes are overloaded](../open-bugs/claims-queue-on-narrow-links.md).
 - A shard's majority includes a replica that is too far behind for the log. It commits nothing until that one has [copied a snapshot](../open-bugs/claims-wait-for-a-snapshot.md), which takes long for a large shard or a long spool.
-- A shard lacks a voter, and the archive is [slow](../open-bugs/claims-on-a-slow-archive.md) or [a store is down](../open-bugs/voter-and-store-down.md).
-- Every node is up, but disks take 500 ms or more to sync, and [the archive is slow too](../open-bugs/claims-on-a-slow-archive.md).
-- A shard [replays the archive](../open-bugs/replay-outlasts-the-limits.md) after an accepted loss.
-- A node cannot confirm a store, because its peers [object to it in turn](../open-bugs/objections-in-turn.md).
+- A shard lacks a voter, and the archive is [slow](../fixed-bugs/claims-on-a-slow-archive.md) or [a store is down](../fixed-bugs/voter-and-store-down.md).
+- Every node is up, but disks take 500 ms or more to sync, and [the archive is slow too](../fixed-bugs/claims-on-a-slow-archive.md).
+- A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md) after an accepted loss.
+- A node cannot confirm a store, because its peers [object to it in turn](../fixed-bugs/objections-in-turn.md).

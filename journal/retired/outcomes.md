@@ -5,70 +5,70 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 
 ## Not reached
 
-- [Peers that object in turn prolong the wait for a store without limit](../open-bugs/objections-in-turn.md)
-- [An election that overwrites a follower's entry stops a shard while the archive is down](../open-bugs/overwritten-in-an-outage.md)
+- [Peers that object in turn prolong the wait for a store without limit](../fixed-bugs/objections-in-turn.md)
+- [An election that overwrites a follower's entry stops a shard while the archive is down](../fixed-bugs/overwritten-in-an-outage.md)
 - [A token can fill the ledger with small coins](../open-bugs/token-fills-ledger.md)
-- [Twins that each reach one store stop their shards for good](../open-bugs/twins-with-a-store-each.md)
-- [After a false vouch, a replica stops for entries of which no client was told](../open-bugs/unreleased-fork-needs-an-operator.md)
+- [Twins that each reach one store stop their shards for good](../fixed-bugs/twins-with-a-store-each.md)
+- [After a false vouch, a replica stops for entries of which no client was told](../fixed-bugs/unreleased-fork-needs-an-operator.md)
 - [One simulated run answers `not_found` wrongly after an accepted loss](../fixed-bugs/wrong-not-found-in-one-seed.md)
 
 ## Tried and failed
 
-- [A hung process that reaches only a new shard can still take its stand-in with it](../open-bugs/both-twins-exit-after-a-cut.md)
+- [A hung process that reaches only a new shard can still take its stand-in with it](../fixed-bugs/both-twins-exit-after-a-cut.md)
 - [One payment from a shard that is ahead makes its home refuse others](../open-bugs/lead-spreads.md)
 - [A clock that no other node can outvote keeps a shard from catching up](../open-bugs/one-clock-of-three.md)
-- [An election that overwrites an entry stops a shard while one store is down](../open-bugs/overwritten-with-a-store-down.md)
-- [Money vanishes when a payment's home loses it and the shards of its inputs do not](../open-bugs/partial-loss-destroys-money.md)
-- [A replay can refuse statuses and payments for more than 10 s](../open-bugs/replay-outlasts-the-limits.md)
-- [A restore can leave more money than was minted](../open-bugs/restore-creates-money.md)
+- [An election that overwrites an entry stops a shard while one store is down](../fixed-bugs/overwritten-with-a-store-down.md)
+- [Money vanishes when a payment's home loses it and the shards of its inputs do not](../fixed-bugs/partial-loss-destroys-money.md)
+- [A replay can refuse statuses and payments for more than 10 s](../fixed-bugs/replay-outlasts-the-limits.md)
+- [A restore can leave more money than was minted](../fixed-bugs/restore-creates-money.md)
 - [Valid rivals have no winner for over 10 s on slow disks](../open-bugs/rivals-on-slow-disks.md)
 - [Clients that share a proxy's connection are evicted together](../open-bugs/shared-proxy-connection.md)
 - [One stalled shard stops every shard's horizon](../open-bugs/stalled-shard-stops-horizons.md)
-- [A vouched clone forks the directory, and both sides confirm changes](../open-bugs/vouched-clone-forks-the-directory.md)
+- [A vouched clone forks the directory, and both sides confirm changes](../fixed-bugs/vouched-clone-forks-the-directory.md)
 
 ## Partly fixed
 
-- [A replay stops at a split that was applied, and that the lost history never had](../open-bugs/applied-split-stops-the-replay.md)
-- [Claims outlast 10 s when a voter is down and the archive is slow](../open-bugs/claims-on-a-slow-archive.md)
+- [A replay stops at a split that was applied, and that the lost history never had](../fixed-bugs/applied-split-stops-the-replay.md)
+- [Claims outlast 10 s when a voter is down and the archive is slow](../fixed-bugs/claims-on-a-slow-archive.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](../open-bugs/claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](../open-bugs/claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](../open-bugs/claims-wait-for-a-snapshot.md)
-- [A payment that was given up can come back if the archive has no trace of that restore](../open-bugs/given-up-payment-leaves-no-trace.md)
+- [A payment that was given up can come back if the archive has no trace of that restore](../fixed-bugs/given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](../open-bugs/many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](../open-bugs/mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](../open-bugs/new-shard-on-full-memory.md)
-- [A replay undid acked payments that every disk still had](../open-bugs/replay-undoes-acked-payments.md)
-- [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](../open-bugs/restore-beside-newer-nodes.md)
-- [A cluster that is restored while its archive is down takes revoked tokens](../open-bugs/restore-in-an-outage-revives-tokens.md)
-- [Machines that are all reverted to a moment in an outage take the shortcut at first](../open-bugs/reverted-into-an-outage.md)
+- [A replay undid acked payments that every disk still had](../fixed-bugs/replay-undoes-acked-payments.md)
+- [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](../fixed-bugs/restore-beside-newer-nodes.md)
+- [A cluster that is restored while its archive is down takes revoked tokens](../fixed-bugs/restore-in-an-outage-revives-tokens.md)
+- [Machines that are all reverted to a moment in an outage take the shortcut at first](../fixed-bugs/reverted-into-an-outage.md)
 - [After a surge, nodes spent minutes on stale copies of payments](../open-bugs/stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](../open-bugs/store-lost-before-a-copy-is-believed.md)
-- [A view of an era that the directory has lost unnoticed can spread](../open-bugs/view-with-a-lost-era.md)
-- [A vouch for one loss of marks excused the next](../open-bugs/vouch-outlives-its-loss.md)
+- [A view of an era that the directory has lost unnoticed can spread](../fixed-bugs/view-with-a-lost-era.md)
+- [A vouch for one loss of marks excused the next](../fixed-bugs/vouch-outlives-its-loss.md)
 
 ## Shown impossible
 
 - [After all clocks were ahead, payments expire at once](../open-bugs/all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](../open-bugs/all-holders-lose-an-entry.md)
-- [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](../open-bugs/answers-wait-for-the-archive.md)
-- [Records are lost if all nodes mount complete copies of every store, and those are thrown away](../open-bugs/complete-copies.md)
-- [A machine that is paused with its clock can call an old replica current](../open-bugs/current-with-a-stopped-clock.md)
+- [Every answer waits for the archive, and nine attacks miss their limits beside a slow one](../fixed-bugs/answers-wait-for-the-archive.md)
+- [Records are lost if all nodes mount complete copies of every store, and those are thrown away](../fixed-bugs/complete-copies.md)
+- [A machine that is paused with its clock can call an old replica current](../fixed-bugs/current-with-a-stopped-clock.md)
 - [A file that every store damages or loses between two reads is lost](../open-bugs/damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](../open-bugs/dead-panel-nodes.md)
-- [One empty disk and one restart stall a shard, with every node running](../open-bugs/empty-disk-and-restart.md)
+- [One empty disk and one restart stall a shard, with every node running](../fixed-bugs/empty-disk-and-restart.md)
 - [Nothing notices if the archive goes back in time together with the disks](../open-bugs/everything-goes-back.md)
-- [Nothing notices if every store loses the last second's marks](../open-bugs/last-marks-lost-everywhere.md)
-- [After one voter's reboot while every store is down, a shard answers nothing](../open-bugs/one-reboot-in-an-outage.md)
-- [Voters that forget together are not noticed while the archive is out](../open-bugs/outage-forgotten.md)
-- [After a power cut during an outage of the archive, nothing is served](../open-bugs/reboot-in-an-outage.md)
-- [After a power cut, nothing is served while one store is down](../open-bugs/reboot-with-a-store-down.md)
-- [A restart in an outage does not stop two machines that have gone back in time](../open-bugs/restart-beside-a-reverted-machine.md)
-- [After a fork, the true replicas need an accepted loss to serve again](../open-bugs/restart-does-not-end-a-fork.md)
-- [A restart stalls a shard of three replicas while one is down](../open-bugs/restart-stall.md)
-- [After two voters have restarted together while every store is down, a shard answers nothing](../open-bugs/restarts-together-in-an-outage.md)
+- [Nothing notices if every store loses the last second's marks](../fixed-bugs/last-marks-lost-everywhere.md)
+- [After one voter's reboot while every store is down, a shard answers nothing](../fixed-bugs/one-reboot-in-an-outage.md)
+- [Voters that forget together are not noticed while the archive is out](../fixed-bugs/outage-forgotten.md)
+- [After a power cut during an outage of the archive, nothing is served](../fixed-bugs/reboot-in-an-outage.md)
+- [After a power cut, nothing is served while one store is down](../fixed-bugs/reboot-with-a-store-down.md)
+- [A restart in an outage does not stop two machines that have gone back in time](../fixed-bugs/restart-beside-a-reverted-machine.md)
+- [After a fork, the true replicas need an accepted loss to serve again](../fixed-bugs/restart-does-not-end-a-fork.md)
+- [A restart stalls a shard of three replicas while one is down](../fixed-bugs/restart-stall.md)
+- [After two voters have restarted together while every store is down, a shard answers nothing](../fixed-bugs/restarts-together-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md)
 - [Two clocks alone cannot show that a shard is hours behind](../open-bugs/two-clocks-after-outage.md)
-- [A shard that lacks a voter answers nothing while a store is down](../open-bugs/voter-and-store-down.md)
+- [A shard that lacks a voter answers nothing while a store is down](../fixed-bugs/voter-and-store-down.md)
 
 ## Fixed
 

@@ -45,8 +45,10 @@ def test_the_runbook_has_an_entry_for_each_alert_and_alarm() -> None:
         .split("}")[0]
     )
     alarms = [re.sub(r"\B([A-Z])", r"_\1", kind).lower() for kind in re.findall(r"\n    (\w+),", kinds)]
-    entries = re.findall(r"^### (\w+)$", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
-    assert sorted(entries) == sorted(alarms + re.findall(r"alert: (\w+)", RULES))
+    runbook = (ROOT / "docs/runbook.md").read_text()
+    assert sorted(re.findall(r"^### (\w+)$", runbook, re.MULTILINE)) == sorted(alarms)
+    alerts = re.findall(r"^\| `(Tollgate\w+)` \| \S", runbook, re.MULTILINE)
+    assert sorted(alerts) == sorted(re.findall(r"alert: (\w+)", RULES))
 
 
 def test_prometheus_accepts_the_rules_and_the_configuration() -> None:

@@ -269,6 +269,18 @@ fn a_small_file_and_its_spare_may_be_lost_in_turn_at_no_cost() {
     }
 }
 
+/// A crash has come between the writes of the two files.
+#[test]
+fn an_older_spare_is_not_believed_once_a_start_has_used_the_newer_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let pair = tollgate_storage::small_file::Pair::at(dir.path().join("file"));
+    pair.save(1, b"older").unwrap();
+    tollgate_storage::small_file::save(&pair.main, 1, b"newer").unwrap();
+    assert!(pair.mend(1).unwrap());
+    fs::remove_file(&pair.main).unwrap();
+    assert_eq!(pair.load(1).unwrap().unwrap(), b"newer");
+}
+
 #[test]
 fn a_lost_folder_costs_no_vote_and_does_not_pass_for_an_empty_one() {
     for name in ["checkpoints", "spool", "history"] {

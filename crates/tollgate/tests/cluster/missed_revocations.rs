@@ -6,7 +6,6 @@ use std::time::Instant;
 use tollgate_admin::{Admin, CredentialInfo, Scope};
 use tollgate_client::Client;
 use tollgate_directory::Credential;
-use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::Draft;
@@ -47,6 +46,7 @@ async fn assert_powerless(cluster: &TestCluster, node: usize, token: &str) {
         for code in [code(issue), code(list), code(audit)] {
             assert!(code.ends_with("_unavailable") || code == "credential_revoked", "{code}");
         }
+        assert_ne!(code(thief.metrics().await), "ok");
         assert!(payment.is_err(), "the revoked token's payment was accepted");
         let feed = open_feed(cluster, node, token).await;
         assert!([Code::Unavailable, Code::Unauthenticated].contains(&feed), "{feed}");
@@ -78,16 +78,6 @@ async fn a_node_that_missed_a_revocation_takes_no_command_from_that_admin_and_sh
     eventually("a token that the node had never heard of", async || heir.credentials().await.ok()).await;
     cluster.clients.remove(1);
     cluster.coins(6).await;
-}
-
-/// To this node, that is no different from a start while the others are down, when an operator needs its metrics and alarms most.
-#[tokio::test]
-async fn a_node_that_missed_a_revocation_shows_that_token_no_metrics() {
-    let (cluster, [leaked, _]) = miss_a_revocation().await;
-    let is_decided = |code: &String| code == "ok" || code == "credential_revoked";
-    let answer = async || Some(ask_for_metrics(&cluster, 2, &leaked).await).filter(is_decided);
-    let answer = eventually("an answer", answer).await;
-    known_bug("revoked-token-pays", "it was shown them", || assert!(answer != "ok", "it was shown them"));
 }
 
 /// The second node saves a revocation, and then comes back on an earlier copy of its disk. The third has missed it.
@@ -193,7 +183,7 @@ async fn a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revi
 
 /// Two of the directory's three nodes are lost for good, and so is one node of a shard that did not need them.
 #[tokio::test]
-async fn a_shard_restarts_and_pays_after_the_directory_is_lost() {
+async fn a_shard_restarts_pays_and_can_be_read_after_the_directory_is_lost() {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(6) }).await;
     let is_settled = async || cluster.admin(0).status().await.ok().filter(|status| status.settled);
     let status = eventually("the cluster to settle", is_settled).await;
@@ -206,7 +196,7 @@ async fn a_shard_restarts_and_pays_after_the_directory_is_lost() {
     let mint = cluster.sign(&with_home(shard, Draft::mint(0, vec![to(&cluster.alice, 1)])));
     cluster.via(restarted).submit(&mint).await.unwrap();
     let token = cluster.local.admin_token().unwrap();
-    assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Unavailable);
+    assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Ok);
 }
 
 fn lose_archived_revocations(cluster: &TestCluster) {
