@@ -100,6 +100,7 @@
 - [A retry that was refused for a minute](starved-retries.md)
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
+- [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
 - [A node's threads](threads.md)
