@@ -46,6 +46,9 @@ pub struct Args {
     /// Run the nodes from another build of `tollgate`, such as one from before a fix [default: this one]
     #[arg(long, value_name = "FILE")]
     pub(crate) binary: Option<PathBuf>,
+    /// For the scenario `upgrade`: a build of `tollgate` at the commit 657d967a
+    #[arg(long, value_name = "FILE")]
+    pub(crate) release: Option<PathBuf>,
     /// Print a JSON object for each scenario, and one for their sum if there are several
     #[arg(long)]
     json: bool,
@@ -70,7 +73,9 @@ pub struct Args {
 
 fn scenario_names() -> PossibleValuesParser {
     let each = scenarios::ALL.iter().map(|scenario| PossibleValue::new(scenario.name).help(scenario.about));
-    each.chain([PossibleValue::new("all").help("Every scenario in turn, but for `thousand`")]).into()
+    each.chain([PossibleValue::new("all")
+        .help("Every scenario in turn, but for `thousand`, and `upgrade` only with --release")])
+        .into()
 }
 
 fn key_and_value(text: &str) -> Result<(String, String)> {
@@ -97,7 +102,8 @@ pub async fn run(args: &Args) -> Result<()> {
             if !args.connect.endpoints.is_empty() {
                 eprintln!("a scenario makes a cluster of its own, and leaves the given endpoints alone");
             }
-            let is_chosen = |it: &&Scenario| name == it.name || name == "all" && !it.is_large;
+            let is_usual = |it: &Scenario| !it.is_large && (args.release.is_some() || !it.needs_release);
+            let is_chosen = |it: &&Scenario| name == it.name || name == "all" && is_usual(it);
             for scenario in scenarios::ALL.iter().filter(is_chosen) {
                 publish(harness::perform(scenario, args).await.context(scenario.name)?);
             }

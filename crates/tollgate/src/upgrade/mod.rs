@@ -23,7 +23,7 @@ use tollgate_topology::Timestamp;
 
 use crate::{audit::saved_issuer, restore::open_all, stores::StoreArgs};
 use old_cluster::{OldCluster, views_in};
-use proof::Proof;
+use proof::{GO_BACK, Proof};
 use successor::FirstWitnesses;
 
 const EXAMPLES: &str = "Examples:
@@ -132,8 +132,12 @@ impl Upgrade {
         let proof = match self.read(UpgradeNote::Proof).await? {
             Some(proof) => proof,
             None => {
-                if self.read(UpgradeNote::Begun).await?.is_none() {
-                    self.old.connect(self.ledger).await?;
+                let has_begun = self.read(UpgradeNote::Begun).await?.is_some();
+                self.old
+                    .connect(self.ledger)
+                    .await
+                    .map_err(|why| if has_begun { why.context(GO_BACK) } else { why })?;
+                if !has_begun {
                     self.await_quiet()
                         .await
                         .context("the upgrade has not begun, and the old cluster is as it was")?;

@@ -188,7 +188,7 @@ impl Look {
         }
         ensure!(
             self.pages.values().all(|page| page.spool_records() == Some(0)),
-            "some payments are not archived yet. Stop the clients; uploads then take up to `archive_interval_s`"
+            "some payments are not archived"
         );
         Ok(())
     }

@@ -21,7 +21,7 @@ const QUIET_FOR: Duration = Duration::from_secs(3);
 /// An idle shard logs its time every 5 s, and only then reads the marks.
 const HALTED_WITHIN: Duration = Duration::from_secs(40);
 
-const GO_BACK: &str = "the old cluster is fenced, but nothing proves that the archive is complete. Nothing is lost. Run this \
+pub const GO_BACK: &str = "the old cluster is fenced, but nothing proves that the archive is complete. Nothing is lost. Run this \
      again, or go back: stop every node, run `tollgate upgrade --cancel`, and start them with the release 657d967a";
 
 /// What the new cluster takes over, besides the archive.
@@ -56,6 +56,9 @@ impl Upgrade {
         let source = Source::open(self.files.iter().map(|it| it.store.clone()).collect(), Some(0)).await?;
         Exporter::new(source, Worker::ALONE, Limits::default()).export_now().await?;
 
+        eprintln!(
+            "Stop the clients now, if they still pay. The last upload comes within `archive_interval_s`."
+        );
         let mut last_write = (None, started);
         let is_quiet = async || {
             let look = self.old.look(self.ledger).await?;
@@ -75,7 +78,7 @@ impl Upgrade {
         self.create(UpgradeNote::Begun, &[]).await?;
         eprintln!("Fencing the old cluster, which then accepts no payment...");
         let (mut fenced, mut earlier) = (None, None);
-        let is_halted = async || {
+        let mut is_halted = async || {
             let look = self.old.look(self.ledger).await?;
             let parts = (BTreeSet::from_iter(look.status.nodes.iter().map(|it| it.id)), look.shards());
             if fenced.as_ref() != Some(&parts) {
@@ -89,13 +92,15 @@ impl Upgrade {
             // Nodes are not all asked at one moment, so it takes two looks that agree.
             let (before, now) = (earlier.take(), (look.writes(), look.next_second()));
             look.check_halted()?;
-            look.check_archived()?;
             earlier = Some(now);
             ensure!(before == earlier, "some shards have yet to meet the fence");
             Ok(look)
         };
         let prove = async {
-            let look = until(HALTED_WITHIN, is_halted).await?;
+            until(HALTED_WITHIN, &mut is_halted).await?;
+            // Nothing is uploaded any more, but a follower may have yet to hear of the last upload.
+            let is_archived = async || is_halted().await.and_then(|it| it.check_archived().map(|()| it));
+            let look = until(QUIET_FOR, is_archived).await?;
             let (audit, inheritance) = (look.audit().await?, self.inheritance(&look).await?);
             let contents = self.old_epoch().await?.contents(self.ledger.issuer, &self.scratch).await?;
             ensure!(

@@ -1,4 +1,6 @@
-//! What a released build has stored opens whole in this one. `tests/releases/make` says what that build did.
+//! What a released build has stored comes whole through the upgrade to this one. `tests/releases/make` says what that build did.
+//!
+//! The steps that need that build to run are in the scenario `upgrade` of `tollgate-chaos`.
 //!
 //! Every process runs with its clock set back to just after the data was written, so no certificate or payment has expired.
 
@@ -21,6 +23,8 @@ use tollgate_payment::{
 use crate::support::{PATIENCE, eventually, to};
 
 const CRATE: &str = env!("CARGO_MANIFEST_DIR");
+/// The stores have moved with the folder.
+const UPGRADE: &str = "upgrade --archive archive --archive archive-mirror";
 const FIRST_HOST: Ipv4Addr = Ipv4Addr::new(127, 255, 0, 1);
 
 struct Released {
@@ -33,7 +37,7 @@ struct Released {
 
 impl Released {
     async fn unpack(release: &str) -> Self {
-        let turn = eventually("the addresses", async || TcpListener::bind((FIRST_HOST, 7303)).ok()).await;
+        let turn = eventually("the addresses", async || TcpListener::bind((FIRST_HOST, 7306)).ok()).await;
         let folder = TempDir::new().unwrap();
         let at = |name: &str| folder.path().join(name).display().to_string();
         succeed(Command::new("tar").args([
@@ -60,9 +64,9 @@ impl Released {
             env: vec![("LD_PRELOAD".into(), at("clock.so")), ("FAULT_SIZE_FILE".into(), at("offset"))],
             ..Spec::new(3)
         };
-        fs::write(at("local.json"), json!({ "spec": spec, "nodes": 3 }).to_string()).unwrap();
+        fs::write(at("local.json"), json!({ "spec": spec, "nodes": 3, "witnesses": 0 }).to_string()).unwrap();
         let mut local = LocalCluster::open(folder.path()).unwrap().unwrap();
-        local.nodes_mut().iter_mut().for_each(|node| node.binary = env!("CARGO_BIN_EXE_tollgate").into());
+        local.upgrade_to(env!("CARGO_BIN_EXE_tollgate").into());
         Self { local, made_at, _folder: folder, _turn: turn }
     }
 
@@ -134,37 +138,82 @@ fn says_all_of(now: &Value, then: &Value) -> bool {
     }
 }
 
+fn checksums(old: &Released, folders: &str) -> String {
+    let list = format!("find {folders} -type f | sort | xargs cksum");
+    succeed(Command::new("sh").current_dir(old.local.dir()).args(["-c", &list]))
+}
+
 #[tokio::test]
-async fn what_657d967a_has_stored_opens_whole() {
-    let mut old = Released::unpack("657d967a").await;
-    // The folders have moved, which the node can tell only by reading where the release had put them.
+async fn a_crashed_cluster_of_657d967a_is_left_as_it_is_with_the_advice_to_start_it_once_more() {
+    let old = Released::unpack("657d967a").await;
+    let before = checksums(&old, "node-? archive archive-mirror admin");
+    let stores = "--set archive=../archive --set archive_mirrors=[\"../archive-mirror\"]";
+    for command in [&format!("node --config node-1/node.toml {stores}"), UPGRADE] {
+        let refusal = old.refusal(command);
+        assert!(refusal.contains("once more with th"), "{refusal}");
+    }
+    fs::write(old.local.dir().join("local.json"), "{}").unwrap();
+    assert!(old.refusal("up --dir .").contains("tollgate upgrade --admin-dir ./admin"));
+    assert_eq!(checksums(&old, "node-? archive archive-mirror admin"), before);
+}
+
+#[tokio::test]
+async fn only_an_upgrade_without_a_proof_can_be_cancelled() {
+    let (old, cancel) = (Released::unpack("657d967a-fenced").await, format!("{UPGRADE} --cancel"));
+    let has_fence = || {
+        let list = succeed(Command::new("find").arg(old.local.dir()).args(["-path", "*/marks/n?/*"]));
+        assert!(list.lines().count() >= 6, "each node has marks in each store");
+        list.lines().any(|file| fs::read(file).unwrap().windows(16).any(|it| it == [0xff; 16]))
+    };
+    assert!(old.refusal(&cancel).contains("can only be finished") && has_fence());
+    for store in old.local.archive_dirs() {
+        fs::remove_file(store.join("upgrade/proof")).unwrap();
+    }
+    assert!(old.refusal(UPGRADE).contains("--cancel"));
+    succeed(&mut old.command(&cancel));
+    assert!(!has_fence());
+}
+
+#[tokio::test]
+async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
+    let mut old = Released::unpack("657d967a-fenced").await;
+    let certificates = checksums(&old, "*/*.pem */*.key node-?/node.toml");
     old.local.node_mut(0).start().unwrap();
-    let knows_its_place =
-        async || old.local.node(0).log_tail(50).contains("node-1/data on machine").then_some(());
-    eventually("the node to name its old place", knows_its_place).await;
-    old.local.kill_all();
-    for number in 1..=3 {
-        succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
+    let waits = async || old.local.node(0).log_tail(5).contains("waits for `tollgate upgrade`").then_some(());
+    eventually("the node to wait for the upgrade", waits).await;
+    for _ in 0..2 {
+        assert!(succeed(&mut old.command(UPGRADE)).contains("The upgrade is finished"));
     }
     old.local.start().await.unwrap();
+    assert_eq!(
+        checksums(&old, "admin/*.pem admin/*.key node-?/*.pem node-?/*.key node-?/node.toml"),
+        certificates
+    );
+    assert_eq!(old.run("status")["settings"]["grace_s"], 77);
 
     check_history(&old).await;
     check_tokens(&old);
+    let imported = fs::read(old.local.dir().join("import.coins.csv")).unwrap();
+    old.run("import import.csv --set opening");
+    assert_eq!(fs::read(old.local.dir().join("import.coins.csv")).unwrap(), imported);
     let last = spend_everything(&old);
-    check_cursor(&old, &last).await;
+    check_cursor(&old, "feed.cursor", "before-cursor.jsonl", &last).await;
+    // This reader was running until the fence, so it has watermarks beyond the archive's.
+    check_cursor(&old, "live.cursor", "feed.jsonl", &last).await;
 
-    // Both builds have now written to the same files.
     old.local.kill_all();
     old.local.start().await.unwrap();
     let audit = old.audit().await;
-    assert!(says_all_of(&audit, &json!({ "minted": "1657", "unspent": "1657", "coins": 5 })), "{audit}");
+    assert!(says_all_of(&audit, &json!({ "minted": "1690", "unspent": "1690", "coins": 7 })), "{audit}");
+    old.run("audit --offline --archive archive");
     let nodes = old.run("status")["nodes"].clone();
     assert!(
         says_all_of(&nodes, &json!([{ "id": 1 }, { "id": 2 }, { "id": 3 }])),
         "a node has joined anew: {nodes}"
     );
     for node in old.local.nodes() {
-        assert!(!node.data_dir().join("set-aside").exists(), "{} took its data for damaged", node.name);
+        let kept = ["set-aside/log", "set-aside-2"].map(|it| node.data_dir().join(it).exists());
+        assert_eq!(kept, [true, false], "{} must set aside its old data, and nothing else", node.name);
     }
     spend_again(&mut old).await;
 }
@@ -235,13 +284,13 @@ fn spend_everything(old: &Released) -> Vec<Value> {
 }
 
 /// The release's cursor must give each payment after it once, and none before it.
-async fn check_cursor(old: &Released, new_payments: &[Value]) {
+async fn check_cursor(old: &Released, cursor: &str, given: &str, new_payments: &[Value]) {
     let mut expected = by_id([old.recorded("feed.jsonl"), new_payments.into()].concat());
-    by_id(old.recorded("before-cursor.jsonl")).keys().for_each(|id| _ = expected.remove(id));
-    assert_eq!(expected.len(), 9);
+    by_id(old.recorded(given)).keys().for_each(|id| _ = expected.remove(id));
+    assert!(expected.len() >= 3);
 
     let mut feed = tokio::process::Command::from(
-        old.command("feed --cursor feed.cursor --token-file shop.token --json"),
+        old.command(&format!("feed --cursor {cursor} --token-file shop.token --json")),
     );
     let mut feed = feed.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();

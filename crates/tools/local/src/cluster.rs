@@ -106,9 +106,18 @@ impl LocalCluster {
     pub fn open_with_first_witnesses(dir: &Path) -> Result<Option<Self>> {
         let Ok(saved) = fs::read(dir.join(SAVED)) else { return Ok(None) };
         let mut saved: serde_json::Value = serde_json::from_slice(&saved)?;
-        let count = saved["spec"]["replicas"].as_u64().max(Some(3));
-        (saved["witnesses"], saved["spec"]["witnesses"]) = (count.into(), count.into());
-        Self::describe(dir, serde_json::from_value(saved)?).map(Some)
+        (saved["witnesses"], saved["spec"]["witnesses"]) = (0.into(), 0.into());
+        let mut cluster = Self::describe(dir, serde_json::from_value(saved)?)?;
+        cluster.upgrade_to(cluster.spec.binary.clone());
+        Ok(Some(cluster))
+    }
+
+    /// Has a cluster of 657d967a run `binary` from the next start on, and names the witnesses that its upgrade adds.
+    pub fn upgrade_to(&mut self, binary: PathBuf) {
+        (self.spec.binary, self.spec.witnesses) = (binary, self.spec.replicas.max(3));
+        self.nodes.iter_mut().for_each(|node| node.binary = self.spec.binary.clone());
+        let witness = |number| LocalNode::witness(&self.dir, &self.spec, number);
+        self.witnesses = (0..self.spec.witnesses).map(witness).collect();
     }
 
     /// Its witnesses, as `cluster.toml` lists them.
@@ -322,7 +331,10 @@ impl LocalCluster {
         });
         let Spec { replicas, secure, shards, .. } = self.spec;
         let mut plan = json!({ "replicas": replicas, "secure": secure, "nodes": Vec::from_iter(nodes) });
-        plan["witnesses"] = self.witnesses.iter().map(describe_in_plan).collect();
+        // The release 657d967a knows no such key.
+        if !self.witnesses.is_empty() {
+            plan["witnesses"] = self.witnesses.iter().map(describe_in_plan).collect();
+        }
         if let Some(shards) = shards {
             plan["cluster"] = json!({ "replicas_per_node": (shards * replicas).div_ceil(self.spec.nodes) });
         }

@@ -19,16 +19,18 @@ impl Harness {
 
         let (ledger, record) = (self.cluster.ledger()?, &self.recording_client.record);
         let store = Store::directory(&self.cluster.archive_dir())?;
-        let archive = Archive::open(store, ledger.id, 0, ArchiveLimits::default()).await?;
-        let survey = archive.survey(Depth::Headers).await?;
-        ensure!(!survey.has_gaps(), "the archive has gaps: {survey:?}");
         let (mut verifier, mut archived) = (Verifier::new(ledger, Backend::fastest(), rand::random()), 0);
-        for stream in &survey.streams {
-            let mut cursor = stream.origin;
-            while let Some(segment) = archive.segment_at(&cursor).await? {
-                check_signatures(&mut verifier, &segment.payments)?;
-                record.write_all(segment.payments.iter().map(|it| RecordEntry::Archived(it.id.into())));
-                (cursor, archived) = (segment.header.end, archived + segment.payments.len());
+        for epoch in 0..=self.epoch {
+            let archive = Archive::open(store.clone(), ledger.id, epoch, ArchiveLimits::default()).await?;
+            let survey = archive.survey(Depth::Headers).await?;
+            ensure!(!survey.has_gaps(), "the archive has gaps: {survey:?}");
+            for stream in &survey.streams {
+                let mut cursor = stream.origin;
+                while let Some(segment) = archive.segment_at(&cursor).await? {
+                    check_signatures(&mut verifier, &segment.payments)?;
+                    record.write_all(segment.payments.iter().map(|it| RecordEntry::Archived(it.id.into())));
+                    (cursor, archived) = (segment.header.end, archived + segment.payments.len());
+                }
             }
         }
         record.write(&RecordEntry::ArchiveRead);

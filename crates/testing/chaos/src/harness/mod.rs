@@ -13,10 +13,11 @@ mod witnesses;
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus};
 use tollgate_bench::{Tally, endpoints_of};
 use tollgate_client::Timeouts;
@@ -50,6 +51,10 @@ pub struct Harness {
     pub report: ScenarioReport,
     pub random: Xoshiro256PlusPlus,
     pub hot_rate: u64,
+    /// The build under test, which the nodes run unless they have yet to be upgraded.
+    pub binary: PathBuf,
+    /// The archive's epoch, which an upgrade raises.
+    pub epoch: u32,
     /// How long the scenario is meant to last.
     pub seconds: u64,
     /// Nodes that are expected to stop by themselves. They are started again, as a supervisor would.
@@ -83,6 +88,10 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
     };
     if let Some(binary) = &args.binary {
         spec.binary = binary.clone();
+    }
+    let binary = spec.binary.clone();
+    if scenario.needs_release {
+        spec.binary = std::path::absolute(args.release.as_ref().context("this scenario needs --release")?)?;
     }
     (scenario.adjust)(&mut spec);
     let mut cluster = LocalCluster::temporary(spec)?;
@@ -138,6 +147,8 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         report: ScenarioReport { rate, ..report },
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
         hot_rate: args.heat.hot_rate,
+        binary,
+        epoch: 0,
         seconds,
         feed: None,
         may_stop: BTreeSet::new(),

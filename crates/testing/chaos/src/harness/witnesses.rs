@@ -48,7 +48,7 @@ impl Harness {
     /// kind. Until then, the next fault of a witness may stop the group.
     pub async fn check_rosters_of(&self, witnesses: &[usize]) -> Result<()> {
         let authority = Authority::load(&self.cluster.dir().join("admin"))?;
-        let cluster = ClusterId { ledger: self.cluster.ledger()?.id, epoch: 0 };
+        let cluster = ClusterId { ledger: self.cluster.ledger()?.id, epoch: self.epoch };
         let (mut starts, mut held) = (Vec::new(), Vec::new());
         for &witness in witnesses {
             let address = self.cluster.witness(witness).peer_listen.to_string();

@@ -29,6 +29,7 @@ mod rolling_restart;
 mod scale_in;
 mod scale_out;
 mod thousand;
+mod upgrade;
 mod validator_crash;
 mod witnesses;
 mod zone_loss;
@@ -71,6 +72,7 @@ pub const ALL: &[Scenario] = &[
     old_ledger::SCENARIO,
     mixed::SCENARIO,
     rolling_restart::SCENARIO,
+    upgrade::SCENARIO,
     relays::SCENARIO,
     http::SCENARIO,
     scale_out::SCENARIO,
@@ -116,6 +118,8 @@ pub struct Scenario {
     /// The scenario has as many nodes as `--nodes` says, which is too many for proxies. They are first measured while
     /// idle.
     pub is_large: bool,
+    /// The cluster begins on the build that `--release` names.
+    pub needs_release: bool,
 }
 
 impl Scenario {
@@ -134,6 +138,7 @@ impl Scenario {
             advances_clocks: false,
             is_timed: false,
             is_large: false,
+            needs_release: false,
         }
     }
 }
