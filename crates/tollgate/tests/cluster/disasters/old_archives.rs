@@ -4,6 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 use tollgate_client::{FoundPayment, PaymentState};
+use tollgate_topology::IdRange;
 
 use super::*;
 use crate::support::new_key;
@@ -17,18 +18,24 @@ fn unpack(tarball: &str) -> TempDir {
 #[tokio::test]
 async fn the_archive_of_a_crashed_cluster_of_the_release_is_restored() {
     let folder = unpack("tests/releases/657d967a.tar.gz");
+    let mut archived = Vec::new();
+    let store = Store::directory(&folder.path().join("archive")).unwrap();
+    let source = Source::open(vec![store], None).await.unwrap();
+    source.visit_payments(IdRange::ALL, 1..=u64::MAX, |it| archived.push(it.id)).await.unwrap();
     let stores = "--archive archive --archive archive-mirror";
     assert_says(try_plan(folder.path(), stores).unwrap_err(), "no witness has answered");
     let plan = Plan::make(folder.path(), &format!("--old-cluster-is-stopped {stores}"));
     let new = start(plan.found(spec(3), &[]).unwrap(), &new_key(), &new_key()).await;
 
     let read = |name| fs::read_to_string(folder.path().join(name)).unwrap();
-    let (archived, minted) = (read("before-cursor.jsonl"), new.audit().await.minted);
+    let (before_cursor, minted) = (read("before-cursor.jsonl"), new.audit().await.minted);
+    assert!(archived.len() < read("feed.jsonl").lines().count(), "the crash has lost nothing");
     for line in read("feed.jsonl").lines() {
         let fed: Value = serde_json::from_str(line).unwrap();
         let id = fed["id"].as_str().unwrap().parse().unwrap();
-        if !archived.contains(line) {
-            assert!(matches!(new.via(0).status(id).await.unwrap(), PaymentState::MaybeLost { .. }));
+        if !archived.contains(&id) && !before_cursor.contains(line) {
+            let state = new.via(0).status(id).await.unwrap();
+            assert!(matches!(state, PaymentState::MaybeLost { .. }), "{id} is {state:?}");
             continue;
         }
         let Ok(FoundPayment::Accepted { signed, timestamp_us }) = new.via(0).payment(id).await else {
