@@ -17,6 +17,7 @@ use tollgate_payment::SignedPayment;
 use tollgate_topology::IdRange;
 
 use super::Scenario;
+use crate::aftermath;
 use crate::harness::Harness;
 use crate::record::RecordedReply;
 use crate::recording_client::submit;
@@ -103,8 +104,14 @@ async fn play(harness: &mut Harness) -> Result<()> {
 
     let status = harness.operator.status().await?;
     ensure!(format!("split_coins={}", status.settings.split_coins) == split, "the settings are lost");
+    let (acks, kept) = harness.recording_client.acks();
+    let lost = aftermath::lost_acks(&harness.cluster, &acks).await?;
+    ensure!(lost.is_empty(), "{} acks are `maybe_lost`", lost.len());
+    aftermath::check_nothing_repeats(&harness.cluster, &harness.recording_client, &kept).await?;
     harness.traffic.start(harness.report.rate, None).await?;
     harness.wait(harness.seconds as f64 / 2.0 + 2.0).await;
+    let coins = aftermath::check_export(&harness.cluster).await?;
+    harness.report.figure("exported", coins as f64);
     Ok(())
 }
 
