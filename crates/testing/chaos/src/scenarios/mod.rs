@@ -13,6 +13,7 @@ mod full_disk;
 mod heal;
 mod hot;
 mod http;
+mod index;
 mod kill_all;
 mod last_second;
 mod leader_kill;
@@ -80,6 +81,7 @@ pub const ALL: &[Scenario] = &[
     heal::SCENARIO,
     reshard_faults::SCENARIO,
     feed::SCENARIO,
+    index::SCENARIO,
     thousand::SCENARIO,
     hot::storm::SCENARIO,
     hot::sweeps::RIVALS,

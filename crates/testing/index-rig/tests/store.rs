@@ -1,0 +1,167 @@
+//! The index's tables against a model of the ledger, with payments that come in any order, come twice, and are rewound.
+
+use std::collections::BTreeSet;
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use tollgate_client::feed::{Accepted, FeedCursor};
+use tollgate_index_rig::Postgres;
+use tollgate_index_store::{
+    Appended, Database, Event, Layout, Page, Position, Posting, Rewind, Totals, complete_time, reader_range,
+};
+use tollgate_payment::{
+    Amount, Draft, Expiry, Input, LedgerId, Output, Payment, PaymentId, Placement, PublicKey,
+};
+
+const OWNERS: u8 = 10;
+const READERS: u32 = 3;
+/// So that a row of the inbox spans several payments.
+const TICK_US: u64 = 40_000;
+
+fn output(owner: u8, amount: u64) -> Output {
+    Output { owner: PublicKey([owner + 2; 32]), amount: Amount::new(amount).unwrap() }
+}
+
+fn accept(draft: Draft, timestamp: u64) -> Accepted {
+    let payment = Draft { placement: Placement::Scatter, ..draft }.expiring(Expiry(1)).seal().unwrap();
+    Accepted { id: payment.id(), serial: 0, timestamp, signed: payment.submission().clone() }
+}
+
+/// Payment `n` has the timestamp `(n + 1) * TICK_US`.
+#[derive(Default)]
+struct Model(Vec<Accepted>);
+
+impl Model {
+    fn now(&self) -> u64 {
+        self.0.len() as u64 * TICK_US
+    }
+
+    fn coins(&self, time: u64) -> Vec<Input> {
+        let mut coins = Vec::new();
+        for payment in self
+            .0
+            .iter()
+            .filter(|it| it.timestamp <= time)
+            .map(|it| Payment::of_valid_bytes(it.signed.clone()))
+        {
+            coins.retain(|coin| payment.inputs().all(|it| it != *coin));
+            coins.extend(payment.coins());
+        }
+        coins
+    }
+
+    /// Some payments spend a coin that no payment made, as after a cover.
+    fn grow(&mut self, random: &mut Xoshiro256PlusPlus) {
+        let mut inputs = self.coins(u64::MAX);
+        inputs.shuffle(random);
+        inputs.truncate(random.random_range(0..3));
+        let Output { owner, amount } = output(random.random_range(0..OWNERS), 9);
+        inputs.extend(random.random_bool(0.1).then(|| Input {
+            coin: PaymentId(random.random()).coin(0),
+            owner,
+            amount,
+        }));
+        let sum = inputs.iter().map(|it| it.amount.get()).sum::<u64>();
+        let parts = if sum == 0 { [50, 70] } else { [sum / 3, sum - sum / 3] };
+        let outputs = parts
+            .into_iter()
+            .filter(|it| *it > 0)
+            .map(|it| output(random.random_range(0..OWNERS), it))
+            .collect();
+        let draft =
+            if sum == 0 { Draft::mint(random.random(), outputs) } else { Draft::transfer(inputs, outputs) };
+        self.0.push(accept(draft, self.now() + TICK_US));
+    }
+
+    async fn check(&self, database: &Database, owner: PublicKey, earlier: f64) {
+        let mut snapshot = database.snapshot(owner).await.unwrap();
+        let (time, own) =
+            (snapshot.complete_until_us, |time| self.coins(time).into_iter().filter(|it| it.owner == owner));
+        let ids = |coins: Vec<Input>| BTreeSet::from_iter(coins.iter().map(|it| it.coin));
+        assert_eq!(ids(snapshot.coins(None, 1000).await.unwrap()), ids(own(time).collect()));
+        for time in [time, (time as f64 * earlier) as u64] {
+            let Totals { balance, coins, .. } = snapshot.totals(time).await.unwrap();
+            assert_eq!(
+                (balance as u64, coins),
+                (own(time).map(|it| it.amount.get()).sum(), own(time).count() as u64)
+            );
+        }
+        let within = (Position::end_of(0), Position::end_of(u64::MAX));
+        let entries = snapshot
+            .entries(&Page { within, reference: None, is_newest_first: false, limit: 1000 })
+            .await
+            .unwrap();
+        let own = self.0.iter().filter(|it| {
+            it.timestamp <= time && tollgate_payment::owners_in(&it.signed).any(|it| it == owner)
+        });
+        assert!(entries.iter().map(|it| it.posting.id).eq(own.map(|it| it.id)));
+        snapshot.close().await.unwrap();
+    }
+}
+
+async fn agrees_with_the_model(location: &str, seed: u64) {
+    let (mut random, mut model, mut epoch) = (Xoshiro256PlusPlus::seed_from_u64(seed), Model::default(), 0);
+    let database = Database::new(location, Layout { number: 0, databases: 1 }).unwrap();
+    database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), READERS, 0, 0).await.unwrap();
+    for step in 1..=150 {
+        (0..3).for_each(|_| model.grow(&mut random));
+        let reader = random.random_range(0..READERS);
+        let (from, range) = (database.cursor(reader).await.unwrap(), reader_range(reader, READERS));
+        let to = FeedCursor::new(range, model.now().saturating_sub(random.random_range(0..20 * TICK_US)));
+        let is_due =
+            |it: &Accepted| complete_time(&from) < it.timestamp && it.timestamp <= complete_time(&to);
+        let read =
+            model.0.iter().filter(|it| range.contains(&it.id) && (is_due(it) || random.random_bool(0.2)));
+        let mut postings = Vec::from_iter(read.flat_map(Posting::all_of));
+        postings.shuffle(&mut random);
+        assert_ne!(database.append(reader, (&from, &to), postings, 0).await.unwrap(), Appended::Moved);
+        let stale = FeedCursor::new(range, u64::MAX / 2);
+        assert_eq!(database.append(reader, (&stale, &stale), Vec::new(), 0).await.unwrap(), Appended::Moved);
+        database.settle(random.random_range(0..database.partitions())).await.unwrap();
+        if step % 40 == 0 {
+            model.0.truncate(model.0.len() - random.random_range(0..60));
+            epoch += 1;
+            database.rewind(Rewind::Epoch { epoch, cut_us: model.now() }).await.unwrap();
+        }
+        model.check(&database, output(random.random_range(0..OWNERS), 1).owner, random.random()).await;
+    }
+    assert!(
+        database.progress().await.unwrap().1 > model.now() / 2,
+        "little was settled, so little was tested"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sqlite_agrees_with_the_model() {
+    for seed in 0..4 {
+        let folder = tempfile::tempdir().unwrap();
+        agrees_with_the_model(folder.path().join("index").to_str().unwrap(), seed).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_agrees_with_the_model() {
+    let server = Postgres::new(&["fsync=off"]).await.unwrap();
+    agrees_with_the_model(&server.url(), 4).await;
+}
+
+/// If this fails, raise the tables' format, and migrate the old ones.
+#[test]
+fn stored_bytes_stay_as_they_are() {
+    let Output { owner, amount } = output(0, 3);
+    let inputs = vec![Input { coin: PaymentId([9; 32]).coin(1), owner, amount }];
+    let payment = accept(
+        Draft { reference: "ab".into(), ..Draft::transfer(inputs, vec![output(1, 2), output(0, 1)]) },
+        7,
+    );
+    let totals = Totals { balance: 1, coins: 2, received: 3, sent: 4 };
+    let stored = (Event::Payment(Posting::all_of(&payment).remove(0)), Event::Restored { cut_us: 5 }, totals);
+    let (owner, parent, payee) = ("02".repeat(32), "09".repeat(32), "03".repeat(32));
+    let expected = format!(
+        "00 {owner} {} 0700000000000000 00 02000000 6162 01000000 {parent} 0100 0300000000000000
+        01000000 0100 0100000000000000 01000000 {payee} 01 0500000000000000
+        01000000000000000000000000000000 0200000000000000 03000000000000000000000000000000 04000000000000000000000000000000",
+        payment.id
+    );
+    assert_eq!(hex::encode(borsh::to_vec(&stored).unwrap()), String::from_iter(expected.split_whitespace()));
+}
