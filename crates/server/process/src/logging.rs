@@ -22,9 +22,8 @@ pub enum LogFormat {
 
 /// `level` is a level, or a filter such as `info,tollgate_mesh=debug`.
 pub fn start_logging(format: LogFormat, level: &str) -> Result<()> {
-    // `raft-engine` logs every file that it opens, and warns that the unwritten end of the last one is
-    // corrupt. `h2`, `hyper` and `rustls` log what any stranger can send, as often as it likes.
-    let filter = format!("raft_engine=error,h2=off,hyper=off,rustls=off,{level}");
+    // `h2`, `hyper` and `rustls` log what any stranger can send, as often as it likes.
+    let filter = format!("h2=off,hyper=off,rustls=off,{level}");
     let filter = EnvFilter::try_new(filter).context("bad setting `log_level`")?;
     let queue = LogQueue::start(std::io::stderr()).context("cannot start a thread")?;
     let queue = QUEUE.get_or_init(|| queue);

@@ -49,46 +49,16 @@ impl FailureReporter {
 }
 
 /// A thread that is joined when this handle is dropped.
-#[derive(Default)]
 pub struct Worker(Option<JoinHandle<()>>);
-
-impl Worker {
-    pub fn is_running(&self) -> bool {
-        self.0.as_ref().is_some_and(|thread| !thread.is_finished())
-    }
-
-    pub fn wait(&mut self) {
-        if let Some(thread) = self.0.take() {
-            // A thread that failed has already reported its failure.
-            let _ = thread.join();
-        }
-    }
-}
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.wait();
+        // A thread that failed has already reported its failure.
+        let _ = self.0.take().map(JoinHandle::join);
     }
 }
 
-/// Turns a panic into a [`Failure`]. `raft-engine` panics when a sync or a purge fails, so the panic's text
-/// is the only clue to the cause.
-pub fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
-        let mentions = |words: &[&str]| words.iter().any(|word| text.contains(word));
-        let kind = if mentions(&["StorageFull", "QuotaExceeded", "FileTooLarge"]) {
-            FailureKind::Full
-        } else if mentions(&["Corruption", "has a hole", "ompress"]) {
-            FailureKind::Corrupt
-        } else {
-            FailureKind::Io
-        };
-        let cause = text.rsplit("`Err` value: ").next().unwrap_or(text);
-        Err(Failure::new(
-            kind,
-            if mentions(&["\"fdatasync\"", "\"fsync\""]) { "a sync failed" } else { cause },
-        ))
-    })
+fn catch_panic(work: impl FnOnce() -> Result<()>) -> Result<()> {
+    let panicked = |_| Err(Failure::new(FailureKind::Io, "a thread of the storage has panicked"));
+    panic::catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(panicked)
 }

@@ -4,10 +4,8 @@
 //! in. At a start, a replica with a damaged part is *dropped*: its files and entries are set aside with the history, and the log keeps only
 //! its state and the position that it had reached. Its group then sends it a snapshot.
 //!
-//! Every start checks the checkpoints, their pages' names and the runs' indexes. Reading the rest could take long, so that is done only
+//! Every start checks the log, the checkpoints, their pages' names and the runs' indexes. Reading the rest could take long, so that is done only
 //! after a process has met damage and has left the file `SUSPECT`, or once those checks have found some.
-//!
-//! A log whose own records or files are damaged has been rebuilt by then, with a damaged entry for each that it has lost.
 
 use std::{collections::BTreeMap, fs, path::Path};
 
@@ -20,7 +18,6 @@ use crate::{
     history,
     log::{LogReader, LogWriter},
     pages::Pages,
-    reporter::catch_panic,
     sealed::{Writer, encode},
 };
 
@@ -35,7 +32,7 @@ pub fn mark_suspect(data_dir: &Path, reason: &str) -> Result<()> {
 
 /// A crash at any step leaves the damage to be found again.
 pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogWriter) -> Result<()> {
-    let (marker, pages, stored) = (data_dir.join(SUSPECT), Pages::at(&data_dir.join(SPOOL)), log.stored()?);
+    let (marker, pages, stored) = (data_dir.join(SUSPECT), Pages::at(&data_dir.join(SPOOL)), log.stored());
     let (mut headers, mut damaged) = (BTreeMap::new(), BTreeMap::new());
     let listed = checkpoints::listed(data_dir)?;
     for &StoredGroup { group, .. } in stored.iter().filter(|it| it.dropped_at.is_none()) {
@@ -65,7 +62,7 @@ pub fn drop_damaged_replicas(data_dir: &Path, log: &LogReader, writer: &mut LogW
             }
             header.pages.clone().try_for_each(|number| pages.read_needed(*set, number).map(drop))
         };
-        if let Err(damage) = unless_damaged(catch_panic(check))? {
+        if let Err(damage) = unless_damaged(check())? {
             damaged.entry(group).or_insert(damage);
         }
     }
@@ -101,9 +98,8 @@ fn may_depend_on(other: &StoredGroup, source: GroupId) -> bool {
 /// Writes a sealed file with a frame for each entry that can still be read. Its summary has the group's state.
 fn save_log(log: &LogReader, group: GroupId, state: &[u8], path: &Path) -> Result<()> {
     let (mut file, mut frames) = (Writer::create(path, FORMAT_VERSION)?, Vec::new());
-    for index in log.indexes(group)? {
-        let read = unless_damaged(catch_panic(|| log.entries(group, index..index + 1, 0)))?;
-        for Entry { term, entry_type, context, data, .. } in read.unwrap_or_default() {
+    for index in log.indexes(group) {
+        if let Ok(Entry { term, entry_type, context, data, .. }) = unless_damaged(log.entry(group, index))? {
             frames.push(file.append(&encode(&(index, term, entry_type as u8, context, data)))?);
         }
     }

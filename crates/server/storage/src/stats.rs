@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 #[derive(Debug, Clone, Copy, Default)]
 pub struct StorageStats {
     pub log_written_bytes: u64,
-    /// An estimate of the bytes that purging has copied out of old log files. They are not in
-    /// `log_written_bytes`.
+    /// The entries that were copied out of old log files. They are not in `log_written_bytes`.
     pub log_rewritten_bytes: u64,
-    /// The second copies of the log's writes, which are not in `log_written_bytes` either.
+    /// The copies of the log's outline, which are not in `log_written_bytes` either.
     pub log_copied_bytes: u64,
     pub checkpoint_written_bytes: u64,
     pub spool_written_bytes: u64,

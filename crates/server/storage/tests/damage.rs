@@ -165,36 +165,28 @@ fn a_missing_checkpoint_is_damage_but_a_deleted_one_is_not() {
     assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), [shard(0)]);
 }
 
-/// An entry and the one that replaced it are both purged into the rewrite queue, which then loses its end.
+/// The replaced entry is still in the file, and even has the same term, when the one that replaced it is damaged.
 #[test]
 fn a_replaced_entry_does_not_come_back() {
-    let (dir, idle, busy) = (tempdir().unwrap(), shard(0), shard(1));
-    let rewrite = dir.path().join("log/0000000000000001.rewrite");
-    let (mut index, mut lengths) = (0, Vec::new());
-    for term in [1, 2] {
-        let node = TestStorage::open(dir.path()).unwrap();
-        node.host(busy);
-        node.log(vec![LogWrite::State(idle, vec![1]), LogWrite::Append(idle, vec![entry(1, term, 50)])])
-            .unwrap();
-        let written_to =
-            files(&dir.path().join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref()));
-        eventually("the entry is purged", || {
-            index += 1;
-            // Saving the state keeps the group's summary out of the rewrite queue.
-            let writes =
-                vec![LogWrite::Append(busy, vec![entry(index, 1, 2000)]), LogWrite::Truncate(busy, index)];
-            node.log([writes, vec![LogWrite::State(idle, vec![1])]].concat()).unwrap();
-            !written_to.as_ref().unwrap().exists()
-        });
-        drop(node);
-        lengths.push(rewrite.metadata().unwrap().len() as usize);
-    }
-    Damage::Cut { at: lengths[0] }.apply(&rewrite);
+    for (term, restarts) in [(1, false), (1, true), (2, false)] {
+        let (dir, mut entries) = (tempdir().unwrap(), [entry(1, 1, 50), entry(1, term, 60)]);
+        entries[1].context = "the later one".into();
+        let mut node = TestStorage::open(dir.path()).unwrap();
+        node.host(shard(0));
+        for entry in &entries {
+            if restarts {
+                drop(node);
+                node = TestStorage::open(dir.path()).unwrap();
+            }
+            node.log(vec![LogWrite::Append(shard(0), vec![entry.clone()])]).unwrap();
+        }
+        let path = dir.path().join(FIRST_FILE);
+        let record = marked::records_of(&entries[1], &fs::read(&path).unwrap()).remove(0);
+        Damage::Zero { at: record.start, length: record.len() }.apply(&path);
 
-    on_new_thread(|| {
-        let node = TestStorage::open(dir.path()).unwrap();
-        let read = panic::catch_unwind(AssertUnwindSafe(|| node.disk.entries(idle, 1, 2, 0)));
-        assert_eq!(read.ok(), None);
-        assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt);
-    });
+        let read = panic::catch_unwind(AssertUnwindSafe(|| node.disk.entries(shard(0), 1, 2, 0)));
+        assert_eq!((read.ok(), node.failures.try_recv().unwrap().kind), (None, FailureKind::Corrupt));
+        drop(node);
+        assert_eq!(TestStorage::open(dir.path()).unwrap().dropped(), [shard(0)]);
+    }
 }

@@ -1,4 +1,4 @@
-//! Kills a child process while it writes, purges, checkpoints and merges.
+//! Kills a child process while it writes, uses files again, checkpoints and merges.
 
 use std::{
     env,
@@ -47,23 +47,21 @@ fn a_kill_loses_nothing_that_was_done() {
         assert_eq!(child.wait().unwrap().code(), None, "the child ended by itself");
         let done = awaited + steps.count();
 
-        on_new_thread(|| {
-            let (node, (mut model, mut random)) = (TestStorage::open(dir.path()).unwrap(), script(seed));
-            let mut matches = (1..=(done + 1) * STEP_WRITES).map(|written| {
-                model.step(&mut random);
-                // The comparison with a model that is older than the disk's log would panic, if it read entries that
-                // have since been dropped.
-                written >= done * STEP_WRITES
-                    && catch_unwind(AssertUnwindSafe(|| node.has_log(&model))).unwrap_or(false)
-            });
-            assert!(matches.any(|matches| matches), "seed {seed}");
-            assert_eq!(node.failures.try_recv().ok(), None);
-
-            let last = node.disk.stored().unwrap().pop().unwrap().checkpoint.unwrap().position.index;
-            assert!(last >= done as u64);
-            assert_eq!(node.snapshot(GROUP, last).unwrap(), [state(last as u8, 1_000)]);
-            assert!((1..=last).all(|step| node.count_held(&rows(step, STEP_ROWS)) == STEP_ROWS as usize));
+        let (node, (mut model, mut random)) = (TestStorage::open(dir.path()).unwrap(), script(seed));
+        let mut matches = (1..=(done + 1) * STEP_WRITES).map(|written| {
+            model.step(&mut random);
+            // The comparison with a model that is older than the disk's log would panic, if it read entries that
+            // have since been dropped.
+            written >= done * STEP_WRITES
+                && catch_unwind(AssertUnwindSafe(|| node.has_log(&model))).unwrap_or(false)
         });
+        assert!(matches.any(|matches| matches), "seed {seed}");
+        assert_eq!(node.failures.try_recv().ok(), None);
+
+        let last = node.disk.stored().unwrap().pop().unwrap().checkpoint.unwrap().position.index;
+        assert!(last >= done as u64);
+        assert_eq!(node.snapshot(GROUP, last).unwrap(), [state(last as u8, 1_000)]);
+        assert!((1..=last).all(|step| node.count_held(&rows(step, STEP_ROWS)) == STEP_ROWS as usize));
     }
 }
 

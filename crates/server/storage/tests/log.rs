@@ -24,21 +24,19 @@ fn write_and_restart(entry_bytes: usize) {
     for seed in 0..4 {
         let (dir, mut random, mut model) =
             (tempdir().unwrap(), SmallRng::seed_from_u64(seed), ExpectedLog::default());
-        on_new_thread(|| {
-            for _life in 0..10 {
-                let node = TestStorage::open(dir.path()).unwrap();
-                assert!(node.has_log(&model), "after a restart, seed {seed}");
-                for _burst in 0..random.random_range(0..60) {
-                    let last = random.random_range(0..8);
-                    for sequence in 0..=last {
-                        let writes = model.step_with(&mut random, entry_bytes);
-                        node.disk.submit(DiskJob::Log { sequence, writes });
-                    }
-                    while node.done.recv().unwrap() != (DiskDone::Logged { sequence: last }) {}
-                    assert!(node.has_log(&model), "seed {seed}");
+        for _life in 0..10 {
+            let node = TestStorage::open(dir.path()).unwrap();
+            assert!(node.has_log(&model), "after a restart, seed {seed}");
+            for _burst in 0..random.random_range(0..60) {
+                let last = random.random_range(0..8);
+                for sequence in 0..=last {
+                    let writes = model.step_with(&mut random, entry_bytes);
+                    node.disk.submit(DiskJob::Log { sequence, writes });
                 }
+                while node.done.recv().unwrap() != (DiskDone::Logged { sequence: last }) {}
+                assert!(node.has_log(&model), "seed {seed}");
             }
-        });
+        }
     }
 }
 
@@ -92,38 +90,46 @@ fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
 
     let stats = node.storage.stats();
     assert!(stats.log_rewritten_bytes < stats.log_written_bytes / 100, "{stats:?}");
-    assert!(stats.log_copied_bytes > stats.log_written_bytes, "a write's copy is not counted: {stats:?}");
+    assert!(stats.log_copied_bytes > 0, "the copies of the outline are not counted: {stats:?}");
     assert_eq!(node.disk.entries(idle, 1, 2, 0), [entry(1, 1, 50)]);
+}
+
+#[test]
+fn a_log_of_steady_size_makes_no_new_files() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    let write = |indexes: std::ops::Range<u64>| {
+        for index in indexes {
+            let append = LogWrite::Append(shard(0), vec![entry(index, 1, 3_500)]);
+            node.log(vec![append, LogWrite::Truncate(shard(0), index.saturating_sub(20))]).unwrap();
+        }
+        files(&dir.path().join("log"))
+    };
+    assert_eq!(write(1..100), write(100..400));
 }
 
 #[test]
 fn a_torn_write_is_dropped_whole() {
     let (dir, mut random, mut model) =
         (tempdir().unwrap(), SmallRng::seed_from_u64(0), ExpectedLog::default());
-    let file = "log/0000000000000001.raftlog";
     TestStorage::open(dir.path()).unwrap().log(model.step(&mut random)).unwrap();
     let node = TestStorage::open(dir.path()).unwrap();
-    let records = ["synced", "last-write-0", "last-write-1"].map(|name| dir.path().join(name));
-    let records_before = records.each_ref().map(|path| fs::read(path).unwrap());
-    let written_before = node.storage.stats().log_written_bytes;
+    let before = fs::read(dir.path().join(FIRST_FILE)).unwrap();
     node.log(vec![LogWrite::State(shard(20), vec![1]), LogWrite::Append(shard(21), vec![entry(1, 1, 200)])])
         .unwrap();
-    let torn_bytes = (node.storage.stats().log_written_bytes - written_before) as usize;
     drop(node);
-    // A write that is torn was never recorded as synced. If its copy were whole, it would be put back.
-    records.iter().zip(records_before).for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
-    let whole = fs::read(dir.path().join(file)).unwrap();
+    let whole = fs::read(dir.path().join(FIRST_FILE)).unwrap();
 
-    // A power cut may keep any part of the write: its start, its end, or both without the middle.
-    for from in (whole.len() - torn_bytes..whole.len() - 8).step_by(23) {
-        let zeroed = |end: usize| [&whole[..from], &vec![0; end - from], &whole[end..]].concat();
-        for torn in [whole[..from].to_vec(), zeroed(whole.len()), zeroed(from + 8)] {
-            let copy = tempdir().unwrap();
-            copy_dir(dir.path(), copy.path());
-            fs::write(copy.path().join(file), &torn).unwrap();
-            on_new_thread(|| {
-                assert!(torn == whole || TestStorage::open(copy.path()).unwrap().has_log(&model))
-            });
+    // A power cut may keep any sectors of the write, and the copy of its outline.
+    let sectors = Vec::from_iter(marked::changed(&before, &whole).step_by(512).map(|at| at..at + 512));
+    for lost in 1..1 << sectors.len() {
+        let (copy, mut torn) = (tempdir().unwrap(), whole.clone());
+        for (_, sector) in sectors.iter().enumerate().filter(|(number, _)| lost >> number & 1 == 1) {
+            torn[sector.clone()].copy_from_slice(&before[sector.clone()]);
         }
+        copy_dir(dir.path(), copy.path());
+        fs::write(copy.path().join(FIRST_FILE), torn).unwrap();
+        let node = TestStorage::open(copy.path()).unwrap();
+        assert!(node.has_log(&model) && !node.storage.may_lack_last_write(), "{lost:b}");
     }
 }

@@ -1,23 +1,14 @@
 //! Tells damage at the end of the log from a torn write, at every byte of a small log.
 
-use std::{
-    fs,
-    ops::Range,
-    panic::{AssertUnwindSafe, catch_unwind},
-    path::{Path, PathBuf},
-};
+use std::{fs, ops::Range, path::Path};
 
 use tempfile::{TempDir, tempdir};
 use tollgate_multiraft::disk::{Disk, Entry, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions};
 
-use crate::harness::*;
+use crate::harness::{marked::*, *};
 
 mod harness;
-
-const FILE: &str = "log/0000000000000001.raftlog";
-const RECORDS: [&str; 3] = ["synced", "last-write-0", "last-write-1"];
-const BLOCK_BYTES: usize = 4096;
 
 /// What the node finds when it opens a log.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -27,16 +18,22 @@ enum StartOutcome {
     Entries(usize),
     /// It has dropped the replica, and knows that its log went up to this index.
     Dropped(u64),
-    /// It holds this many of the entries, and knows that it may have had more.
-    InDoubt(usize),
+    /// Its log goes or went up to this index, and it warns that it may have had more.
+    InDoubt(u64),
 }
+use StartOutcome::*;
 
 /// A log with one entry in each write, as a killed process leaves it.
 struct Log {
     dir: TempDir,
+    /// Before the first entry and after each.
+    stages: Vec<Stage>,
+}
+
+struct Stage {
+    model: ExpectedLog,
     bytes: Vec<u8>,
-    /// Before the first entry and after each: the log's contents, its length, and the files of [`RECORDS`].
-    stages: Vec<(ExpectedLog, usize, [Vec<u8>; 3])>,
+    outlines: [Vec<u8>; 2],
 }
 
 impl Log {
@@ -44,55 +41,60 @@ impl Log {
         Self::write_entries((1..).zip(entry_sizes).map(|(index, &bytes)| entry(index, 1, bytes)).collect())
     }
 
-    fn write_entries(all: Vec<Entry>) -> Self {
+    fn write_entries(mut all: Vec<Entry>) -> Self {
+        all.iter_mut().for_each(|entry| mark(shard(0), entry));
         let (live, dir) = (tempdir().unwrap(), tempdir().unwrap());
-        // Closing a log frees the room that was set aside, which shows where its first write ends.
-        let empty = tempdir().unwrap();
-        drop(open(empty.path()).unwrap());
-        let empty_bytes = empty.path().join(FILE).metadata().unwrap().len() as usize;
-
-        let node = open(live.path()).unwrap();
+        let (node, mut stages) = (open(live.path()).unwrap(), Vec::new());
         node.host(shard(0));
-        let (mut entries, mut stages) = (Vec::new(), Vec::new());
         for index in 0..=all.len() {
             if index > 0 {
-                entries.push(all[index - 1].clone());
-                node.log(vec![LogWrite::Append(shard(0), entries[index - 1..].to_vec())]).unwrap();
+                node.log(vec![LogWrite::Append(shard(0), all[index - 1..index].to_vec())]).unwrap();
             }
-            let length = empty_bytes + node.storage.stats().log_written_bytes as usize;
-            let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
-            stages.push((model, length, RECORDS.map(|name| fs::read(live.path().join(name)).unwrap())));
+            let read = |name| fs::read(live.path().join(name)).unwrap();
+            let model = ExpectedLog([(shard(0), (vec![1], all[..index].to_vec()))].into());
+            stages.push(Stage { model, bytes: read(FIRST_FILE), outlines: OUTLINES.map(read) });
         }
         copy_dir(live.path(), dir.path());
-        Self { bytes: fs::read(dir.path().join(FILE)).unwrap(), dir, stages }
+        Self { dir, stages }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        &self.stages.last().unwrap().bytes
     }
 
     /// Where the write of this entry lies.
     fn place(&self, index: usize) -> Range<usize> {
-        self.stages[index - 1].1..self.stages[index].1
+        changed(&self.stages[index - 1].bytes, &self.stages[index].bytes)
+    }
+
+    /// Whether an entry lies in this part of the file.
+    fn hits(&self, part: Range<usize>) -> bool {
+        !self.stages.last().unwrap().model.groups_in(self.bytes(), part).is_empty()
+    }
+
+    /// Each byte of these writes, but for most of their padding.
+    fn bytes_of(&self, writes: Range<usize>) -> impl Iterator<Item = usize> {
+        let is_of_interest = |&at: &usize| {
+            at % BLOCK_BYTES < 180 || at % SECTOR_BYTES >= 490 && at % BLOCK_BYTES < 512 || at % 499 == 0
+        };
+        (self.place(writes.start).start..self.place(writes.end - 1).end).filter(is_of_interest)
     }
 
     fn flipped(&self, at: usize) -> Vec<u8> {
-        let mut bytes = self.bytes.clone();
+        let mut bytes = self.bytes().to_vec();
         bytes[at] ^= 1 << (at % 8);
         bytes
     }
 
-    /// A copy in which the log holds `bytes`, and in which only so many entries have been acknowledged.
+    /// A copy in which the log holds `bytes`, and the copies of the outline are as they were after so many entries. A power cut
+    /// can set those back.
     fn copy(&self, bytes: &[u8], recorded: usize) -> TempDir {
         let copy = tempdir().unwrap();
         copy_dir(self.dir.path(), copy.path());
-        fs::write(copy.path().join(FILE), bytes).unwrap();
-        for (name, bytes) in RECORDS.iter().zip(&self.stages[recorded].2) {
+        fs::write(copy.path().join(FIRST_FILE), bytes).unwrap();
+        for (name, bytes) in OUTLINES.iter().zip(&self.stages[recorded].outlines) {
             fs::write(copy.path().join(name), bytes).unwrap();
         }
-        copy
-    }
-
-    /// Like [`Self::copy`], after a power cut has taken all that was written to `synced` and not synced.
-    fn after_power_cut(&self, bytes: &[u8], recorded: usize) -> TempDir {
-        let copy = self.copy(bytes, recorded);
-        fs::write(copy.path().join("synced"), &self.stages[0].2[0]).unwrap();
         copy
     }
 
@@ -101,98 +103,69 @@ impl Log {
     }
 
     fn start(&self, dir: &Path) -> StartOutcome {
-        let read = || {
-            let node = open(dir)?;
-            if let Some(last) = node.disk.stored().unwrap().first().and_then(|it| it.dropped_at) {
-                return Ok(StartOutcome::Dropped(last.index));
-            }
-            let held = || self.stages.iter().position(|(model, ..)| node.has_log(model));
-            let count =
-                catch_unwind(AssertUnwindSafe(held)).map_err(|_| node.failures.try_recv().unwrap())?;
-            let outcome = if node.storage.may_lack_last_write() {
-                StartOutcome::InDoubt
-            } else {
-                StartOutcome::Entries
-            };
-            Ok(outcome(count.expect("it was never so")))
+        let node = match open(dir) {
+            Ok(node) => node,
+            Err(failure) => return (assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}"), Damage).1,
         };
-        on_new_thread(read).unwrap_or_else(|failure: tollgate_storage::Failure| {
-            assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
-            StartOutcome::Damage
-        })
+        let dropped_at = node.disk.stored().unwrap().first().and_then(|it| it.dropped_at);
+        let held = || self.stages.iter().position(|it| node.has_log(&it.model)).expect("it was never so");
+        match (dropped_at, node.storage.may_lack_last_write()) {
+            (Some(last), true) => InDoubt(last.index),
+            (Some(last), false) => Dropped(last.index),
+            (None, true) => InDoubt(held() as u64),
+            (None, false) => Entries(held()),
+        }
     }
 }
 
 fn open(dir: &Path) -> Result<TestStorage, tollgate_storage::Failure> {
-    TestStorage::open_with(dir, StorageOptions { log_file_bytes: 32 << 10, ..TINY })
+    TestStorage::open_with(dir, StorageOptions { log_file_bytes: 48 << 10, ..TINY })
 }
 
+/// That covers the outlines and the stamps, in which a higher number must not pass for the trace of a later write.
 #[test]
-fn after_a_crash_no_flip_loses_a_write_unreported() {
+fn after_a_crash_a_flip_costs_the_replica_whose_entry_it_hits_and_otherwise_nothing() {
     let log = Log::write(&[10, 10]);
-    for at in 0..log.place(2).end + 20 {
-        let found = log.start_on(&log.flipped(at), 2);
-        assert!(matches!(found, StartOutcome::Damage | StartOutcome::Entries(2)), "{found:?} at {at}");
+    for at in log.bytes_of(1..3).chain([0, 500, log.place(2).end, log.place(2).end + 500]) {
+        let expected = if log.hits(at..at + 1) { Dropped(2) } else { Entries(2) };
+        assert_eq!(log.start_on(&log.flipped(at), 2), expected, "at {at}");
     }
 }
 
-/// A write ends with its stamp. A higher number there must not pass for the trace of later writes that are lost.
 #[test]
-fn a_flipped_bit_in_the_number_of_the_last_write_costs_nothing() {
+fn after_a_crash_every_cut_is_noticed_and_the_logs_length_is_known() {
     let log = Log::write(&[10, 10]);
-    for at in log.place(2).end - 32..log.place(2).end {
-        assert_eq!(log.start_on(&log.flipped(at), 2), StartOutcome::Entries(2), "at {at}");
+    for at in log.bytes_of(1..3).chain([0, 100, BLOCK_BYTES]) {
+        assert_eq!(log.start_on(&log.bytes()[..at], 2), InDoubt(2), "at {at}");
     }
 }
 
-/// Such a bit once cost the node all its replicas. The entry fills the first file, whose last write it therefore is.
+/// Found by fuzzing: with one copy damaged, the node believed the other, which is one write behind.
 #[test]
-fn a_flipped_bit_in_the_structure_of_the_log_is_corrected() {
-    let log = Log::write(&[32 << 10, 10]);
-    let (Range { start, end }, header) = (log.place(1), 0..16);
-    let (headers, records) = (header.map(|at| start + at), (start - 40..start).chain(end - 200..end));
-    for at in headers.chain(records.step_by(9)).chain([start + 1_000, end - 1]) {
-        assert_eq!(log.start_on(&log.flipped(at), 2), StartOutcome::Entries(2), "at {at}");
-    }
-}
-
-#[test]
-fn after_a_crash_every_cut_is_made_good_from_the_copies() {
+fn damage_to_a_copy_of_the_outline_does_not_hide_a_lost_write() {
     let log = Log::write(&[10, 10]);
-    for at in 0..log.place(2).end {
-        assert_eq!(log.start_on(&log.bytes[..at], 2), StartOutcome::Entries(2), "at {at}");
+    let mut bytes = log.bytes().to_vec();
+    bytes[log.place(2)].fill(0);
+    for (name, sound) in OUTLINES.iter().zip(&log.stages[2].outlines) {
+        for at in 0..sound.len() {
+            let (copy, mut outline) = (log.copy(&bytes, 2), sound.clone());
+            outline[at] ^= 1;
+            fs::write(copy.path().join(name), outline).unwrap();
+            let found = log.start(copy.path());
+            assert!(matches!(found, Dropped(2) | InDoubt(1)), "{found:?} at {at} of {name}");
+        }
     }
 }
 
-/// Found by fuzzing: with one slot damaged, the node believed the other slot, which is one write behind.
-#[test]
-fn damage_to_the_record_of_syncs_does_not_hide_a_lost_write() {
-    let log = Log::write(&[10, 10]);
-    for at in 0..log.stages[2].2[0].len() {
-        let (copy, mut synced) = (log.copy(&log.bytes[..log.place(1).end], 2), log.stages[2].2[0].clone());
-        synced[at] ^= 1;
-        fs::write(copy.path().join("synced"), synced).unwrap();
-        // Only that record shows that there was a second write.
-        RECORDS
-            .iter()
-            .zip(&log.stages[1].2)
-            .skip(1)
-            .for_each(|(name, old)| fs::write(copy.path().join(name), old).unwrap());
-        // The file has two slots with the write's number, and then its outline.
-        let expected = if at < 24 { StartOutcome::Dropped(2) } else { StartOutcome::InDoubt(1) };
-        assert_eq!(log.start(copy.path()), expected, "at {at}");
-    }
-}
-
-/// Found by fuzzing: without its format file the directory was taken for a new one, and got a new record of syncs.
+/// Found by fuzzing: without its format file the directory was taken for a new one.
 #[test]
 fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
     let log = Log::write(&[10, 10]);
-    let copy = log.copy(&log.bytes[..log.place(1).end], 2);
-    ["format", "format-spare", "synced"]
-        .iter()
-        .for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
-    assert_eq!(log.start(copy.path()), StartOutcome::Damage);
+    let copy = log.copy(&log.bytes()[..log.place(1).end], 2);
+    for name in ["format", "format-spare"].iter().chain(&OUTLINES) {
+        fs::remove_file(copy.path().join(name)).unwrap();
+    }
+    assert_eq!(log.start(copy.path()), Damage);
 
     let half_made = tempdir().unwrap();
     drop(open(half_made.path()).unwrap());
@@ -202,149 +175,164 @@ fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
 }
 
 #[test]
-fn a_half_written_record_of_syncs_is_not_damage() {
-    let log = Log::write(&[10, 10]);
-    let (old, new) = (&log.stages[1].2[0], &log.stages[2].2[0]);
-    for at in 0..new.len() {
-        let copy = log.copy(&log.bytes, 2);
-        fs::write(copy.path().join("synced"), [&new[..at], &old[at..]].concat()).unwrap();
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries(2), "at {at}");
-    }
+fn a_log_of_which_nothing_is_left_does_not_pass_for_an_empty_one() {
+    let log = Log::write(&[10]);
+    let copy = log.copy(&[], 1);
+    OUTLINES.iter().for_each(|name| fs::remove_file(copy.path().join(name)).unwrap());
+    assert_eq!(log.start(copy.path()), Damage);
 }
 
-/// The power failed before `synced` had reached the disk, and then the log was damaged too.
+/// The power failed before the copies of the outline had reached the disk, and then the log was damaged too.
 #[test]
 fn after_a_power_cut_no_damage_to_the_log_loses_an_acknowledged_write_unreported() {
     let log = Log::write(&[10, 10]);
-    for at in log.place(1).start..log.place(2).end {
-        let mut zeroed = log.bytes.clone();
+    for at in log.bytes_of(1..3) {
+        let (mut zeroed, mut emptied) = (log.bytes().to_vec(), log.bytes().to_vec());
         zeroed[at..].fill(0);
-        let lost_ends = [zeroed, log.bytes[..at].to_vec()].into_iter().filter(|_| at % 16 == 0);
+        emptied[at..log.place(2).end].fill(0);
+        let lost_ends = [zeroed, emptied, log.bytes()[..at].to_vec()].into_iter().filter(|_| at % 16 == 0);
         for bytes in lost_ends.chain([log.flipped(at)]) {
-            let found = log.start(log.after_power_cut(&bytes, 2).path());
-            let is_reported = log.place(1).contains(&at) && found == StartOutcome::Damage;
-            assert!(found == StartOutcome::Entries(2) || is_reported, "{found:?} at {at}");
+            let found = log.start_on(&bytes, 0);
+            assert!(matches!(found, Entries(2) | Dropped(2) | InDoubt(_)), "{found:?} at {at}");
         }
     }
 }
 
-/// The second write was under way, so the log and its copy may each have any part of it.
+/// The second write was under way, so the log and the copy of the outline may each have any part of it.
 #[test]
-fn a_torn_copy_is_not_damage_and_the_copy_before_it_still_counts() {
+fn a_torn_copy_is_not_damage_and_a_whole_one_does_not_make_a_torn_write_count() {
     let log = Log::write(&[10, 10]);
-    let (before, after) = (&log.stages[1].2, &log.stages[2].2);
-    let turn = (1..RECORDS.len()).find(|&turn| before[turn] != after[turn]).unwrap();
-    for at in (0..after[turn].len()).step_by(7) {
-        let torn = [&after[turn][..at], before[turn].get(at..).unwrap_or_default()].concat();
-        let start_on = |length: usize| {
-            let copy = log.after_power_cut(&log.bytes[..length], 1);
-            fs::write(copy.path().join(RECORDS[turn]), &torn).unwrap();
+    let (before, after) = (&log.stages[1], &log.stages[2]);
+    let turn = (0..2).find(|&turn| before.outlines[turn] != after.outlines[turn]).unwrap();
+    let (old, new) = (&before.outlines[turn], &after.outlines[turn]);
+    for at in (0..new.len()).step_by(3).chain([new.len()]) {
+        let start_on = |arrived: usize| {
+            let copy = log.copy(&[&after.bytes[..arrived], &before.bytes[arrived..]].concat(), 1);
+            let torn = [&new[..at], old.get(at..).unwrap_or_default()].concat();
+            fs::write(copy.path().join(OUTLINES[turn]), torn).unwrap();
             log.start(copy.path())
         };
-        // It is whole if it lacks nothing but a stamp, which is the last 16 bytes of a sector.
-        let is_whole =
-            (0..after[turn].len()).all(|at| at % 512 >= 496 || torn.get(at) == Some(&after[turn][at]));
-        let kept = StartOutcome::Entries(1 + usize::from(is_whole));
-        assert_eq!(start_on(log.place(2).end), StartOutcome::Entries(2), "at {at}");
-        assert_eq!(start_on(log.place(2).end - 10), kept, "at {at}");
-        assert_eq!(start_on(log.place(1).start), kept, "at {at}");
+        assert_eq!(start_on(log.place(2).end), Entries(2), "at {at}");
+        assert_eq!(start_on(log.place(2).end - SECTOR_BYTES), Entries(1), "at {at}");
+        assert_eq!(start_on(log.place(2).start + 40), Entries(1), "at {at}");
+        assert_eq!(start_on(log.place(2).start), Entries(1), "at {at}");
     }
 }
 
 #[test]
-fn no_entry_can_be_made_so_that_a_torn_write_of_it_passes_for_whole() {
+fn no_entry_can_be_made_so_that_a_write_of_it_with_a_hole_passes_for_whole() {
     let log =
         Log::write_entries(vec![entry(1, 1, 10), Entry { data: invisible_to_crc(4096), ..entry(2, 1, 0) }]);
     for at in (log.place(2).start + 1024..).take(8) {
-        let mut torn = log.bytes.clone();
-        torn[at..at + 512].fill(0);
-        assert_eq!(log.start_on(&torn, 1), StartOutcome::Entries(1), "at {at}");
+        let (mut zeroed, mut torn) = (log.bytes().to_vec(), log.bytes().to_vec());
+        zeroed[at..at + 256].fill(0);
+        torn[at..at + 512].copy_from_slice(&log.stages[1].bytes[at..at + 512]);
+        assert_eq!((log.start_on(&zeroed, 1), log.start_on(&torn, 1)), (Dropped(2), Entries(1)), "at {at}");
     }
 }
 
 #[test]
 fn a_power_cut_that_drops_any_blocks_of_the_last_write_is_not_damage() {
     let log = Log::write(&[10, 10, 4 * BLOCK_BYTES]);
-    let Range { start, end } = log.place(3);
-    let blocks = Vec::from_iter((0..end).step_by(BLOCK_BYTES).map(|at| at.max(start)..at + BLOCK_BYTES));
+    let blocks = Vec::from_iter(log.place(3).step_by(BLOCK_BYTES).map(|at| at..at + BLOCK_BYTES));
+    assert_eq!(blocks.len(), 5);
     for dropped in 1..1 << blocks.len() {
-        // A block that was not written mostly reads as zeros, but some file systems show what it held before.
-        for (fill, recorded) in [(0, 0), (0, 2), (0x5a, 1)] {
-            let mut bytes = log.bytes.clone();
-            let lost = blocks.iter().enumerate().filter(|(number, _)| dropped >> number & 1 == 1);
-            lost.for_each(|(_, block)| bytes[block.clone()].fill(fill));
-            assert_eq!(log.start_on(&bytes, recorded), StartOutcome::Entries(2), "{dropped:b}");
+        let lost = || blocks.iter().enumerate().filter(|(number, _)| dropped >> number & 1 == 1);
+        let mut torn = log.bytes().to_vec();
+        lost().for_each(|(_, it)| torn[it.clone()].copy_from_slice(&log.stages[2].bytes[it.clone()]));
+        for recorded in 0..=3 {
+            assert_eq!(log.start_on(&torn, recorded), Entries(2), "{dropped:b}");
+        }
+        // The blocks were stamped and synced before, so anything else in them is damage. No earlier entry suffers.
+        for fill in [0, 0x5a] {
+            lost().for_each(|(_, block)| torn[block.clone()].fill(fill));
+            let found = log.start_on(&torn, 1);
+            assert_eq!(found, if dropped & 1 == 1 { InDoubt(2) } else { Dropped(3) }, "{dropped:b}");
         }
     }
-    for block in &blocks[1..] {
-        assert_eq!(log.start_on(&log.bytes[..block.start], 2), StartOutcome::Entries(2));
+}
+
+/// A write is synced before the next begins, so an old sector in it is one that the disk has lost.
+#[test]
+fn a_write_that_another_follows_does_not_pass_for_torn() {
+    let log = Log::write(&[10, 10, 10]);
+    let mut bytes = log.bytes().to_vec();
+    for sector in [log.place(2).start, log.place(3).start].map(|at| at..at + SECTOR_BYTES) {
+        bytes[sector.clone()].copy_from_slice(&log.stages[1].bytes[sector]);
     }
+    assert_eq!((log.start_on(&bytes, 2), log.start_on(&bytes, 0)), (Dropped(2), InDoubt(1)));
 }
 
 #[test]
 fn a_write_that_is_torn_by_a_power_cut_costs_nothing() {
     let log = Log::write(&[10, 10]);
-    assert_eq!(log.start_on(&log.bytes, 0), StartOutcome::Entries(2));
+    assert_eq!(log.start_on(log.bytes(), 0), Entries(2));
 
-    let copy = log.after_power_cut(&log.bytes[..log.place(2).end - 10], 1);
+    let at = log.place(2).end - SECTOR_BYTES;
+    let copy = log.copy(&[&log.bytes()[..at], &log.stages[1].bytes[at..]].concat(), 0);
     for _start in 0..3 {
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries(1));
+        assert_eq!(log.start(copy.path()), Entries(1));
     }
 }
 
+/// The write that each start makes is torn in turn, over what is left of the previous ones.
 #[test]
-fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
+fn writes_that_are_torn_one_after_another_cost_nothing() {
     let log = Log::write(&[10, 10]);
-    let copy = log.copy(&log.bytes, 2);
-    for _kill in 0..2 {
-        assert_eq!(log.start(copy.path()), StartOutcome::Entries(2));
-        let mut bytes = fs::read(copy.path().join(FILE)).unwrap();
-        // A write may itself end in zeros.
-        bytes.truncate(bytes.iter().rposition(|&byte| byte != 0).unwrap() + 8);
-        bytes.extend_from_slice(&log.bytes[log.place(2)][..40]);
-        fs::write(copy.path().join(FILE), bytes).unwrap();
+    let copy = log.copy(&log.stages[1].bytes, 2);
+    let path = copy.path().join(FIRST_FILE);
+    for lost_sector in [7, 0, 3, 3, 0] {
+        let before = fs::read(&path).unwrap();
+        assert_eq!(log.start(copy.path()), Entries(1));
+        let mut bytes = fs::read(&path).unwrap();
+        let lost = changed(&before, &bytes).start + lost_sector * SECTOR_BYTES;
+        bytes[lost..lost + SECTOR_BYTES].copy_from_slice(&before[lost..lost + SECTOR_BYTES]);
+        fs::write(&path, bytes).unwrap();
     }
-    assert_eq!(log.start(copy.path()), StartOutcome::Entries(2));
+    assert_eq!(log.start(copy.path()), Entries(1));
 }
 
-/// The entries of the last two files are in the copies too.
 #[test]
 fn a_missing_log_file_is_noticed_whether_oldest_middle_or_newest() {
     let log = Log::write(&[32 << 10; 3]);
     for number in 1..=3 {
-        let copy = log.copy(&log.bytes, 3);
+        let copy = log.copy(log.bytes(), 3);
         fs::remove_file(copy.path().join(format!("log/{number:016}.raftlog"))).unwrap();
-        let expected = if number == 1 { StartOutcome::Dropped(3) } else { StartOutcome::Entries(3) };
-        assert_eq!(log.start(copy.path()), expected, "file {number}");
+        assert_eq!(
+            log.start(copy.path()),
+            if number == 3 { InDoubt(3) } else { Dropped(3) },
+            "file {number}"
+        );
     }
 }
 
-/// The files are large enough for several allocations, and the writes lie on both sides of the size that gets zeros.
+/// The files are large enough to be stamped in several steps, and some writes are larger than what is stamped ahead.
 #[test]
-fn the_zeros_ahead_of_the_log_are_neither_damage_nor_a_torn_write_and_hide_no_flip() {
-    let (live, options) = (tempdir().unwrap(), StorageOptions { log_file_bytes: 3 << 20, ..TINY });
+fn the_stamps_ahead_of_the_log_are_neither_damage_nor_a_torn_write_and_hide_no_flip() {
+    let (live, options) = (tempdir().unwrap(), StorageOptions { log_file_bytes: 12 << 20, ..TINY });
     let (node, mut entries) = (TestStorage::open_with(live.path(), options).unwrap(), Vec::new());
     node.host(shard(0));
-    for (index, bytes) in (1..=100).zip([10, 100_000, 3_000, 300_000, 40_000, 10, 10].into_iter().cycle()) {
+    for (index, bytes) in (1..=60).zip([10, 100_000, 3_000, 10, 2_500_000, 40_000, 10].into_iter().cycle()) {
         entries.push(entry(index, index as u8, bytes));
+        mark(shard(0), entries.last_mut().unwrap());
         node.log(vec![LogWrite::Append(shard(0), entries[entries.len() - 1..].to_vec())]).unwrap();
         if index % 11 != 0 {
             continue;
         }
         let model = ExpectedLog([(shard(0), (vec![1], entries.clone()))].into());
-        let mut log =
-            Log { dir: tempdir().unwrap(), bytes: Vec::new(), stages: vec![(model, 0, Default::default())] };
+        let stages = vec![Stage { model, bytes: Vec::new(), outlines: Default::default() }];
+        let mut log = Log { dir: tempdir().unwrap(), stages };
         copy_dir(live.path(), log.dir.path());
-        assert_eq!(log.start(log.dir.path()), StartOutcome::Entries(0), "at {index}");
+        assert_eq!(log.start(log.dir.path()), Entries(0), "at {index}");
 
         log.dir = tempdir().unwrap();
         copy_dir(live.path(), log.dir.path());
-        let is_log = |path: &PathBuf| path.extension().is_some_and(|it| it == "raftlog");
-        let newest = files(log.dir.path()).into_iter().rfind(is_log).unwrap();
+        let newest = files(&log.dir.path().join("log")).pop().unwrap();
         let mut bytes = fs::read(&newest).unwrap();
-        *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 1;
+        let at = records_of(entries.last().unwrap(), &bytes)[0].end - 1;
+        bytes[at] ^= 1;
         fs::write(newest, bytes).unwrap();
-        assert_eq!(log.start(log.dir.path()), StartOutcome::Entries(0), "at {index}");
-        assert!(log.dir.path().join("set-aside-log").exists(), "the flip went unnoticed at {index}");
+        assert_eq!(log.start(log.dir.path()), Dropped(index), "at {index}");
+        assert!(log.dir.path().join("set-aside-log").exists(), "the damaged file is gone at {index}");
     }
 }

@@ -76,25 +76,23 @@ fn flip(path: &Path, at: usize) {
 
 fn assert_only_one_is_dropped(dir: &TempDir) {
     for _start in 0..2 {
-        on_new_thread(|| {
-            let node = open(dir.path()).unwrap();
-            let dropped = StoredGroup {
-                group: HIT,
-                state: vec![1],
-                last_index: None,
-                terms: Vec::new(),
-                checkpoint: None,
-                dropped_at: Some(Position { term: 7, index: 3 }),
-            };
-            let stored = node.disk.stored().unwrap();
-            assert_eq!(
-                (&stored[0], stored[1].dropped_at, node.storage.may_lack_last_write()),
-                (&dropped, None, false)
-            );
-            read(&node, SPARED).unwrap();
-            // No look-up meets the damage again.
-            node.count_held(&rows_of(HIT));
-        });
+        let node = open(dir.path()).unwrap();
+        let dropped = StoredGroup {
+            group: HIT,
+            state: vec![1],
+            last_index: None,
+            terms: Vec::new(),
+            checkpoint: None,
+            dropped_at: Some(Position { term: 7, index: 3 }),
+        };
+        let stored = node.disk.stored().unwrap();
+        assert_eq!(
+            (&stored[0], stored[1].dropped_at, node.storage.may_lack_last_write()),
+            (&dropped, None, false)
+        );
+        read(&node, SPARED).unwrap();
+        // No look-up meets the damage again.
+        node.count_held(&rows_of(HIT));
     }
     let aside = files(&dir.path().join(format!("set-aside-replica-{HIT}")));
     let log = aside.iter().find(|path| path.ends_with("log")).unwrap();
@@ -135,13 +133,18 @@ fn a_missing_checkpoint_or_page_costs_one_replica() {
 
 #[test]
 fn damage_that_is_found_while_the_node_runs_costs_one_replica() {
-    for (part, at) in [("checkpoints", 500), ("spool", 500), ("history", 500), ("log", ENTRY_BYTES / 2)] {
+    for (part, at) in [
+        ("checkpoints", 500),
+        ("spool", 500),
+        ("history", 500),
+        ("log", 2 * marked::BLOCK_BYTES + ENTRY_BYTES / 2),
+    ] {
         let dir = two_shards();
-        on_new_thread(|| {
+        {
             let node = open(dir.path()).unwrap();
             flip(&first_in(&dir, part), at);
             assert_eq!(read(&node, HIT).unwrap_err().kind, FailureKind::Corrupt, "{part}");
-        });
+        }
         assert_only_one_is_dropped(&dir);
     }
 }
@@ -151,30 +154,21 @@ fn damage_that_is_found_while_the_node_runs_costs_one_replica() {
 fn damage_to_an_entry_spares_the_other_replicas_in_its_write() {
     let dir = tempdir().unwrap();
     let node = open(dir.path()).unwrap();
-    let entries = vec![entry(1, 7, 10)];
+    let [mut hit, spared] = [entry(1, 7, 10), entry(1, 7, 10)];
+    marked::mark(HIT, &mut hit);
     [HIT, SPARED].into_iter().for_each(|group| node.host(group));
-    let before = node.storage.totals().log_written_bytes;
-    node.log([HIT, SPARED].map(|group| LogWrite::Append(group, entries.clone())).into()).unwrap();
+    node.log(vec![LogWrite::Append(HIT, vec![hit.clone()]), LogWrite::Append(SPARED, vec![spared.clone()])])
+        .unwrap();
     node.log(vec![LogWrite::State(SPARED, vec![2])]).unwrap();
-    let written = node.storage.totals().log_written_bytes - before;
     drop(node);
 
-    // The write begins with a header of 16 bytes. The entry has 6 bytes of framing, and ends with its region and its hash.
-    let start = first_in(&dir, "log").metadata().unwrap().len() - written + 16;
-    for at in (start as usize..).take(6 + 10 + 16) {
+    for at in marked::records_of(&hit, &fs::read(first_in(&dir, "log")).unwrap()).remove(0) {
         let copy = tempdir().unwrap();
         copy_dir(dir.path(), copy.path());
         flip(&first_in(&copy, "log"), at);
-        on_new_thread(|| {
-            let node = open(copy.path()).unwrap();
-            catch_unwind(AssertUnwindSafe(|| node.disk.entries(HIT, 1, 2, 0))).unwrap_err();
-            assert_eq!(node.failures.try_recv().unwrap().kind, FailureKind::Corrupt, "at {at}");
-        });
-        on_new_thread(|| {
-            let node = open(copy.path()).unwrap();
-            assert_eq!(node.dropped(), [HIT], "at {at}");
-            assert_eq!(node.disk.entries(SPARED, 1, 2, 0), entries);
-        });
+        let node = open(copy.path()).unwrap();
+        assert_eq!(node.dropped(), [HIT], "at {at}");
+        assert_eq!(node.disk.entries(SPARED, 1, 2, 0), std::slice::from_ref(&spared));
     }
 }
 
@@ -233,13 +227,11 @@ fn damage_that_a_second_reading_does_not_confirm_costs_nothing() {
 
 #[test]
 fn a_flipped_bit_in_a_file_that_belongs_to_no_replica_costs_nothing() {
-    for name in ["format", "checkpointed", "synced", "last-write-0", "history/manifest"] {
+    for name in ["format", "checkpointed", "outline-0", "outline-1", "history/manifest"] {
         let dir = two_shards();
         flip(&dir.path().join(name), 5);
-        on_new_thread(|| {
-            let node = open(dir.path()).unwrap();
-            [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
-        });
+        let node = open(dir.path()).unwrap();
+        [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
     }
 }
 
@@ -248,7 +240,7 @@ fn a_lost_file_that_belongs_to_no_replica_costs_no_vote() {
     for name in ["format", "checkpointed", "history/manifest"] {
         let dir = two_shards();
         fs::remove_file(dir.path().join(name)).unwrap();
-        let votes = on_new_thread(|| open(dir.path()).map(|node| node.disk.stored().unwrap().len()));
+        let votes = open(dir.path()).map(|node| node.disk.stored().unwrap().len());
         assert_eq!(votes, Ok(2), "every vote is lost with {name}");
     }
 }
@@ -261,10 +253,8 @@ fn a_small_file_and_its_spare_may_be_lost_in_turn_at_no_cost() {
             for path in names.map(|name| dir.path().join(name)) {
                 if is_deleted { fs::remove_file(path) } else { fs::write(path, [0; 8192]) }.unwrap();
             }
-            on_new_thread(|| {
-                let node = open(dir.path()).unwrap();
-                [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
-            });
+            let node = open(dir.path()).unwrap();
+            [HIT, SPARED].into_iter().for_each(|group| read(&node, group).unwrap());
         }
     }
 }
@@ -286,19 +276,18 @@ fn a_lost_folder_costs_no_vote_and_does_not_pass_for_an_empty_one() {
     for name in ["checkpoints", "spool", "history"] {
         let dir = two_shards();
         fs::remove_dir_all(dir.path().join(name)).unwrap();
-        assert_eq!(on_new_thread(|| open(dir.path()).unwrap().dropped()), [HIT, SPARED], "without {name}");
+        assert_eq!(open(dir.path()).unwrap().dropped(), [HIT, SPARED], "without {name}");
     }
 }
 
-/// The damage is in the engine's record of the first write that names [`HIT`].
+/// The damage is in the outline of the first write that names [`HIT`].
 #[test]
 fn damage_to_the_structure_of_the_log_spares_the_other_replicas() {
     let dir = two_shards();
     let log = first_in(&dir, "log");
     let mut bytes = fs::read(&log).unwrap();
-    let at = bytes.windows(7).position(|key| key == b"outline").unwrap();
-    bytes[at..at + 7].fill(0);
+    bytes[marked::BLOCK_BYTES..][..60].fill(0);
     fs::write(log, bytes).unwrap();
-    let spared = on_new_thread(|| read(&open(dir.path())?, SPARED));
+    let spared = open(dir.path()).and_then(|node| read(&node, SPARED));
     assert!(spared.is_ok(), "the sound replica is lost too: {spared:?}");
 }

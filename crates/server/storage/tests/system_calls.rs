@@ -12,7 +12,7 @@ use std::{
 
 use parking_lot::{Mutex, MutexGuard};
 use tempfile::{TempDir, tempdir};
-use tollgate_multiraft::disk::{Disk, Entry, LogWrite};
+use tollgate_multiraft::disk::{Disk, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions, check_unmarked, set_aside};
 
 use crate::harness::{marked::MarkedLog, sample::SampleData, *};
@@ -61,13 +61,20 @@ fn child() {
             assert!(failure.as_ref().is_none_or(|it| it.kind == FailureKind::Io), "{failure:?}");
         }
         "set aside" => drop(set_aside(&data).unwrap()),
-        "read during purges" => read_during_purges(&data),
-        "purge much" => purge_much(&data),
+        "read while copied" => read_while_copied(&data),
+        "use files again" => use_files_again(&data),
         "log" => {
             let node = TestStorage::open_with(&data, StorageOptions::default()).unwrap();
-            for (index, bytes) in [(1, 10), (2, 2 << 20), (3, 10)] {
+            let append = |index, bytes| LogWrite::Append(shard(0), vec![entry(index, 1, bytes)]);
+            let state = |vote| LogWrite::State(shard(0), vec![vote]);
+            for writes in [
+                vec![append(1, 10), state(1)],
+                vec![append(2, 10), state(2)],
+                vec![state(3)],
+                vec![append(3, 32 << 20)],
+            ] {
                 println!("\nbegin");
-                node.log(vec![LogWrite::Append(shard(0), vec![entry(index, 1, bytes)])]).unwrap();
+                node.log(writes).unwrap();
                 println!("\nacknowledged");
             }
         }
@@ -92,24 +99,28 @@ fn no_failed_read_or_stat_of_a_start_costs_any_data() {
 
 /// Each start is killed at a later step, or has a later read fail, and the one after it is killed too.
 #[test]
-fn an_interrupted_rebuild_of_the_log_loses_nothing_and_keeps_the_damaged_files() {
+fn an_interrupted_start_on_a_damaged_log_loses_nothing_and_keeps_the_damaged_files() {
     let (shim, log) = (Shim::build(), MarkedLog::write(0));
     let mut damaged = log.files();
     damaged.retain(|(name, _)| name.starts_with("log"));
-    // The engine itself cuts the newest file short, and refuses an older one.
-    let newest = damaged.iter_mut().rfind(|(name, _)| name.extension() == Some("raftlog".as_ref())).unwrap();
-    newest.1[60..600].fill(0x5a);
+    let has_entries = |bytes: &[u8]| !log.model.groups_in(bytes, 0..bytes.len()).is_empty();
+    damaged
+        .iter_mut()
+        .filter(|(_, bytes)| has_entries(bytes))
+        .skip(1)
+        .for_each(|(_, bytes)| bytes.fill(0x5a));
     let damaged_copy = || {
         let copy = log.copy();
         damaged.iter().for_each(|(name, bytes)| fs::write(copy.path().join(name), bytes).unwrap());
         copy
     };
     let dropped = log.dropped_in(damaged_copy().path());
+    assert!(!dropped.is_empty());
     for (fault, stride) in [("DIE_AT", 1), ("FAIL_READ", 3)] {
         for step in (1..).step_by(stride) {
             let copy = damaged_copy();
             if !shim.run("open", copy.path(), (fault, step)).contains("interfered") {
-                assert!(step > 30, "a rebuild took only {step} steps");
+                assert!(step > 30, "a start took only {step} steps");
                 break;
             }
             shim.run("open", copy.path(), ("DIE_AT", step * 7 % 31 + 1));
@@ -162,95 +173,82 @@ fn data_that_is_set_aside_survives_any_interruptions_and_any_later_setting_aside
 }
 
 #[test]
-fn a_read_that_races_with_purges_is_not_taken_for_damage() {
-    Shim::build().run("read during purges", tempdir().unwrap().path(), ("HOLD_READS", 1));
+fn a_read_that_races_with_the_reuse_of_its_file_is_not_taken_for_damage() {
+    Shim::build().run("read while copied", tempdir().unwrap().path(), ("HOLD_READS", 1));
 }
 
-/// Reads old entries, as a leader does for a follower that is behind. One purge moves the last of them while the first is
-/// being read, and another purge moves them all during the second attempt.
-fn read_during_purges(data: &Path) {
-    let node = TestStorage::open_with(data, StorageOptions { log_file_bytes: 4 << 10, ..TINY }).unwrap();
-    let (quiet, busy, slower, mut index) = (shard(0), shard(1), shard(2), 0);
-    let mut write_until_purged = |file: &Path, fills_rewrite_queue: bool| {
-        eventually("a file is purged", || {
-            index += 1;
-            let mut writes =
-                vec![LogWrite::Append(busy, vec![entry(index, 1, 4_000)]), LogWrite::Truncate(busy, index)];
-            if fills_rewrite_queue {
-                writes.push(LogWrite::Append(slower, vec![entry(index, 1, 60)]));
-                writes.push(LogWrite::Truncate(slower, index.saturating_sub(8)));
-            }
-            node.log(writes).unwrap();
-            !file.exists()
-        })
-    };
-    let entries = Vec::from_iter((1..=3).map(|index| entry(index, 1, 10)));
-    // Returns the newest file, so the entry has been moved once that is gone.
-    let append = |entry: &Entry| {
-        node.log(vec![LogWrite::Append(quiet, vec![entry.clone()])]).unwrap();
-        files(&data.join("log")).into_iter().rfind(|it| it.extension() == Some("raftlog".as_ref())).unwrap()
-    };
-    entries[..2].iter().for_each(|entry| write_until_purged(&append(entry), false));
-    let purges = [(1, append(&entries[2]), false), (3, data.join("log/0000000000000001.rewrite"), true)];
+/// Writes entries that die at once, until every file has been emptied and overwritten.
+fn churn(node: &TestStorage, writes: u64) {
+    for index in 1..=writes {
+        node.log(vec![
+            LogWrite::Append(shard(1), vec![entry(index, 1, 3_000)]),
+            LogWrite::Truncate(shard(1), index),
+        ])
+        .unwrap();
+    }
+}
 
-    for name in ["before-1", "hold-1", "before-3", "hold-3"] {
+/// Reads old entries, as a leader does for a follower that is behind. They move during the first attempt and the second.
+fn read_while_copied(data: &Path) {
+    let node = TestStorage::open(data).unwrap();
+    let entries = Vec::from_iter((1..=3).map(|index| entry(index, 1, 10)));
+    node.log(vec![LogWrite::Append(shard(0), entries.clone())]).unwrap();
+    for name in ["before-1", "hold-1", "before-2", "hold-2"] {
         fs::write(data.join(name), "").unwrap();
     }
     let disk = node.disk.clone();
     let reader =
-        thread::Builder::new().name("reader".into()).spawn(move || disk.entries(quiet, 1, 4, 1 << 20));
-    for (read, file, fills_rewrite_queue) in purges {
+        thread::Builder::new().name("reader".into()).spawn(move || disk.entries(shard(0), 1, 4, 1 << 20));
+    for read in [1, 2] {
         eventually("the reader is held up", || !data.join(format!("before-{read}")).exists());
-        write_until_purged(&file, fills_rewrite_queue);
+        churn(&node, 40);
         fs::remove_file(data.join(format!("hold-{read}"))).unwrap();
     }
     assert_eq!(reader.unwrap().join().ok(), Some(entries), "{:?}", node.failures.try_recv());
 }
 
-/// Recovery checks the entries of only a file's last record, so a power cut must not be able to tear an earlier one.
+/// Only the last write may be torn, and a file must not be overwritten before the entries that were copied out of it are synced.
 #[test]
-fn a_purge_syncs_each_record_before_it_writes_the_next() {
-    let printed = Shim::build().run("purge much", tempdir().unwrap().path(), ("TRACE", 1));
-    let (mut unsynced, mut records) = (HashSet::new(), 0);
-    for line in printed.lines().filter(|line| line.ends_with(".rewrite")) {
+fn each_write_is_synced_before_the_next_begins() {
+    let printed = Shim::build().run("use files again", tempdir().unwrap().path(), ("TRACE", 1));
+    let (mut unsynced, mut written, mut overwrites) = (None, HashSet::new(), 0);
+    for line in printed.lines().filter(|line| line.ends_with(".raftlog")) {
         match line.splitn(3, ' ').collect::<Vec<_>>()[..] {
-            ["sync", _, file] => drop(unsynced.remove(file)),
-            // That is the file's header.
-            ["write", "0", _] => {}
-            ["write", _, file] => {
-                assert!(unsynced.insert(file), "two records of {file} were unsynced at once");
-                records += 1;
+            ["sync", _, file] => drop(unsynced.take_if(|it| *it == file)),
+            ["stamps", ..] => {}
+            ["write", offset, file] => {
+                assert_eq!(unsynced.replace(file), None, "two writes were unsynced at once");
+                overwrites += usize::from(!written.insert((file, offset)));
             }
             _ => panic!("{line}"),
         }
     }
-    assert!(records > 3, "the purges wrote only {records} records");
+    assert!(overwrites > 20, "only {overwrites} writes used a file again");
 }
 
-/// Makes one purge copy more entries than the engine puts into one record.
-fn purge_much(data: &Path) {
-    let node = TestStorage::open_with(data, StorageOptions { log_file_bytes: 1 << 20, ..TINY }).unwrap();
-    node.log(vec![LogWrite::Append(shard(0), (1..=10).map(|index| entry(index, 1, 90_000)).collect())])
-        .unwrap();
-    let mut index = 0;
-    eventually("the first file is purged", || {
-        index += 1;
-        let append = LogWrite::Append(shard(1), vec![entry(index, 1, 1 << 20)]);
-        node.log(vec![append, LogWrite::Truncate(shard(1), index)]).unwrap();
-        !data.join("log/0000000000000001.raftlog").exists()
-    });
+fn use_files_again(data: &Path) {
+    let node = TestStorage::open(data).unwrap();
+    node.log(vec![LogWrite::Append(shard(0), (1..=10).map(|index| entry(index, 1, 30)).collect())]).unwrap();
+    churn(&node, 60);
+    assert!(node.storage.totals().log_rewritten_bytes > 0);
 }
 
-/// Otherwise, if a power cut followed and the log's end were damaged, nothing would show that the write is missing.
+/// Otherwise, if a power cut followed and the log's end were damaged, the vote would be gone, or nothing would show that
+/// the last file is missing. A write that only adds to a group's entries is synced once, and its stamps show any damage.
 #[test]
-fn a_write_is_acknowledged_only_once_a_second_file_has_synced_it() {
+fn a_vote_or_a_new_file_is_acknowledged_only_once_a_second_file_has_synced_it() {
     let printed = Shim::build().run("log", tempdir().unwrap().path(), ("TRACE", 1));
     let writes = printed.split("\nbegin\n").skip(1).map(|it| it.split("\nacknowledged\n").next().unwrap());
-    let synced = Vec::from_iter(writes.map(|write| {
-        let files =
-            write.lines().filter(|it| it.starts_with("sync")).flat_map(|it| it.rsplit(['/', '.']).next());
-        Vec::from_iter(BTreeSet::from_iter(files))
-    }));
-    // The second write is too large to be copied, so its copy has only the outline.
-    assert_eq!(synced, ["last-write-0", "last-write-1", "last-write-0"].map(|copy| [copy, "raftlog"]));
+    let writes = Vec::from_iter(writes);
+    let syncs =
+        |write: &str, name| write.lines().filter(|it| it.starts_with("sync") && it.contains(name)).count();
+    let counts = writes.iter().map(|write| (syncs(write, ".raftlog"), syncs(write, "/outline-")));
+    assert_eq!(Vec::from_iter(counts), [(1, 1), (1, 0), (1, 1), (2, 1)]);
+
+    // The last write is larger than what was stamped ahead. It could not be told from damage if it were torn on blocks without stamps.
+    let mut calls = Vec::from_iter(
+        writes[3].lines().filter(|it| it.ends_with(".raftlog")).flat_map(|it| it.split(' ').next()),
+    );
+    calls.dedup();
+    assert_eq!(calls, ["stamps", "sync", "write", "sync"]);
 }

@@ -28,7 +28,7 @@ struct Original {
 }
 
 static ORIGINAL: LazyLock<Original> = LazyLock::new(|| {
-    // libFuzzer's hook aborts at any panic, but storage catches those of `raft-engine` and reports them as damage.
+    // libFuzzer's hook aborts at any panic, but a read that meets damage unwinds, once it has reported that.
     // A panic that escapes `check` still counts.
     drop(panic::take_hook());
     let dir = tempdir().unwrap();

@@ -10,13 +10,14 @@ use crate::support::{TestCluster, eventually};
 const ABSENT: usize = 0;
 const HARMED: usize = 1;
 const BEHIND: usize = 2;
+const BLOCK_BYTES: usize = 4096;
+const STAMP_BYTES: usize = 20;
 
-/// The byte is in a write's own record. The payment's writes come after it, and this disk is the only one up that has them.
+/// The byte is in a write's outline. The payment is in that write or a later one, and this disk is the only one up that has them.
 #[tokio::test]
 async fn a_changed_byte_in_the_newest_log_file_loses_no_write() {
     let (mut cluster, coins) =
-        spend_and_damage(false, |log, before_payment| log[before_payment - 1] ^= 0xff).await;
-    await_words(&cluster, "had been synced. Rebuilding the log").await;
+        spend_and_damage(false, |log, before_payment| log[before_payment + 10] ^= 0xff).await;
     cluster.clients.remove(ABSENT);
     cluster.assert_spent(&coins).await;
 }
@@ -24,17 +25,10 @@ async fn a_changed_byte_in_the_newest_log_file_loses_no_write() {
 /// The writes of the payment read as zeros, and a power cut has taken all that was not synced. The other disk with the payment
 /// comes back only later.
 #[tokio::test]
-async fn writes_that_vanish_after_a_power_cut_are_put_back_or_missed() {
+async fn writes_that_vanish_after_a_power_cut_are_missed() {
     let (mut cluster, coins) =
         spend_and_damage(true, |log, before_payment| log[before_payment..].fill(0)).await;
-    // A node answers this only once it has read its log.
-    eventually("the start", async || cluster.admin(HARMED).stats().await.ok()).await;
-    // A node that claims to have missed nothing must prove it without the absent one, however long that takes.
-    let log = cluster.local.node(HARMED).log_tail(100_000);
-    if !["Setting this replica aside", "may have forgotten one"].iter().any(|it| log.contains(it)) {
-        cluster.clients.remove(ABSENT);
-        return cluster.assert_spent(&coins).await;
-    }
+    await_words(&cluster, "may have forgotten one").await;
     let again = cluster.spend(&coins);
     let outcome = timeout(Duration::from_secs(5), cluster.via(BEHIND).submit(&again)).await;
     assert!(!matches!(outcome, Ok(Ok(_))), "the coins were spent twice");
@@ -53,12 +47,11 @@ async fn two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on() {
         cluster.local.node_mut(node).kill();
         let path = cluster.local.node(node).data_dir().join("log/0000000000000001.raftlog");
         let mut log = fs::read(&path).unwrap();
-        // That is the file's header and that of its first write.
+        // That is the outline of the first write.
         log[..85].fill(0);
         fs::write(path, log).unwrap();
     }
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
-    await_words(&cluster, "Rebuilding the log").await;
     cluster.local.wait_until_ready().await.unwrap();
     cluster.assert_spent(&coins).await;
     cluster.coins(3).await;
@@ -76,7 +69,7 @@ async fn a_write_that_is_torn_without_a_reboot_costs_nothing() {
 
 async fn expect_no_cost_of_a_torn_write(cuts_power: bool) {
     let (mut cluster, coins) = spend_and_damage(cuts_power, tear).await;
-    await_words(&cluster, "cutting off the unreadable end").await;
+    await_words(&cluster, "dropping a torn write").await;
     cluster.clients.remove(ABSENT);
     cluster.assert_spent(&coins).await;
 }
@@ -104,25 +97,28 @@ async fn a_node_on_an_old_disk_counts_for_nothing_until_it_has_caught_up() {
     cluster.assert_spent(&coins).await;
 }
 
-fn tear(log: &mut Vec<u8>, _: usize) {
-    // The last write may itself end in zeros.
-    let end = used_bytes(log) + 8;
-    log.resize(log.len().max(end + 40), 0);
-    log[end..end + 40].fill(0x5a);
+/// Only the first sector of a further write has reached the disk.
+fn tear(log: &mut [u8], _: usize) {
+    let end = used_bytes(log);
+    let write = u64::from_le_bytes(*log[end - STAMP_BYTES..].first_chunk().unwrap()) + 1;
+    let block = (end / BLOCK_BYTES) as u32;
+    let fields = borsh::to_vec(&(write, block, block + 1)).unwrap();
+    let sector = [&[0x5a; 512 - STAMP_BYTES][..], &fields, &crc32fast::hash(&fields).to_le_bytes()].concat();
+    log[end..end + 512].copy_from_slice(&sector);
 }
 
 /// `damage` gets the log, and its length before the coins were spent. All nodes but the absent one then start again.
 async fn spend_and_damage(
     cuts_power: bool,
-    damage: impl FnOnce(&mut Vec<u8>, usize),
+    damage: impl FnOnce(&mut [u8], usize),
 ) -> (TestCluster, Vec<Input>) {
     let mut cluster = TestCluster::start().await;
     let coins = cluster.coins(3).await;
     cluster.local.node_mut(BEHIND).kill();
     let path: PathBuf = cluster.local.node(HARMED).data_dir().join("log/0000000000000001.raftlog");
-    // This file is not synced with each write, so a power cut can set it back.
-    let synced = cluster.local.node(HARMED).data_dir().join("synced");
-    let synced_before = fs::read(&synced).unwrap();
+    // These files are not synced with each write, so a power cut can set them back.
+    let outlines = ["outline-0", "outline-1"].map(|name| cluster.local.node(HARMED).data_dir().join(name));
+    let outlines = outlines.map(|path| (fs::read(&path).unwrap(), path));
     let before_payment = used_bytes(&fs::read(&path).unwrap());
     cluster.via(ABSENT).submit(&cluster.spend(&coins)).await.unwrap();
     cluster.local.kill_all();
@@ -131,15 +127,16 @@ async fn spend_and_damage(
     damage(&mut log, before_payment);
     fs::write(&path, log).unwrap();
     if cuts_power {
-        fs::write(synced, synced_before).unwrap();
+        outlines.iter().for_each(|(before, path)| fs::write(path, before).unwrap());
     }
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
     (cluster, coins)
 }
 
-/// The length of the log without the space that was preallocated at its end.
+/// The length of the log without the blank blocks at its end, whose stamps have write 0.
 fn used_bytes(log: &[u8]) -> usize {
-    log.iter().rposition(|&byte| byte != 0).unwrap() + 1
+    let is_used = |block: &[u8]| block[BLOCK_BYTES - STAMP_BYTES..][..8] != [0; 8];
+    log.chunks_exact(BLOCK_BYTES).take_while(|block| is_used(block)).count() * BLOCK_BYTES
 }
 
 async fn await_words(cluster: &TestCluster, words: &str) {

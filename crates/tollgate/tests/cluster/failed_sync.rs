@@ -20,23 +20,25 @@ const PAYERS: usize = 32;
 
 #[tokio::test]
 async fn a_failed_sync_of_the_log_stops_the_node() {
-    fail_in_turn(&["*/log/*.raftlog", "*/log", "*/log/*.rewrite"]).await;
+    fail_in_turn(&["*/log/*.raftlog", "*/outline-*"], &FREQUENT_UPKEEP).await;
+    // The folder is synced for each new file, which only a growing log needs.
+    fail_in_turn(&["*/log"], &[("log_file_size", "1MiB")]).await;
 }
 
 #[tokio::test]
 async fn a_failed_sync_of_a_checkpoint_stops_the_node() {
-    fail_in_turn(&["*/checkpoints/*", "*/checkpoints"]).await;
+    fail_in_turn(&["*/checkpoints/*", "*/checkpoints"], &FREQUENT_UPKEEP).await;
 }
 
 #[tokio::test]
 async fn a_failed_sync_of_the_history_stops_the_node() {
-    fail_in_turn(&["*/history/[0-9]*", "*/history/manifest*", "*/history"]).await;
+    fail_in_turn(&["*/history/[0-9]*", "*/history/manifest*", "*/history"], &FREQUENT_UPKEEP).await;
 }
 
 /// Fails a sync of each of these paths under load, and after each the first sync of the log at the next start.
-async fn fail_in_turn(patterns: &[&str]) {
+async fn fail_in_turn(patterns: &[&str], settings: &[(&str, &str)]) {
     let disk = FailingDisk::build();
-    let settings = FREQUENT_UPKEEP.map(|(key, value)| (key.into(), value.into())).into();
+    let settings = settings.iter().map(|&(key, value)| (key.into(), value.into())).collect();
     let mut cluster = TestCluster::start_as(Spec { env: disk.env(), settings, ..Spec::new(1) }).await;
     let mut acked = Vec::new();
     for pattern in patterns {
@@ -80,7 +82,7 @@ async fn assert_stops_clearly(cluster: &mut TestCluster, pattern: &str) {
     let exit = node.wait_for_exit(PATIENCE).await.expect(pattern);
     let last_words = node.log_tail(1);
     assert_eq!(exit.code(), Some(1), "{pattern}");
-    let folder = node.data_dir().join(pattern.split('/').nth(1).unwrap());
+    let folder = node.data_dir().join(pattern.split('/').nth(1).unwrap().trim_end_matches('*'));
     assert!(last_words.contains(&format!("the disk failed: {}", folder.display())), "{last_words}");
 }
 

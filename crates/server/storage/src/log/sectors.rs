@@ -1,178 +1,182 @@
-//! A file that is overwritten in place, and in which an unfinished write can be told from damage.
+//! A file of the log. It is overwritten in place, and an unfinished write in it can be told from damage.
 //!
-//! Each sector ends with a stamp, which names the write that it belongs to and says how many sectors that write has. A power
-//! cut leaves each sector either old or new. So a write that it interrupts has an *older* stamp among its sectors, which
-//! proves that the write was never synced. Damage destroys stamps, but does not bring older ones back.
+//! Each sector ends with a stamp, which names the write that it belongs to. A power cut leaves each sector either old or
+//! new. So another write's stamp inside a write proves a tear, and an older one after it proves the log's end. Damage destroys
+//! stamps, but does not bring older ones back. For that, a sector needs a stamp before it is written, so a file grows by blank sectors.
 //!
-//! For that, each sector needs a stamp before it is written. So the file grows by blank sectors, which are synced first.
-//! A disk that garbles the sector which it is writing may leave no proof. That costs a needless warning, and no more.
+//! An *offset* here counts only the data between the stamps.
 
-use std::{fs::File, io, os::unix::fs::FileExt};
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::failure::{At, Result};
 
 const SECTOR_BYTES: usize = 512;
-const STAMP_BYTES: usize = 16;
+const STAMP_BYTES: usize = 20;
 const DATA_BYTES: usize = SECTOR_BYTES - STAMP_BYTES;
-const CRC_BYTES: usize = 4;
-/// Every write covers this many, so that damage to one sector leaves a stamp to go by.
-const FEWEST_SECTORS: usize = 2;
+/// Writes are whole blocks, so that none touches a page of an earlier one.
+pub const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_DATA_BYTES: usize = BLOCK_SECTORS * DATA_BYTES;
+const BLOCK_SECTORS: usize = BLOCK_BYTES / SECTOR_BYTES;
+const EXTENSION: &str = "raftlog";
 
-#[derive(Clone, Copy, Default)]
-struct Stamp {
-    /// Zero in a blank sector.
-    write: u64,
-    sectors: u32,
+/// A write's number, and the blocks that it has in its file.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp {
+    pub write: u64,
+    pub first: u32,
+    pub end: u32,
 }
 
 impl Stamp {
-    /// The checksum covers the sector's place too.
-    fn encode(self, place: usize) -> [u8; STAMP_BYTES] {
+    const BLANK: Self = Self { write: 0, first: 0, end: u32::MAX };
+
+    fn encode(self) -> [u8; STAMP_BYTES] {
         let mut bytes = [0; STAMP_BYTES];
-        bytes[..8].copy_from_slice(&self.write.to_le_bytes());
-        bytes[8..12].copy_from_slice(&self.sectors.to_le_bytes());
-        let mut hasher = crc32fast::Hasher::new_with_initial(place as u32);
-        hasher.update(&bytes[..12]);
-        bytes[12..].copy_from_slice(&hasher.finalize().to_le_bytes());
+        let (mut fields, crc) = bytes.split_at_mut(STAMP_BYTES - 4);
+        let encoded = crate::sealed::encode(&self);
+        io::Write::write_all(&mut fields, &encoded).expect("the fields fit");
+        crc.copy_from_slice(&crc32fast::hash(&encoded).to_le_bytes());
         bytes
     }
 
-    /// That of each sector, or `None` where it is unreadable.
-    fn all_in(file: &[u8]) -> impl Iterator<Item = Option<Self>> {
-        file.as_chunks::<SECTOR_BYTES>().0.iter().enumerate().map(|(place, sector)| {
-            let bytes = &sector[DATA_BYTES..];
-            let write = u64::from_le_bytes(*bytes.first_chunk()?);
-            let stamp = Self { write, sectors: u32::from_le_bytes(*bytes[8..].first_chunk()?) };
-            (stamp.encode(place) == bytes).then_some(stamp)
-        })
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (fields, crc) = bytes.split_last_chunk()?;
+        (crc32fast::hash(fields) == u32::from_le_bytes(*crc)).then(|| borsh::from_slice(fields).ok())?
+    }
+
+    pub fn offsets(self) -> Range<usize> {
+        self.first as usize * BLOCK_DATA_BYTES..self.end as usize * BLOCK_DATA_BYTES
     }
 }
 
-pub struct StampedFile {
-    file: File,
-    /// How many sectors the file has, and how many of the first of them have the stamp of an earlier write.
-    sectors: usize,
-    stamped: usize,
-}
+/// The stamps of a file, as runs of sectors that have the same. `None` is a damaged one.
+#[derive(Default)]
+pub struct Stamps(Vec<(Range<usize>, Option<Stamp>)>);
 
-impl StampedFile {
-    /// `found` is what the file holds, and `last_write` the last write that is known to have been finished.
-    pub fn new(file: File, found: &[u8], last_write: u64) -> Self {
-        let stamped = Stamp::all_in(found).take_while(|it| it.is_some_and(|it| it.write <= last_write));
-        Self { file, sectors: found.len().div_ceil(SECTOR_BYTES), stamped: stamped.count() }
-    }
-
-    /// Durably makes room for so many bytes. It also blanks the file from the first unreadable or unfinished sector on.
-    pub fn reserve(&mut self, bytes: usize) -> io::Result<()> {
-        let needed = sectors_for(bytes);
-        if needed > self.sectors {
-            self.sectors = needed.next_power_of_two();
+impl Stamps {
+    fn of(file: &[u8]) -> Self {
+        let (mut runs, mut sector) = (Vec::new(), 0);
+        let stamps = Vec::from_iter(file.as_chunks::<SECTOR_BYTES>().0.iter().map(|it| &it[DATA_BYTES..]));
+        for run in stamps.chunk_by(PartialEq::eq) {
+            let sectors = sector..sector + run.len();
+            sector = sectors.end;
+            let is_in_place = |it: &Stamp| {
+                it.first as usize * BLOCK_SECTORS <= sectors.start
+                    && sectors.end <= it.end as usize * BLOCK_SECTORS
+            };
+            runs.push((sectors.clone(), Stamp::decode(run[0]).filter(is_in_place)));
         }
-        if self.stamped < self.sectors {
-            let blank = |place| [0; DATA_BYTES].into_iter().chain(Stamp::default().encode(place));
-            let blanks = Vec::from_iter((self.stamped..self.sectors).flat_map(blank));
-            self.file.write_all_at(&blanks, (self.stamped * SECTOR_BYTES) as u64)?;
-            self.file.sync_data()?;
-            self.stamped = self.sectors;
-        }
-        Ok(())
+        Self(runs)
     }
 
-    /// Writes and syncs `data`, with zeros and its CRC-32 up to the end of a sector. Returns how many bytes that took.
-    pub fn write(&mut self, write: u64, mut data: Vec<u8>) -> io::Result<u64> {
-        self.reserve(data.len())?;
-        let sectors = sectors_for(data.len());
-        data.resize(sectors * DATA_BYTES - CRC_BYTES, 0);
-        data.extend(crc32fast::hash(&data).to_le_bytes());
-        let (stamp, mut bytes) =
-            (Stamp { write, sectors: sectors as u32 }, Vec::with_capacity(sectors * SECTOR_BYTES));
-        for (place, part) in data.chunks(DATA_BYTES).enumerate() {
-            bytes.extend_from_slice(part);
-            bytes.extend(stamp.encode(place));
-        }
-        self.file.write_all_at(&bytes, 0)?;
-        self.file.sync_data().map(|()| bytes.len() as u64)
+    /// The sound stamps of these blocks.
+    pub fn among(&self, blocks: Range<u32>) -> impl Iterator<Item = Stamp> {
+        let (first, end) = (blocks.start as usize * BLOCK_SECTORS, blocks.end as usize * BLOCK_SECTORS);
+        let runs = &self.0[self.0.partition_point(|(sectors, _)| sectors.end <= first)..];
+        runs.iter().take_while(move |(sectors, _)| sectors.start < end).filter_map(|&(_, stamp)| stamp)
+    }
+
+    /// The writes of which a trace is left.
+    pub fn writes(&self) -> impl Iterator<Item = Stamp> {
+        self.among(0..u32::MAX).filter(|&it| it != Stamp::BLANK)
+    }
+
+    /// How many blocks come before the first damaged stamp.
+    pub fn sound_blocks(&self) -> u32 {
+        let sound = self.0.iter().take_while(|(_, stamp)| stamp.is_some());
+        (sound.last().map_or(0, |(sectors, _)| sectors.end) / BLOCK_SECTORS) as u32
     }
 }
 
-fn sectors_for(bytes: usize) -> usize {
-    (bytes + CRC_BYTES).div_ceil(DATA_BYTES).max(FEWEST_SECTORS)
+pub struct LogFile {
+    pub file: File,
+    pub path: PathBuf,
 }
 
-/// A file's bytes without the stamps. The last write's data is followed by the end of any longer one.
-pub fn data_in(file: &[u8]) -> Vec<u8> {
-    Vec::from_iter(file.chunks(SECTOR_BYTES).map(|it| &it[..it.len().min(DATA_BYTES)])).concat()
-}
-
-/// Whether so many bytes at the start of `data` are all of one write.
-pub fn is_whole(data: &[u8], bytes: usize) -> bool {
-    let written = data.get(..sectors_for(bytes) * DATA_BYTES).and_then(<[u8]>::split_last_chunk);
-    written.is_some_and(|(data, checksum)| crc32fast::hash(data).to_le_bytes() == *checksum)
-}
-
-/// Whether the file proves that it has never had the whole of a write later than `write`.
-pub fn has_finished_none_after(file: &[u8], write: u64) -> bool {
-    let later = Stamp::all_in(file).flatten().filter(|it| it.write > write);
-    let covered = later.map(|it| it.sectors as usize).min().unwrap_or(FEWEST_SECTORS);
-    Stamp::all_in(file).take(covered).flatten().any(|it| it.write <= write)
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use rand::{RngExt, SeedableRng, rngs::SmallRng};
-
-    use super::*;
-
-    /// A power cut may interrupt the blanks or the write that follows them.
-    #[test]
-    fn a_write_for_which_the_file_must_grow_is_provably_unfinished_at_each_step() {
-        let path = tempfile::NamedTempFile::new().unwrap();
-        let mut file = StampedFile::new(path.reopen().unwrap(), &[], 0);
-        file.write(1, vec![1; 10]).unwrap();
-        let small = fs::read(&path).unwrap();
-        assert!(has_finished_none_after(&[small, vec![0x5a; 5_000]].concat(), 2));
-
-        file.reserve(5_000).unwrap();
-        let grown = fs::read(&path).unwrap();
-        let written = file.write(3, vec![3; 5_000]).unwrap() as usize;
-        let whole = fs::read(&path).unwrap();
-        assert!(is_whole(&data_in(&whole), 5_000) && !has_finished_none_after(&whole, 2));
-        for missing in (0..written).step_by(SECTOR_BYTES).map(|at| at..at + SECTOR_BYTES) {
-            let mut torn = whole.clone();
-            torn[missing.clone()].copy_from_slice(&grown[missing]);
-            assert!(!is_whole(&data_in(&torn), 5_000) && has_finished_none_after(&torn, 2));
-        }
+impl LogFile {
+    /// Opens or creates the file with this number.
+    pub fn open(folder: &Path, number: u32) -> Result<Self> {
+        let path = folder.join(format!("{number:016}.{EXTENSION}"));
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
+        Ok(Self { file: file.at(&path)?, path })
     }
 
-    /// Each start meets what the cuts before it have left, and uses the number of a torn write again.
-    #[test]
-    fn power_cuts_in_a_row_always_leave_the_proof_whatever_the_size_of_the_disks_sectors() {
-        for (seed, disk_sector) in (0..20).zip([512, 4096].into_iter().cycle()) {
-            let (path, mut random) = (tempfile::NamedTempFile::new().unwrap(), SmallRng::seed_from_u64(seed));
-            StampedFile::new(path.reopen().unwrap(), &[], 0).reserve(0).unwrap();
-            let mut last = 1;
-            for step in 0..30 {
-                let mut before = fs::read(&path).unwrap();
-                let mut file = StampedFile::new(path.reopen().unwrap(), &before, last);
-                let (bytes, cuts_blanks) =
-                    (random.random_range(1..2_000 * (step + 1)), random.random_bool(0.3));
-                file.reserve(bytes).unwrap();
-                if !cuts_blanks {
-                    before = fs::read(&path).unwrap();
-                    file.write(last + 1, vec![step as u8; bytes]).unwrap();
-                }
-                let (after, arrives) = (fs::read(&path).unwrap(), random.random_range(0.5..1.0f64).sqrt());
-                before.resize(after.len(), 0);
-                let parts = before.chunks(disk_sector).zip(after.chunks(disk_sector));
-                let left = Vec::from_iter(
-                    parts.map(|(old, new)| if random.random_bool(arrives) { new } else { old }),
-                )
-                .concat();
-                let is_finished = !cuts_blanks && left == after;
-                assert_eq!(has_finished_none_after(&left, last), !is_finished, "seed {seed}, step {step}");
-                fs::write(&path, left).unwrap();
-                last += 2 * u64::from(is_finished);
+    pub fn number_of(path: &Path) -> Option<u32> {
+        path.file_stem().filter(|_| path.extension() == Some(EXTENSION.as_ref()))?.to_str()?.parse().ok()
+    }
+
+    pub fn read_stamps(&self) -> Result<Stamps> {
+        Ok(Stamps::of(&std::fs::read(&self.path).at(&self.path)?))
+    }
+
+    /// Reads the data at `offsets`, or as much of it as the file has.
+    pub fn read(&self, offsets: Range<usize>) -> Result<Vec<u8>> {
+        let first = offsets.start / DATA_BYTES;
+        let mut bytes = vec![0; (offsets.end.div_ceil(DATA_BYTES) - first) * SECTOR_BYTES];
+        let mut filled = 0;
+        while filled < bytes.len() {
+            match self.file.read_at(&mut bytes[filled..], (first * SECTOR_BYTES + filled) as u64) {
+                Ok(0) => break,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                read => filled += read.at(&self.path)?,
             }
         }
+        let mut data = Vec::with_capacity(filled);
+        bytes[..filled].chunks(SECTOR_BYTES).for_each(|it| data.extend(&it[..it.len().min(DATA_BYTES)]));
+        data.truncate(offsets.end - first * DATA_BYTES);
+        data.drain(..data.len().min(offsets.start - first * DATA_BYTES));
+        Ok(data)
     }
+
+    /// Writes `parts`, one after another, over the stamp's blocks. `sectors` is only a buffer.
+    pub fn write(&self, stamp: Stamp, parts: [&[u8]; 2], sectors: &mut Vec<u8>) -> Result<()> {
+        let (encoded, mut data) = (stamp.encode(), io::Read::chain(parts[0], parts[1]));
+        sectors.resize((stamp.end - stamp.first) as usize * BLOCK_BYTES, 0);
+        for sector in sectors.as_chunks_mut::<SECTOR_BYTES>().0 {
+            let (mut room, end) = sector.split_at_mut(DATA_BYTES);
+            while let Ok(read @ 1..) = io::Read::read(&mut data, room) {
+                room = &mut room[read..];
+            }
+            room.fill(0);
+            end.copy_from_slice(&encoded);
+        }
+        self.file.write_all_at(sectors, byte_of(stamp.first)).at(&self.path)
+    }
+
+    pub fn write_blanks(&self, blocks: Range<u32>) -> Result<()> {
+        const STEP_BLOCKS: u32 = 16;
+        let sector = [&[0; DATA_BYTES][..], &Stamp::BLANK.encode()].concat();
+        let step = sector.repeat(STEP_BLOCKS as usize * BLOCK_SECTORS);
+        blocks.clone().step_by(STEP_BLOCKS as usize).try_for_each(|block| {
+            let bytes = (blocks.end - block).min(STEP_BLOCKS) as usize * BLOCK_BYTES;
+            self.file.write_all_at(&step[..bytes], byte_of(block)).at(&self.path)
+        })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        self.file.sync_data().at(&self.path)
+    }
+
+    /// Makes the file read as it is on the disk. A killed process may have left a write in the page cache, and after
+    /// a failed sync Linux keeps the lost writes there and marks them clean.
+    pub fn sync_and_evict(&self) -> Result<()> {
+        self.sync()?;
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)
+            .map_err(io::Error::from)
+            .at(&self.path)?;
+        Ok(())
+    }
+}
+
+fn byte_of(block: u32) -> u64 {
+    u64::from(block) * BLOCK_BYTES as u64
 }

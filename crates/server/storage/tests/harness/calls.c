@@ -78,10 +78,8 @@ int failing_statx(int folder, const char *path, int flags, unsigned mask, void *
 }
 
 ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
-    // The zeros that are written ahead of the log's end are no record.
-    size_t zeros = 0;
-    while (zeros < length && !((const char *)bytes)[zeros]) zeros++;
-    if (zeros < length) trace("write", file, offset);
+    // A write of the log begins with the length of its outline, and a blank sector with zeros.
+    trace(length < 4 || memcmp(bytes, "\0\0\0", 4) ? "write" : "stamps", file, offset);
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 

@@ -11,7 +11,7 @@ use tollgate_payment::PaymentId;
 use tollgate_storage::{Failure, FailureKind};
 use tollgate_topology::{GroupId, IdRange};
 
-use super::{ExpectedLog, TestStorage, header, on_new_thread, rows, state};
+use super::{ExpectedLog, TestStorage, header, rows, state};
 
 const CHECKPOINTED: GroupId = GroupId::DIRECTORY;
 /// The shard whose checkpoint needs the rows.
@@ -25,7 +25,7 @@ pub struct SampleData {
 }
 
 impl SampleData {
-    /// Leaves logs, both current and purged, a checkpoint, and history.
+    /// Leaves a log whose files have been used again, a checkpoint, and history.
     pub fn write(dir: &Path) -> Self {
         let (node, mut random) = (TestStorage::open(dir).unwrap(), SmallRng::seed_from_u64(0));
         let (pieces, rows) = (vec![state(1, 300), state(2, 300)], rows(0, 400));
@@ -36,11 +36,8 @@ impl SampleData {
         node.insert(&rows);
         node.checkpoint(WITH_HISTORY, header(1, IdRange::ALL), &pieces[..1]).unwrap();
         node.checkpoint(CHECKPOINTED, header(1, IdRange::ALL), &pieces).unwrap();
-        let mut writes = 0;
-        while writes < 200 || dir.join("log/0000000000000002.raftlog").exists() {
-            node.log(log.step(&mut random)).unwrap();
-            writes += 1;
-        }
+        (0..200).for_each(|_| node.log(log.step(&mut random)).unwrap());
+        assert!(node.storage.totals().log_rewritten_bytes > 0, "no entry has been copied forward");
         Self { log, pieces, rows }
     }
 
@@ -55,10 +52,10 @@ impl SampleData {
                 .unwrap_or_else(|_| Err(node.failures.try_recv().expect("a wrong answer, or a crash")));
             outcome.map_err(|failure| (failure, false))
         };
-        let mut outcome = on_new_thread(start);
+        let mut outcome = start();
         if let Err((failure, false)) = &outcome {
             assert_eq!(failure.kind, FailureKind::Corrupt, "{failure}");
-            outcome = on_new_thread(start).map(|_| true);
+            outcome = start().map(|_| true);
         }
         let Err((failure, is_shut)) = outcome else { return outcome.unwrap() };
         assert!(is_shut, "a second start met the same damage: {failure}");
@@ -78,7 +75,7 @@ impl SampleData {
             Some(("log", _)) => !self.log.0[group].1.is_empty(),
             _ => false,
         };
-        let dropped = on_new_thread(|| TestStorage::open(copy).map(|node| node.dropped()));
+        let dropped = TestStorage::open(copy).map(|node| node.dropped());
         let dropped = dropped.unwrap_or_else(|failure| panic!("{name} has cost every replica: {failure}"));
         assert!(dropped.iter().all(needs_it), "{name} has cost a sound replica, among {dropped:?}");
     }

@@ -1,0 +1,155 @@
+//! Which blocks each write gets, and which files are emptied, used again or deleted.
+//!
+//! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
+//! be stamped first. So a file that has no live entry left is used again, and a log of steady size writes each byte once.
+
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+
+use super::{
+    LogReader,
+    sectors::{BLOCK_BYTES, LogFile, Stamp},
+};
+use crate::{
+    deleted, dir,
+    failure::{At, Result},
+};
+
+/// A growing file is stamped ahead for about this many writes, in the sync of one that comes before them.
+const WRITES_AHEAD: u32 = 32;
+const BLOCKS_AHEAD: std::ops::RangeInclusive<u32> = 256..=2048;
+/// A file is emptied once no more than one part in this many is live.
+const NEARLY_DEAD: u64 = 32;
+/// Files are emptied, however much must be copied, while those in use are more than this many times the live size
+/// plus [`SPARE_FILES`].
+const MAX_SPREAD: u64 = 4;
+const SPARE_FILES: u64 = 4;
+
+pub struct Space {
+    folder: PathBuf,
+    file_blocks: u32,
+    /// For each file, how many of its first blocks have synced stamps.
+    stamped: BTreeMap<u32, u32>,
+    last_file: u32,
+    /// The file of the last write, and its first unused block.
+    end: Option<(u32, u32)>,
+    /// Other files, which no synced write needs.
+    free: Vec<u32>,
+}
+
+/// Where a write goes.
+pub struct Room {
+    pub number: u32,
+    pub file: Arc<LogFile>,
+    pub stamp: Stamp,
+}
+
+impl Space {
+    /// Without an `end`, the next write begins a file.
+    pub fn new(
+        folder: PathBuf,
+        file_bytes: u64,
+        stamped: BTreeMap<u32, u32>,
+        last_file: u32,
+        end: Option<(u32, u32)>,
+    ) -> Self {
+        let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
+        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new() }
+    }
+
+    /// Finds stamped blocks for a write, with one more after them to prove the log's end. The caller must sync the file.
+    pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32) -> Result<Room> {
+        let (number, first) = match self.end.filter(|&(_, end)| end + blocks < self.file_blocks) {
+            Some(end) => end,
+            None => (self.free.pop().map_or_else(|| self.create(log), Ok)?, 0),
+        };
+        let (file, needed) = (log.file(number).expect("it is open"), first + blocks + 1);
+        self.end = Some((number, first + blocks));
+
+        let stamped = self.stamped.get_mut(&number).expect("it is open");
+        let ahead = blocks.saturating_mul(WRITES_AHEAD).clamp(*BLOCKS_AHEAD.start(), *BLOCKS_AHEAD.end());
+        let is_short = *stamped < needed;
+        if is_short {
+            file.write_blanks(*stamped..needed)?;
+            *stamped = needed;
+        }
+        let wanted = (needed + 2 * ahead).min(self.file_blocks);
+        // These only save time. If they do not fit on the disk, a write will find that out for itself.
+        if *stamped < wanted.min(needed + ahead) && file.write_blanks(*stamped..wanted).is_ok() {
+            *stamped = wanted;
+        }
+        if is_short {
+            file.sync()?;
+        }
+        Ok(Room { number, file, stamp: Stamp { write, first, end: first + blocks } })
+    }
+
+    fn create(&mut self, log: &LogReader) -> Result<u32> {
+        self.last_file += 1;
+        log.files.write().insert(self.last_file, Arc::new(LogFile::open(&self.folder, self.last_file)?));
+        self.stamped.insert(self.last_file, 0);
+        dir::sync(&self.folder).map(|()| self.last_file)
+    }
+
+    /// Frees the files that are not among the `live` ones of a synced write, and deletes those that are too many.
+    pub fn reclaim(&mut self, log: &LogReader, live: &BTreeMap<u32, u64>) -> Result<()> {
+        // Checkpoints free several files at once, which the next writes will need.
+        let most_free = 2 + live.len() / 2;
+        let is_dead = |&file: &u32| !live.contains_key(&file) && !self.is_last(file);
+        let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
+        self.free.clear();
+        for number in dead {
+            let LogFile { file, path } = &*log.file(number).expect("it is open");
+            // A file that has been set aside must stay as it is.
+            if self.free.len() < most_free && file.metadata().at(path)?.nlink() == 1 {
+                self.free.push(number);
+                continue;
+            }
+            self.stamped.remove(&number);
+            log.files.write().remove(&number);
+            fs::remove_file(path).at(path)?;
+            // If a power cut brings it back shortened, it is still only a free file.
+            file.try_clone().into_iter().for_each(deleted::free_slowly);
+        }
+        Ok(())
+    }
+
+    /// The file whose live entries should be copied forward, if any. That frees the files which idle groups would pin, and waits
+    /// for busy groups to drop their entries after a checkpoint.
+    pub fn to_empty(&self, live: &BTreeMap<u32, u64>) -> Option<u32> {
+        let file_bytes = u64::from(self.file_blocks.max(1)) * BLOCK_BYTES as u64;
+        let older = live.iter().filter(|&(&file, _)| !self.is_last(file));
+        let (&file, &bytes) = older.min_by_key(|&(_, bytes)| bytes)?;
+        let most_files = MAX_SPREAD * (live.values().sum::<u64>() / file_bytes) + SPARE_FILES;
+        let is_spread = live.len() as u64 > most_files && bytes <= file_bytes / MAX_SPREAD;
+        (is_spread || bytes <= file_bytes / NEARLY_DEAD).then_some(file)
+    }
+
+    fn is_last(&self, file: u32) -> bool {
+        self.end.is_some_and(|(last, _)| last == file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The file to empty, given the percentage of each that is live. The last is being written.
+    fn to_empty(live: &[u64]) -> Option<u32> {
+        let end = Some((live.len() as u32, 1));
+        let space = Space::new(PathBuf::new(), 100 << 12, BTreeMap::new(), 0, end);
+        space.to_empty(&(1..).zip(live.iter().map(|it| it << 12)).collect())
+    }
+
+    #[test]
+    fn idle_groups_are_copied_and_busy_ones_awaited() {
+        assert_eq!(to_empty(&[50, 2, 50, 100]), Some(2));
+        assert_eq!(to_empty(&[50, 50, 50, 50, 100, 100]), None);
+        assert_eq!(to_empty(&[1]), None);
+    }
+
+    #[test]
+    fn groups_that_fall_silent_pin_only_so_much() {
+        assert_eq!(to_empty(&[20, 10, 20, 20]), None);
+        assert_eq!(to_empty(&[20, 10, 20, 20, 20]), Some(2));
+    }
+}
