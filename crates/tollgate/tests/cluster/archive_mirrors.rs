@@ -96,7 +96,7 @@ fn init_refuses_a_single_store_unless_it_is_said_to_be_replicated() {
     let init = |flags: &[&str]| {
         let (mut init, folder) = (Command::new(env!("CARGO_BIN_EXE_tollgate")), TempDir::new().unwrap());
         init.current_dir(&folder).args(["init", "--node", "a", "--replicas", "1", "--archive", "one"]);
-        let output = init.args(flags).output().unwrap();
+        let output = init.args(crate::setting_up::WITNESSES.split(' ')).args(flags).output().unwrap();
         output.status.success().then_some(()).ok_or(String::from_utf8(output.stderr).unwrap())
     };
     assert!(init(&[]).unwrap_err().contains("needs a second store"));

@@ -65,7 +65,7 @@ async fn every_node_may_lose_its_small_files_at_once_and_then_their_spares() {
     let mut cluster = TestCluster::start().await;
     let (spent, unspent) = (cluster.coins(3).await, cluster.coins(3).await);
     cluster.assert_spendable(&spent).await;
-    let own = ["identity", "place", "format", "doubts", "checkpointed", "history/manifest"].map(String::from);
+    let own = ["identity", "place", "format", "checkpointed", "history/manifest"].map(String::from);
     let spares = own.clone().map(|name| format!("{}-spare", name.trim_start_matches("history/")));
     for names in [own, spares] {
         cluster.local.kill_all();

@@ -5,10 +5,11 @@ use std::process::Stdio;
 
 use tollgate_node::DataDir;
 
-use crate::setting_up::{fails, some_port, succeeds, tollgate};
+use crate::setting_up::{WITNESSES, fails, on_one_host, some_port, start_witnesses, succeeds, tollgate};
 use crate::support::eventually;
 
 const NODES: &str = "init --node a/east --node b/west --node c/north";
+const TRIO: &str = "--witness x/east --witness y/west --witness z/north";
 
 #[test]
 fn witnesses_that_would_not_protect_the_cluster_are_refused() {
@@ -58,7 +59,7 @@ fn a_host_or_location_that_would_be_misread_is_refused() {
         ("--node a --archive-is-replicated --archive s3:/bucket", "would be a directory called \"s3:\""),
         ("--node a --archive-is-replicated --archive=~/archive", "would be a directory called \"~\""),
     ] {
-        fails(dir.path(), &format!("init --replicas 1 {args}"), complaint);
+        fails(dir.path(), &format!("init --replicas 1 {WITNESSES} {args}"), complaint);
     }
     assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
 }
@@ -66,14 +67,14 @@ fn a_host_or_location_that_would_be_misread_is_refused() {
 #[tokio::test]
 async fn the_printed_settings_work_for_an_ipv6_host_and_a_folder_with_spaces() {
     let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
-    let listen = format!("--set api_listen=[::1]:{port} --set peer_listen=[::1]:{}", port + 1);
-    let mut init = tollgate(dir.path(), &format!("init --node only=::1 --replicas 1 {listen}"));
+    let mut init = tollgate(dir.path(), &on_one_host(dir.path(), "::1", "[::1]", port));
     let said = String::from_utf8(init.args(["--out", "Zoë's ledger"]).output().unwrap().stdout).unwrap();
     assert!(said.contains(&format!("https://[::1]:{port}")), "{said}");
     if std::net::TcpListener::bind("[::1]:0").is_err() {
         return eprintln!("this machine has no IPv6, so the node is not started");
     }
 
+    let witnesses = start_witnesses(&dir.path().join("Zoë's ledger"));
     let folder = dir.path().join("Zoë's ledger/only");
     let mut node = tollgate(&folder, "node --config node.toml --cores 1 --supervised");
     let mut node = node.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
@@ -84,13 +85,14 @@ async fn the_printed_settings_work_for_an_ipv6_host_and_a_folder_with_spaces() {
     shell.env_clear().current_dir(dir.path()).args(["-ec", &script, env!("CARGO_BIN_EXE_tollgate")]);
     let output = shell.output().unwrap();
     node.wait().unwrap();
+    witnesses.into_iter().for_each(|mut it| _ = it.wait());
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]
 fn an_init_that_fails_at_the_mirror_leaves_no_ledger_in_the_archive() {
     let dir = tempfile::tempdir().unwrap();
-    let init = format!("{NODES} --archive first --archive-mirror second");
+    let init = format!("{NODES} {TRIO} --archive first --archive-mirror second");
     fs::write(dir.path().join("second"), "in the way").unwrap();
     fails(dir.path(), &init, "second");
     fs::remove_file(dir.path().join("second")).unwrap();
@@ -101,12 +103,13 @@ fn an_init_that_fails_at_the_mirror_leaves_no_ledger_in_the_archive() {
 #[test]
 fn an_init_that_fails_after_creating_the_archive_can_be_repeated_but_once() {
     let dir = tempfile::tempdir().unwrap();
+    let init = format!("{NODES} {TRIO}");
     let obstacle = dir.path().join("tollgate-cluster/a");
     fs::create_dir(dir.path().join("tollgate-cluster")).unwrap();
     fs::write(&obstacle, "in the way").unwrap();
-    fails(dir.path(), NODES, "tollgate-cluster/a");
+    fails(dir.path(), &init, "tollgate-cluster/a");
     assert!(dir.path().join("tollgate-cluster/archive/archive.json").exists());
     fs::remove_file(obstacle).unwrap();
-    succeeds(dir.path(), NODES);
-    fails(dir.path(), NODES, "already holds a cluster");
+    succeeds(dir.path(), &init);
+    fails(dir.path(), &init, "already holds a cluster");
 }

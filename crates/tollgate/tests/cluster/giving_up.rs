@@ -24,23 +24,18 @@ async fn wait_until_down(cluster: &TestCluster, id: u32) {
 }
 
 #[tokio::test]
-async fn a_node_that_a_shard_needs_is_removed_only_with_the_shards_that_the_refusal_names() {
+async fn a_node_that_a_shard_needs_is_not_removed_and_the_refusal_names_the_shards() {
     // With two nodes, each group has one replica.
     let mut cluster = TestCluster::start_as(Spec::new(2)).await;
     let coins = cluster.coins(12).await;
     cluster.local.node_mut(1).kill();
     wait_until_down(&cluster, 2).await;
     let (is_removed, refusal) = run(&cluster, "node remove node-2");
-    assert!(!is_removed, "{refusal}");
+    let shards = cluster.shards().await;
+    let at_stake = shards.iter().find(|it| it.voters[0].0 == 2).unwrap().group.to_string();
+    assert!(!is_removed && refusal.contains(&at_stake), "{refusal}");
     cluster.local.start().await.unwrap();
     cluster.assert_spendable(&coins).await;
-
-    cluster.local.node_mut(1).kill();
-    wait_until_down(&cluster, 2).await;
-    let refusal = run(&cluster, "node remove node-2 --accept-loss directory").1;
-    let flag = refusal.rsplit('`').nth(1).expect(&refusal);
-    let (is_removed, said) = run(&cluster, &format!("node remove node-2 {flag}"));
-    assert!(is_removed && said.contains("no longer works"), "{said}");
 }
 
 #[tokio::test]

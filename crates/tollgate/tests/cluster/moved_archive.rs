@@ -72,7 +72,8 @@ fn init_refuses_one_store_under_two_names() {
     fs::create_dir(folder.path().join("one")).unwrap();
     symlink("one", folder.path().join("two")).unwrap();
     init.current_dir(&folder)
-        .args("init --node a --replicas 1 --archive one --archive-mirror two".split(' '));
+        .args("init --node a --replicas 1 --archive one --archive-mirror two".split(' '))
+        .args(crate::setting_up::WITNESSES.split(' '));
     assert!(refusal_of(init).contains("is the same place as"));
 }
 

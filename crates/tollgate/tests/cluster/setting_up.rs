@@ -15,6 +15,9 @@ use crate::support::eventually;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
 
+/// For `init`, with nodes that have no zone.
+pub const WITNESSES: &str = "--witness x --witness y --witness z";
+
 pub fn tollgate(dir: &Path, args: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.env_clear().current_dir(dir).args(args.split(' '));
@@ -45,6 +48,28 @@ pub fn some_port() -> u16 {
     ports.find(|&port| (port..port + 4).all(|port| (0..4).all(|kind| is_free(port + 1000 * kind)))).unwrap()
 }
 
+/// The arguments of `init` for one node and three witnesses at `host`, which a socket's address spells as `listen`.
+pub fn on_one_host(dir: &Path, host: &str, listen: &str, port: u16) -> String {
+    let witness = |number: u16| {
+        let [api, peer] = [2000, 3000].map(|offset| format!("{listen}:{}", port + offset + number));
+        format!(
+            "[[witnesses]]\nname = 'w{number}'\nhost = '{host}'\napi_listen = '{api}'\npeer_listen = '{peer}'\n"
+        )
+    };
+    fs::write(dir.join("cluster.toml"), String::from_iter((0..3).map(witness))).unwrap();
+    let ports = format!("--set api_listen={listen}:{port} --set peer_listen={listen}:{}", port + 1);
+    format!("init --from cluster.toml --node only={host} --replicas 1 {ports}")
+}
+
+/// Starts the witnesses of [`on_one_host`]. Each exits once it is waited for or dropped.
+pub fn start_witnesses(cluster: &Path) -> [Child; 3] {
+    [0, 1, 2].map(|number| {
+        let mut witness =
+            tollgate(&cluster.join(format!("w{number}")), "node --config node.toml --supervised");
+        witness.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+    })
+}
+
 #[test]
 fn a_bad_plan_is_named_and_writes_nothing() {
     let dir = tempfile::tempdir().unwrap();
@@ -58,12 +83,13 @@ fn a_bad_plan_is_named_and_writes_nothing() {
         ("--from typo.toml", "unknown field `zoen`"),
         ("--from absent.toml", "cannot read absent.toml"),
     ] {
-        fails(dir.path(), &format!("init {args}"), complaint);
+        fails(dir.path(), &format!("init {WITNESSES} {args}"), complaint);
     }
     assert!(!dir.path().join("tollgate-cluster").exists());
 
-    succeeds(dir.path(), "init --node a --replicas 1");
-    fails(dir.path(), "init --node a --replicas 1", "already holds a cluster");
+    let init = format!("init --node a --replicas 1 {WITNESSES}");
+    succeeds(dir.path(), &init);
+    fails(dir.path(), &init, "already holds a cluster");
 }
 
 #[test]
@@ -124,8 +150,8 @@ async fn two_temporary_clusters_run_at_once_although_they_have_drawn_the_same_ad
 async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
     let (dir, port) = (tempfile::tempdir().unwrap(), some_port());
     let dir = dir.path();
-    let listen = format!("--set api_listen=localhost:{port} --set peer_listen=localhost:{}", port + 1);
-    succeeds(dir, &format!("init --node only=localhost --replicas 1 {listen}"));
+    succeeds(dir, &on_one_host(dir, "localhost", "localhost", port));
+    let witnesses = start_witnesses(&dir.join("tollgate-cluster"));
     fs::rename(dir.join("tollgate-cluster/only"), dir.join("etc")).unwrap();
 
     let mut node = tollgate(dir, "node --config etc/node.toml --data-dir var --cores 1 --supervised");
@@ -138,6 +164,7 @@ async fn a_founders_folder_can_be_moved_and_its_data_kept_elsewhere() {
     let status = succeeds(dir, &format!("status {to} --token-file tollgate-cluster/admin/admin.token"));
     assert!(status.contains("1 of 1 up"), "{status}");
     node.wait().unwrap();
+    witnesses.into_iter().for_each(|mut it| _ = it.wait());
 }
 
 /// `tollgate up`, once it says that it is ready.

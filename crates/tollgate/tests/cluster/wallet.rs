@@ -152,6 +152,7 @@ async fn nothing_is_paid_to_a_mistyped_address_or_to_a_weak_key() {
         "--issuer",
         &zeros,
     ]);
+    init.args(crate::setting_up::WITNESSES.split(' '));
     assert!(String::from_utf8_lossy(&init.output().unwrap().stderr).contains("anybody can sign"));
 }
 
