@@ -55,6 +55,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.set_stalled(is_stalled))
     }
 
+    fn check_archive(&mut self, doubts: bool) -> bool {
+        either!(self, machine => machine.check_archive(doubts))
+    }
+
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
         either!(self, machine => machine.bounds(unapplied))
     }

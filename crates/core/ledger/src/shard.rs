@@ -421,6 +421,7 @@ impl<H: History> StateMachine for Shard<H> {
                 .then(|| Proposer::new(self.tuning.clone(), Capacity::new(self.ceiling, self.is_disk_full))),
         );
         self.is_stalled = false;
+        self.uploader.check(false);
         for (to, replies) in closed.map(Proposer::close).unwrap_or_default() {
             self.parting.entry(to).or_default().extend(replies);
         }
@@ -428,6 +429,10 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn set_stalled(&mut self, is_stalled: bool) {
         self.is_stalled = is_stalled;
+    }
+
+    fn check_archive(&mut self, doubts: bool) -> bool {
+        self.uploader.check(doubts)
     }
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {

@@ -33,6 +33,12 @@ pub trait StateMachine: Sized {
     /// Called at the end of each poll. A stalled leader has waited long for its witnesses, and should refuse requests.
     fn set_stalled(&mut self, _is_stalled: bool) {}
 
+    /// Called at each poll of a leader. While it `doubts`, restarted witnesses are all that vouch for its log. Returns whether it may
+    /// serve all the same, because it does not doubt or because the archive has shown nothing that this state lacks.
+    fn check_archive(&mut self, _doubts: bool) -> bool {
+        true
+    }
+
     /// Upper bounds that will still hold once `unapplied`, the next of this machine's entries in the log, are applied. They may be
     /// any leader's. A leader calls it for every mark, and so for nearly every entry once, whether or not it serves yet.
     fn bounds(&self, _unapplied: &[Bytes]) -> Bounds {

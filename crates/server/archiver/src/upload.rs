@@ -34,6 +34,9 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
 }
 
 async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
+    if upload.only_checks {
+        return check(archiver, group, &upload).await;
+    }
     if upload.slice.end.position >= upload.from.place().position + LARGE_UPLOAD_RECORDS {
         archiver.large_uploads.wait_for_turn().await;
     }
@@ -55,6 +58,19 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
     };
     archiver.archive.health.note_success(group, archived);
     Ok(outcome)
+}
+
+async fn check(archiver: &Archiver, group: GroupId, upload: &Upload) -> Result<UploadOutcome, Error> {
+    let (stores, end) = (&archiver.archive.stores, upload.slice.end);
+    if stores.stores().is_empty() {
+        return Ok(UploadOutcome::Idle);
+    }
+    let any = stores.any().ok_or(Error::Untrusted)?;
+    let from = upload.from.cursor(any.ledger(), any.epoch().number);
+    match stores.has_record(from.epoch, from.shard(), end.position, end.serial).await? {
+        true => Err(Error::Mismatch { name: format!("record {} of the stream of shard {group}", end.position) }),
+        false => Ok(UploadOutcome::Idle),
+    }
 }
 
 /// Returns at once. The shard's lane is told only if the file is there, since a leader that hears nothing asks again.

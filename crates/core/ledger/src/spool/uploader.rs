@@ -47,6 +47,9 @@ pub struct Upload {
     /// The archive must have the sealed IDs up to here, or it is an old copy.
     pub horizon: Expiry,
     pub slice: SpoolSlice,
+    /// Nothing is to be written. The outcome is `Diverged` if any store has the record after the slice, and otherwise `Idle` once
+    /// one store has answered.
+    pub only_checks: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -70,9 +73,22 @@ pub(crate) enum UploadStep {
     Upload(Upload),
 }
 
+/// How far a leader has got in showing that the archive has nothing beyond its spool.
+#[derive(Default, Clone, Copy, PartialEq)]
+enum Check {
+    #[default]
+    Needless,
+    Due,
+    Asked,
+    Passed,
+}
+
 #[derive(Default)]
 pub(crate) struct Uploader {
     is_under_way: bool,
+    check: Check,
+    /// The upload under way only checks.
+    only_checks: bool,
     /// When the interval between uploads last began. `None` after a failure.
     began: Option<Now>,
     /// The spool's front and cut at the last step. While they stay so, no step is taken before `pause_until`.
@@ -101,6 +117,19 @@ impl Uploader {
         self.diverged_at == Some(Divergence((spool.front().place().position, spool.cut)))
     }
 
+    /// Returns whether the check is needless or has passed.
+    pub fn check(&mut self, is_needed: bool) -> bool {
+        self.check = match self.check {
+            _ if !is_needed => Check::Needless,
+            Check::Needless => {
+                self.pause_until = Now::ZERO;
+                Check::Due
+            }
+            begun => begun,
+        };
+        matches!(self.check, Check::Needless | Check::Passed)
+    }
+
     /// Returns the next step if one is due. Only a leader calls this.
     pub fn poll<H: History>(
         &mut self,
@@ -110,6 +139,16 @@ impl Uploader {
     ) -> Option<UploadStep> {
         let (spool, position) = (state.spool(), state.spool().front().place().position);
         let is_paused = now < self.pause_until && self.stepped_at == (position, spool.cut);
+        if matches!(self.check, Check::Due | Check::Asked) {
+            if self.is_under_way || is_paused {
+                return None;
+            }
+            (self.check, self.is_under_way, self.only_checks) = (Check::Asked, true, true);
+            self.stepped_at = (position, spool.cut);
+            let slice = state.read_spool(SpoolStart::Position(spool.end().position), 0).expect("that is its end");
+            let (from, horizon) = (spool.front(), state.horizon());
+            return Some(UploadStep::Upload(Upload { from, horizon, slice, only_checks: true }));
+        }
         let is_due = spool.cut.is_some()
             || self.began.is_none_or(|last| now >= last + tuning.interval)
             || position < self.overdue_before
@@ -134,7 +173,7 @@ impl Uploader {
             }
         };
         self.is_under_way = true;
-        Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice }))
+        Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice, only_checks: false }))
     }
 
     /// Returns the trim to be logged, if there is one.
@@ -145,6 +184,9 @@ impl Uploader {
         tuning: &UploadTuning,
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
+        if std::mem::take(&mut self.only_checks) && self.check == Check::Asked && outcome == UploadOutcome::Idle {
+            self.check = Check::Passed;
+        }
         self.diverged_at = match outcome {
             UploadOutcome::Diverged => Some(Divergence(self.stepped_at)),
             UploadOutcome::Failed => self.diverged_at,

@@ -89,9 +89,19 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
+    /// Whether a leader has yet to compare its state with the archive, which is the second line against old disks on its witnesses.
+    /// It names their new starts only after that, so a successor must compare too.
+    pub(super) fn awaits_archive(&mut self, io: &HostContext<D>) -> bool {
+        let is_serving = self.is_serving();
+        self.state_mut().filter(|_| is_serving).is_some_and(|state| {
+            let doubts = io.witnesses.have_most_restarted(&state.roster);
+            !state.machine.check_archive(doubts)
+        })
+    }
+
     fn propose_roster(&mut self, io: &mut HostContext<D>) {
         let hears_every_voter = self.other_voters().all(|voter| self.is_alive(io, voter));
-        let may_propose = self.is_serving() && !self.raft.is_changing();
+        let may_propose = self.is_serving() && !self.raft.is_changing() && !self.awaits_archive(io);
         let log = LogView::of(&self.raft, self.lifecycle.state()).filter(|_| may_propose);
         if let Some(log) = log
             && let Some(seats) =
