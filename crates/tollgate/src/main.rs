@@ -12,6 +12,7 @@ mod init;
 mod new_cluster;
 mod node;
 mod operate;
+mod rebuild;
 mod restore;
 mod settings;
 mod status;

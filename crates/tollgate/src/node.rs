@@ -43,6 +43,7 @@ enum NodeCommand {
     /// Cancel a drain, so that the node gets work again
     Undrain(NodeArgs),
     Remove(RemoveArgs),
+    Rebuild(crate::rebuild::Args),
     MoveDisk(MoveDiskArgs),
 }
 
@@ -64,6 +65,7 @@ pub fn run(args: Args) -> Result<()> {
         Some(NodeCommand::Drain(args)) => block_on(operate::drain(args)),
         Some(NodeCommand::Undrain(args)) => block_on(operate::undrain(args)),
         Some(NodeCommand::Remove(args)) => block_on(operate::remove(args)),
+        Some(NodeCommand::Rebuild(args)) => block_on(crate::rebuild::run(args)),
         Some(NodeCommand::MoveDisk(args)) => move_disk(args),
     }
 }

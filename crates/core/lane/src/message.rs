@@ -8,7 +8,7 @@ use tollgate_flow::LinkTraffic;
 use tollgate_ledger::{Divergence, Op, Requester, ShardAudit, ShardReply, ShardRequest, Write};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
-use tollgate_witness_rules::Abandonment;
+use tollgate_witness_rules::LastResort;
 
 use crate::{LocateCaller, RecordPlace};
 
@@ -89,7 +89,7 @@ pub enum LaneMessage {
         lane: u8,
         asker: Requester,
         tag: u64,
-        abandonment: Box<Abandonment>,
+        resort: Box<LastResort>,
     },
     Abandoned {
         asker: Requester,

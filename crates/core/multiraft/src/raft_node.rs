@@ -213,6 +213,11 @@ impl<D: Disk> RaftNode<D> {
         self.raw.raft.prs().votes().contains_key(&voter)
     }
 
+    /// The context of the last read that a leader has yet to have confirmed.
+    pub fn last_pending_read(&self) -> Option<Vec<u8>> {
+        self.raw.raft.read_only.last_pending_request_ctx()
+    }
+
     /// Ticks since the election timer was last reset.
     pub fn election_elapsed(&self) -> usize {
         self.raw.raft.election_elapsed

@@ -33,6 +33,8 @@ pub struct ReplicaTuning {
     /// The highest rate of writing a checkpoint. One that nothing waits for is written more slowly.
     pub checkpoint_bytes_per_s: u64,
     pub snapshot_bytes_per_s: u64,
+    /// Groups are to have several voters, so one that is left alone is stalled.
+    pub is_replicated: bool,
 }
 
 impl Default for ReplicaTuning {
@@ -52,6 +54,7 @@ impl Default for ReplicaTuning {
             piece_bytes: 256 << 10,
             checkpoint_bytes_per_s: 32 << 20,
             snapshot_bytes_per_s: 48 << 20,
+            is_replicated: false,
         }
     }
 }

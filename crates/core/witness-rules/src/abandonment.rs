@@ -1,8 +1,17 @@
-//! An operator's last resort when a roster can never have a quorum again.
+//! An operator's last resorts, when a roster or a group can never have a quorum again.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::NodeId;
 
 use crate::{Roster, Seat, Standing, WitnessId, WitnessStart};
+
+/// It goes straight to the nodes, since the directory may be waiting for it too.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LastResort {
+    Abandon(Abandonment),
+    /// These nodes' disks are lost.
+    Rebuild(Vec<NodeId>),
+}
 
 /// States that the disks of the witnesses that run have never gone back in time, and that some others, perhaps none, have stopped
 /// for good. A roster then has two more kinds of quorum: a majority of survivors on the named disks, and all but those that are gone.

@@ -13,7 +13,7 @@ mod message;
 mod roster;
 mod witness;
 
-pub use abandonment::Abandonment;
+pub use abandonment::{Abandonment, LastResort};
 pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
 pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIn, StandIns, WitnessStart};

@@ -145,6 +145,13 @@ pub struct AbandonWitnesses {
     pub witnesses: Vec<String>,
 }
 
+/// Names nodes whose disks are lost. Groups that have no majority without them go on from a survivor, if that has every committed entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LostNodes {
+    pub nodes: Vec<String>,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abandoned {
     /// The nodes that have not acknowledged the statement.

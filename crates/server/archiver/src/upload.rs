@@ -68,7 +68,9 @@ async fn check(archiver: &Archiver, group: GroupId, upload: &Upload) -> Result<U
     let any = stores.any().ok_or(Error::Untrusted)?;
     let from = upload.from.cursor(any.ledger(), any.epoch().number);
     match stores.has_record(from.epoch, from.shard(), end.position, end.serial).await? {
-        true => Err(Error::Mismatch { name: format!("record {} of the stream of shard {group}", end.position) }),
+        true => {
+            Err(Error::Mismatch { name: format!("record {} of the stream of shard {group}", end.position) })
+        }
         false => Ok(UploadOutcome::Idle),
     }
 }

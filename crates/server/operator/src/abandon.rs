@@ -1,4 +1,4 @@
-//! Abandoning witnesses. The statement goes straight to every node, since the directory may be waiting for it too.
+//! Abandoning witnesses, and giving up lost nodes. Each statement goes straight to every node, since the directory may be waiting for it too.
 
 use std::time::Duration;
 
@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tokio::time::timeout;
 use tollgate_admin_api::Abandoned;
 use tollgate_api::ApiError;
-use tollgate_directory::{NodeLifecycle, NodeRecord, Witnesses};
-use tollgate_witness_rules::{Abandonment, Standing, WitnessStart};
+use tollgate_directory::{NodeLifecycle, NodeRecord, View, Witnesses};
+use tollgate_witness_rules::{Abandonment, LastResort, Standing, WitnessStart};
 
 use crate::operator::Operator;
 
@@ -19,19 +19,54 @@ pub async fn abandon(node: &Operator, names: &[String]) -> Result<Abandoned, Api
     let view = node.view.borrow().clone();
     let abandonment = draw_up(node, &view.witnesses, names).await?;
     tracing::warn!(?names, "an admin abandons witnesses");
-    let tell = async |to: &NodeRecord| {
-        for _ in 0..ATTEMPTS {
-            if timeout(ASK_AGAIN_AFTER, node.lanes.abandon(to.id, abandonment.clone())).await == Ok(true) {
-                return None;
+    Ok(tell_all(node, hosts(&view), LastResort::Abandon(abandonment)).await)
+}
+
+/// A name stands for those of its IDs that do not answer, since its machine may have joined again with an empty disk.
+pub async fn rebuild(node: &Operator, names: &[String]) -> Result<Abandoned, ApiError> {
+    let view = node.view.borrow().clone();
+    let named = || hosts(&view).filter(|it| names.contains(&it.profile.name));
+    let probe = async |it| (!tell(node, it, LastResort::Rebuild(Vec::new())).await).then_some(it);
+    let lost = Vec::from_iter(join_all(named().map(probe)).await.into_iter().flatten());
+    if let Some(name) = names.iter().find(|&name| lost.iter().all(|it| it.profile.name != *name)) {
+        return Err(match named().any(|it| it.profile.name == *name) {
+            true => {
+                ApiError::new(StatusCode::CONFLICT, "refused", format!("{name} is running with its disk"))
             }
+            false => {
+                ApiError::new(StatusCode::NOT_FOUND, "not_found", format!("no node {name} holds shards"))
+            }
+        });
+    }
+    tracing::warn!(?names, "an admin declares nodes lost");
+    let lost = Vec::from_iter(lost.iter().map(|it| it.id));
+    Ok(tell_all(node, hosts(&view).filter(|it| !lost.contains(&it.id)), LastResort::Rebuild(lost.clone()))
+        .await)
+}
+
+fn hosts(view: &View) -> impl Iterator<Item = &NodeRecord> {
+    view.nodes.iter().filter(|it| it.profile.role.hosts_shards() && it.lifecycle != NodeLifecycle::Removed)
+}
+
+/// Returns whether that node has taken it.
+async fn tell(node: &Operator, to: &NodeRecord, resort: LastResort) -> bool {
+    for _ in 0..ATTEMPTS {
+        if timeout(ASK_AGAIN_AFTER, node.lanes.abandon(to.id, resort.clone())).await == Ok(true) {
+            return true;
         }
-        Some(to.profile.name.clone())
-    };
-    let hosts = view
-        .nodes
-        .iter()
-        .filter(|it| it.profile.role.hosts_shards() && it.lifecycle != NodeLifecycle::Removed);
-    Ok(Abandoned { silent_nodes: join_all(hosts.map(tell)).await.into_iter().flatten().collect() })
+    }
+    false
+}
+
+async fn tell_all(
+    node: &Operator,
+    hosts: impl Iterator<Item = &NodeRecord>,
+    resort: LastResort,
+) -> Abandoned {
+    let hosts = Vec::from_iter(hosts);
+    let taken = join_all(hosts.iter().map(|to| tell(node, to, resort.clone()))).await;
+    let silent = hosts.iter().zip(taken).filter(|(_, has_taken)| !has_taken);
+    Abandoned { silent_nodes: silent.map(|(it, _)| it.profile.name.clone()).collect() }
 }
 
 /// Names the starts of the other witnesses that run now.

@@ -7,7 +7,7 @@ use tollgate_api::{Caller, Denied};
 use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
 use tollgate_lane::{Inspection, LaneStats};
 use tollgate_topology::{GroupId, NodeId};
-use tollgate_witness_rules::Abandonment;
+use tollgate_witness_rules::LastResort;
 
 pub trait AdminLanes: Send + Sync {
     /// Empty while the lanes are loading, since they could not respond.
@@ -20,7 +20,7 @@ pub trait AdminLanes: Send + Sync {
     fn inspect(&self, node: NodeId, group: GroupId) -> BoxFuture<'_, Option<Inspection>>;
 
     /// Returns true once every lane of that node has the statement. It may be lost, so the caller needs a timeout.
-    fn abandon(&self, node: NodeId, abandonment: Abandonment) -> BoxFuture<'_, bool>;
+    fn abandon(&self, node: NodeId, resort: LastResort) -> BoxFuture<'_, bool>;
 }
 
 /// How sure a node must be that it has heard of every revocation.

@@ -10,7 +10,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, NodeStats, Removed, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, LostNodes, NodeStats, Removed,
+    WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -62,7 +63,9 @@ pub fn router(node: Arc<Operator>) -> Router {
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get(alive));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::if_confirmed));
-    guarded.merge(for_all).with_state(node).merge(console::router())
+    // It is needed when no shard and no majority of the directory can confirm a token. It shows nothing, and can cost only time.
+    let unconfirmed = require(Scope::Admin, Router::new().route("/v1/admin/rebuild", post(rebuild)));
+    guarded.merge(unconfirmed).merge(for_all).with_state(node).merge(console::router())
 }
 
 async fn alive(node: ThisNode) -> Result<&'static str> {
@@ -202,6 +205,10 @@ async fn remove_witness(node: ThisNode, headers: HeaderMap, name: Param<String>)
 
 async fn abandon(node: ThisNode, request: JsonParam<AbandonWitnesses>) -> Result<Json<Abandoned>> {
     crate::abandon::abandon(&node, &read(request)?.witnesses).await.map(Json)
+}
+
+async fn rebuild(node: ThisNode, request: JsonParam<LostNodes>) -> Result<Json<Abandoned>> {
+    crate::abandon::rebuild(&node, &read(request)?.nodes).await.map(Json)
 }
 
 /// Lets this node's view catch up with a change to a witness, so that the next status shows it.

@@ -10,8 +10,8 @@ use tollgate_payment::PaymentId;
 use tollgate_trace::Span;
 
 use crate::{
-    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats,
-    Removed, Settings, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, LostNodes,
+    NodeStats, Removed, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -152,6 +152,10 @@ impl Admin {
     /// It needs no directory.
     pub async fn abandon_witnesses(&self, request: &AbandonWitnesses) -> Result<Abandoned, Error> {
         fetch(self.request(Method::POST, "/v1/admin/abandon").json(request)).await
+    }
+
+    pub async fn rebuild(&self, request: &LostNodes) -> Result<Abandoned, Error> {
+        fetch(self.request(Method::POST, "/v1/admin/rebuild").json(request)).await
     }
 
     /// Makes a witness leave. It is removed once the status no longer lists it.

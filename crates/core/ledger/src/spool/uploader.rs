@@ -145,7 +145,8 @@ impl Uploader {
             }
             (self.check, self.is_under_way, self.only_checks) = (Check::Asked, true, true);
             self.stepped_at = (position, spool.cut);
-            let slice = state.read_spool(SpoolStart::Position(spool.end().position), 0).expect("that is its end");
+            let slice =
+                state.read_spool(SpoolStart::Position(spool.end().position), 0).expect("that is its end");
             let (from, horizon) = (spool.front(), state.horizon());
             return Some(UploadStep::Upload(Upload { from, horizon, slice, only_checks: true }));
         }
@@ -173,7 +174,12 @@ impl Uploader {
             }
         };
         self.is_under_way = true;
-        Some(UploadStep::Upload(Upload { from: spool.front(), horizon: state.horizon(), slice, only_checks: false }))
+        Some(UploadStep::Upload(Upload {
+            from: spool.front(),
+            horizon: state.horizon(),
+            slice,
+            only_checks: false,
+        }))
     }
 
     /// Returns the trim to be logged, if there is one.
@@ -184,7 +190,10 @@ impl Uploader {
         tuning: &UploadTuning,
     ) -> Option<StreamCursor> {
         (self.is_under_way, self.pause_until) = (false, now + tuning.retry_after);
-        if std::mem::take(&mut self.only_checks) && self.check == Check::Asked && outcome == UploadOutcome::Idle {
+        if std::mem::take(&mut self.only_checks)
+            && self.check == Check::Asked
+            && outcome == UploadOutcome::Idle
+        {
             self.check = Check::Passed;
         }
         self.diverged_at = match outcome {

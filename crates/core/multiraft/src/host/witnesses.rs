@@ -1,6 +1,6 @@
 //! The host's doors to the witnesses.
 
-use tollgate_topology::Now;
+use tollgate_topology::{NodeId, Now};
 use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, StandIns, WitnessId};
 
 use super::MultiRaft;
@@ -43,6 +43,11 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if self.io.witnesses.abandon(abandonment) {
             self.replicas.values_mut().for_each(|replica| replica.stand_again_if_witnesses_are_few(&self.io));
         }
+    }
+
+    /// Lets groups that have no majority without these nodes go on without them. It lasts until they speak, or this process ends.
+    pub fn rebuild_without(&mut self, lost: &[NodeId]) {
+        self.io.lost_nodes.extend(lost.iter().filter(|&&node| node != self.io.node));
     }
 
     pub fn witness_contacts(&self) -> Vec<WitnessContact> {

@@ -114,7 +114,8 @@ impl Contacts {
     /// Whether a quorum must now rest on disks, since most of the named starts have ended. A founding roster has hidden no payment.
     pub fn have_most_restarted(&self, roster: &Roster) -> bool {
         let may_run = |seat: &&Seat| {
-            !self.abandonment.gone.contains(&seat.id) && self.last_start(seat.id).is_some_and(|it| roster.names(it))
+            !self.abandonment.gone.contains(&seat.id)
+                && self.last_start(seat.id).is_some_and(|it| roster.names(it))
         };
         roster.seats.iter().any(|seat| seat.incarnation.is_some())
             && roster.seats.iter().filter(may_run).count() <= roster.seats.len() / 2

@@ -274,9 +274,14 @@ impl Mirrors {
     /// Whether any store has this record of a stream. It needs one store, and gives the others a little longer.
     pub async fn has_record(&self, epoch: u32, shard: u32, position: u64, serial: u64) -> Result<bool> {
         let ask = |store| Mirror::read(store, move |it| it.segment_holding(epoch, shard, position, serial));
-        let (mut asked, mut outcome) = (FuturesUnordered::from_iter(self.stores.iter().map(ask)), Err(Error::Untrusted));
+        let (mut asked, mut outcome) =
+            (FuturesUnordered::from_iter(self.stores.iter().map(ask)), Err(Error::Untrusted));
         loop {
-            let next = if outcome.is_ok() { timeout(LAST_STORE_WITHIN, asked.next()).await } else { Ok(asked.next().await) };
+            let next = if outcome.is_ok() {
+                timeout(LAST_STORE_WITHIN, asked.next()).await
+            } else {
+                Ok(asked.next().await)
+            };
             match next {
                 Ok(Some(Ok(Some(_)))) => return Ok(true),
                 Ok(Some(answer)) => outcome = outcome.or(answer.map(|_| false)),

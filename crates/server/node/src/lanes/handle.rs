@@ -16,7 +16,7 @@ use tollgate_lane::{
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Route, Slowness};
-use tollgate_witness_rules::{Abandonment, MarkReply};
+use tollgate_witness_rules::{LastResort, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
 
@@ -178,10 +178,8 @@ impl AdminLanes for Lanes {
         )
     }
 
-    fn abandon(&self, node: NodeId, abandonment: Abandonment) -> BoxFuture<'_, bool> {
-        Box::pin(
-            async move { self.call(0, |reply| LaneInput::Abandon(node, abandonment, reply)).await.is_ok() },
-        )
+    fn abandon(&self, node: NodeId, resort: LastResort) -> BoxFuture<'_, bool> {
+        Box::pin(async move { self.call(0, |reply| LaneInput::Abandon(node, resort, reply)).await.is_ok() })
     }
 }
 

@@ -20,7 +20,7 @@ pub enum LaneInput {
     Disk(DiskDone),
     Command(Box<DirectoryCommand>, oneshot::Sender<CommandOutcome>),
     Inspect(NodeId, GroupId, oneshot::Sender<Option<Inspection>>),
-    Abandon(NodeId, tollgate_witness_rules::Abandonment, oneshot::Sender<()>),
+    Abandon(NodeId, tollgate_witness_rules::LastResort, oneshot::Sender<()>),
     ReadSpool {
         group: GroupId,
         position: u64,

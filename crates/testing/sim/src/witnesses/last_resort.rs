@@ -5,7 +5,7 @@
 
 use tollgate_lane::WitnessWait;
 use tollgate_probe::reached;
-use tollgate_witness_rules::{Abandonment, Roster, Standing};
+use tollgate_witness_rules::{Abandonment, LastResort, Roster, Standing};
 
 use crate::server::SimInput;
 use crate::world::World;
@@ -50,7 +50,7 @@ impl World {
         tracing::info!(?abandonment);
         for server in 0..self.servers.len() {
             if let Some(node) = self.servers[server].node {
-                self.feed(server, 0, SimInput::Abandon(node, abandonment.clone()));
+                self.feed(server, 0, SimInput::Abandon(node, LastResort::Abandon(abandonment.clone())));
             }
         }
     }

@@ -11,6 +11,7 @@ mod hashes;
 mod open_bugs;
 mod process;
 mod quorums;
+mod rebuilds;
 mod seals;
 mod search;
 mod slow_disks;

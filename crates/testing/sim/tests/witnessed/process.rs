@@ -36,6 +36,7 @@ pub enum Input {
     Order(GroupChange),
     Hearsay(Membership),
     Abandon(Abandonment),
+    Rebuild(Vec<NodeId>),
     Spares(Vec<StandIn>),
 }
 
@@ -101,6 +102,7 @@ impl Process {
             Input::Order(order) => self.host.order(self.now, order),
             Input::Hearsay(membership) => self.host.learn_membership(SHARD, &membership),
             Input::Abandon(abandonment) => self.host.abandon_witnesses(self.now, abandonment),
+            Input::Rebuild(lost) => self.host.rebuild_without(&lost),
             Input::Spares(spares) => {
                 self.host.set_spare_witnesses((1..=6).map(|id| (WitnessId(id), spares.clone())).collect())
             }

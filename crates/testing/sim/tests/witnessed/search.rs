@@ -20,7 +20,7 @@ enum Forgetful {
     Nobody,
     /// Beside it, one witness has old disks.
     OneNode,
-    /// The same, and any witness may lose its disk. The groups need not recover.
+    /// The same, and any witness may lose its disk, and any node be told to go on alone. The groups need not recover.
     AllNodes,
     /// They are reverted with their memory.
     AllWitnesses,
@@ -132,6 +132,10 @@ impl Search {
             }
             9 => self.take_a_witness_back()?,
             10 | 11 => self.take_a_node_back(kind == 10)?,
+            12 if self.forgetful == Forgetful::AllNodes && self.random.random_ratio(1, 2) => {
+                let others = self.nodes.iter().map(|&it| node(it)).collect();
+                self.cluster.at(name).take(Input::Rebuild(others));
+            }
             12 => {
                 let hangs = [0; 2].map(|_| self.random.random_ratio(1, 4));
                 self.cluster.at(name).take(Input::Hang(hangs));

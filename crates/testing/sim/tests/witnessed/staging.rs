@@ -77,6 +77,11 @@ impl Cluster {
         self.tell_all(Input::Abandon(Abandonment { gone, survivors }));
     }
 
+    /// Tells every process that these nodes are lost.
+    pub fn rebuild(&mut self, lost: &str) {
+        self.tell_all(Input::Rebuild(lost.chars().map(node).collect()));
+    }
+
     /// Only 6 shares a zone with the others.
     pub fn offer_spares(&mut self, names: &str) {
         self.tell_all(Input::Spares(

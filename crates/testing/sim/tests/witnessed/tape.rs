@@ -18,6 +18,7 @@ pub struct Tape {
     pub answered_reads: u32,
     /// Set when the words are loaded from a checkpoint or a snapshot.
     pub was_loaded: bool,
+    pub is_stalled: bool,
     capture: Option<Vec<u8>>,
 }
 
@@ -32,6 +33,10 @@ impl StateMachine for Tape {
 
     fn lead(&mut self, _: Now, _: bool) {
         (self.proposal, self.open_read) = (None, None);
+    }
+
+    fn set_stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled;
     }
 
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {

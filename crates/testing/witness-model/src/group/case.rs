@@ -50,6 +50,8 @@ pub enum Rule {
     MusterAfterAbandon,
     /// A leader that had sealed before then stands again.
     AbandonDeposes,
+    /// A survivor does not commit its own removal alone.
+    SurvivorStays,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -73,6 +75,8 @@ pub enum Fault {
     AbandonOne,
     /// The same for all but one.
     AbandonTwo,
+    /// An operator tells one replica that its partners are lost, which may be false. It may then win and store by itself.
+    Rebuild,
 }
 
 /// From every state, with no more faults, the group must commit a new entry without these.

@@ -59,6 +59,7 @@ impl Case {
                     state.replicas[replica].leader.take_if(|_| self.has(Rule::AbandonDeposes));
                 }
             }
+            Fault::Rebuild => state.survivor = Some(at as u8),
             Fault::Restart => {
                 state.replicas[at].commit = 1;
                 self.start(state, at);

@@ -8,6 +8,7 @@ mod elections;
 mod faults;
 mod marking;
 mod progress;
+mod rebuild;
 mod replication;
 mod state;
 
@@ -45,6 +46,7 @@ impl Model for Case {
             self.tell_commit(state, at, out);
             self.campaign(state, at, out);
         }
+        state.survivor.into_iter().for_each(|at| self.go_on_alone(state, at.into(), out));
         self.suffer(state, out);
     }
 
@@ -52,7 +54,7 @@ impl Model for Case {
         let holds = |node: &u8| state.replicas[usize::from(*node)].log.extends(state.acked);
         let holders = (0..=NEWCOMER).filter(holds).fold(state.forgetful, |set, node| set | 1 << node);
         let members = self.members()[usize::from(state.acked.index_of(LEAVE_JOINT).is_some())];
-        let is_lost = (holders & members).count_ones() < 2;
+        let is_lost = (holders & members).count_ones() < 2 - u32::from(state.survivor.is_some());
         state
             .harm
             .or(is_lost.then_some(Harm::AckedEntryLost))

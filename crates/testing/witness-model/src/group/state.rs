@@ -95,6 +95,8 @@ pub struct State {
     pub used_faults: u8,
     /// The nodes that have gone back in time or run twice.
     pub forgetful: u8,
+    /// The replica that has been told to go on alone.
+    pub survivor: Option<u8>,
     pub has_left_first_trio: bool,
     pub acked: Log,
     pub harm: Option<Harm>,

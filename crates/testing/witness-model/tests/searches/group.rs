@@ -250,3 +250,13 @@ fn abandoning_survives_a_replica_that_forgets_in_any_way() {
     assert_holds(Case { faults: &[Revert, AbandonTwo], ..SAFETY }, &[]);
     assert_holds(Case { faults: &[Twin, AbandonTwo], ..SAFETY }, &[]);
 }
+
+#[test]
+fn a_survivor_that_goes_on_alone_loses_nothing_even_if_its_partners_live() {
+    let rebuild = Case { faults: &[Rebuild], ..BASE };
+    assert_holds(rebuild, &[]);
+    assert_holds(Case { faults: &[Rebuild, WitnessOldDisk], ..SAFETY }, &[]);
+    let moving = Case { faults: &[Rebuild], progress: None, ..MOVE };
+    assert_holds(moving, &[]);
+    needs(SurvivorStays, moving, &[], AckedEntryLost);
+}

@@ -1,0 +1,84 @@
+//! Rebuilding a group that has lost most of its voters, from a survivor that has every committed entry.
+//!
+//! An operator names the lost nodes. The survivor then answers for their replicas: they vote for it, and acknowledge whatever it has
+//! synced. Real replicas that forget all they hear would do the same, and the witnesses withstand those. So the survivor cannot seal
+//! unless its log is complete, and a false statement costs only time.
+//!
+//! As leader it removes the lost members by ordinary entries, which are applied only once their marks are chosen. The planner then
+//! adds new ones. A shard takes no request while it has only one copy.
+
+use std::collections::BTreeSet;
+
+use raft::StateRole;
+use raft::eraftpb::{Message, MessageType};
+use tollgate_probe::reached;
+use tollgate_topology::{NodeId, ReplicaId};
+
+use super::{GroupEntry, Replica};
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// The lost voters, if the others are no majority.
+    fn missed_voters(&self, lost: &BTreeSet<NodeId>) -> Vec<ReplicaId> {
+        let members =
+            self.membership().filter(|it| !lost.is_empty() && !it.has_quorum(|node| !lost.contains(&node)));
+        members.into_iter().flat_map(|it| it.voters()).filter(|id| lost.contains(&id.node)).collect()
+    }
+
+    pub(super) fn answer_for_the_lost(&mut self, io: &HostContext<D>) {
+        let missed = self.missed_voters(&io.lost_nodes);
+        // It would delete itself, and may have the only copy.
+        let removes_it =
+            |entry| matches!(GroupEntry::of(entry), Some(GroupEntry::Remove(id)) if id == self.id);
+        if missed.is_empty() || self.raft.unapplied_entries().iter().any(removes_it) {
+            return;
+        }
+        for from in &missed {
+            let (term, to) = (self.raft.term(), self.id.to_raft());
+            let answer =
+                |msg_type| Message { msg_type, from: from.to_raft(), to, term, ..Message::default() };
+            match self.raft.role() {
+                StateRole::PreCandidate => self
+                    .raft
+                    .step(Message { term: term + 1, ..answer(MessageType::MsgRequestPreVoteResponse) }),
+                StateRole::Candidate if self.unsynced.is_empty() => {
+                    reached("rebuild: a survivor voted for the lost");
+                    self.alone_in_term = term;
+                    self.raft.step(answer(MessageType::MsgRequestVoteResponse));
+                }
+                // A leader that real voters have elected may have payments under way.
+                StateRole::Leader if self.alone_in_term == term => {
+                    let index = self.raft.persisted_index();
+                    self.raft.step(Message { index, ..answer(MessageType::MsgAppendResponse) });
+                    if let Some(context) = self.raft.last_pending_read() {
+                        self.raft.step(Message {
+                            context: context.into(),
+                            ..answer(MessageType::MsgHeartbeatResponse)
+                        });
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Call it at each tick. A joint membership must first lose its leaving voter, which an ordinary move does.
+    pub(super) fn remove_the_lost(&mut self, io: &HostContext<D>) {
+        let may_change = self.is_serving()
+            && self.alone_in_term == self.raft.term()
+            && !self.raft.is_changing()
+            && self.open_split().is_none()
+            && self.membership().is_some_and(|it| !it.is_joint());
+        if let Some(&lost) = self.missed_voters(&io.lost_nodes).first().filter(|_| may_change) {
+            self.propose_change(GroupEntry::Remove(lost));
+        }
+    }
+
+    /// Whether an entry could now commit on this disk alone, in a cluster that keeps several copies.
+    pub(super) fn has_only_one_copy(&self, io: &HostContext<D>) -> bool {
+        (io.tuning.is_replicated && self.other_voters().next().is_none())
+            || (self.alone_in_term == self.raft.term() && !self.missed_voters(&io.lost_nodes).is_empty())
+    }
+}

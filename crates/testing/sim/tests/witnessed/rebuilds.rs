@@ -1,0 +1,94 @@
+//! Groups that go on from a survivor, because an operator has declared its partners lost.
+
+use tollgate_multiraft::{ReplicaTuning, WitnessWait};
+use tollgate_topology::{ChangeKind, GroupId};
+
+use crate::cluster::{Cluster, Name, node};
+use crate::process::SHARD;
+use crate::staging::UPPER;
+
+fn has_voters(cluster: &Cluster, name: Name, group: GroupId, voters: &str) -> bool {
+    cluster.processes[&name].host.membership(group).voters().map(|it| it.node).eq(voters.chars().map(node))
+}
+
+#[test]
+fn a_complete_survivor_takes_new_members_and_is_stalled_until_it_has_one() {
+    let mut cluster = Cluster::form_with(3, ReplicaTuning { is_replicated: true, ..Default::default() });
+    cluster.store("x", ['a', 'c'], "123");
+    let old = ['a', 'b'].map(|name| (name, cluster.image(name)));
+    cluster.kill("ab");
+    cluster.heal();
+    assert!(!cluster.commits_within(3.0, SHARD, "y"));
+    cluster.rebuild("ab");
+    cluster.until(|cluster| has_voters(cluster, 'c', SHARD, "c"));
+    assert!(cluster.holds('c', SHARD, "x") && cluster.at('c').host.machine(SHARD).unwrap().is_stalled);
+
+    cluster.run(0.1);
+    cluster.restart('c');
+    cluster.change(SHARD, ChangeKind::Move { from: None, to: node('d') });
+    assert!(
+        has_voters(&cluster, 'c', SHARD, "cd") && !cluster.at('c').host.machine(SHARD).unwrap().is_stalled
+    );
+    old.into_iter().for_each(|(name, image)| cluster.start(name, image));
+    cluster.only("ab123", "123");
+    assert!(!cluster.commits_within(5.0, SHARD, "z"), "the old majority went on");
+    cluster.heal();
+    cluster.commit("y");
+}
+
+#[test]
+fn a_survivor_that_lags_says_so_and_changes_nothing() {
+    let mut cluster = Cluster::form();
+    cluster.store("x", ['a', 'b'], "12");
+    cluster.only("c123", "123");
+    cluster.rebuild("ab");
+    assert!(!cluster.commits_within(5.0, SHARD, "y"));
+    let wait = cluster.status('c', SHARD).unwrap().witnessing.unwrap().wait;
+    assert!(matches!(wait, Some(WitnessWait::Lacks(_))), "{wait:?}");
+    cluster.heal();
+    cluster.commit("y");
+    assert!(has_voters(&cluster, 'a', SHARD, "abc"));
+}
+
+/// The survivor has won and sealed, but the others seal again and acknowledge before its first entry is marked.
+#[test]
+fn a_survivor_that_loses_the_race_removes_nobody() {
+    let mut cluster = Cluster::form();
+    cluster.only("c123", "");
+    cluster.rebuild("ab");
+    cluster.until(|cluster| cluster.has_won('c'));
+    cluster.only("c123", "123");
+    cluster.until(|cluster| cluster.mark('1', SHARD).unwrap().rank == cluster.term('c'));
+    cluster.in_flight.clear();
+    cluster.only("ab123 c", "123");
+    cluster.commit("x");
+    cluster.link("ab123 c123");
+    cluster.run(3.0);
+    cluster.heal();
+    cluster.commit("y");
+    cluster.until(|cluster| cluster.holds('c', SHARD, "x"));
+    assert!("abc".chars().all(|name| has_voters(&cluster, name, SHARD, "abc")));
+}
+
+#[test]
+fn a_split_that_only_the_survivor_has_is_rebuilt_with_its_new_shard() {
+    let mut cluster = Cluster::form();
+    cluster.only("ac123", "");
+    cluster.order('a', SHARD, ChangeKind::Split(UPPER.first()));
+    cluster.run(0.1);
+    cluster.kill("ab");
+    cluster.heal();
+    cluster.rebuild("ab");
+    cluster.until(|cluster| [SHARD, UPPER].iter().all(|&it| has_voters(cluster, 'c', it, "c")));
+    assert!(cluster.commits_within(3.0, UPPER, "x"));
+}
+
+#[test]
+fn two_survivors_of_five_go_on_together() {
+    let mut cluster = Cluster::form_with(5, ReplicaTuning::default());
+    cluster.commit("x");
+    cluster.kill("abc");
+    cluster.rebuild("abc");
+    cluster.until(|cluster| "de".chars().all(|name| has_voters(cluster, name, SHARD, "cde")));
+    cluster.commit("y");
+}
