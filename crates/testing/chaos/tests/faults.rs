@@ -62,6 +62,11 @@ async fn restore_with_disks() {
     restore_by("restore-with-disks").await;
 }
 
+#[tokio::test]
+async fn lost_majority() {
+    restore_by("lost-majority").await;
+}
+
 async fn restore_by(scenario: &str) {
     let (python, _room) = (&*programs::DUCKDB_PYTHON, ROOM.acquire().await);
     let mut chaos = Command::new(CHAOS);

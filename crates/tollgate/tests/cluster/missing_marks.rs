@@ -56,6 +56,18 @@ async fn old_nodes_and_one_old_witness_refuse_beside_an_earlier_copy_of_the_mark
     cluster.assert_refuses(0, first.id(), &rival).await;
 }
 
+/// Only the shards' own streams still show the payment.
+#[tokio::test]
+async fn a_cluster_that_goes_back_with_all_its_marks_refuses_if_its_stream_is_ahead() {
+    let (mut cluster, _, [first, rival]) = spend_after_a_backup(&[]).await;
+    cluster.local.cut_power();
+    cluster.put_back_old_marks();
+    cluster.swap_disks(&ALL, &ALL);
+    cluster.assert_refuses(0, first.id(), &rival).await;
+    cluster.wait_for_alarm(AlarmKind::ArchiveMismatch, "of the stream of shard").await;
+    cluster.assert_refuses(0, first.id(), &rival).await;
+}
+
 #[tokio::test]
 async fn a_running_cluster_writes_its_lost_marks_again_although_a_node_and_a_witness_are_down() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;

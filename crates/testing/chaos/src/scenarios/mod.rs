@@ -18,6 +18,7 @@ mod kill_all;
 mod last_second;
 mod leader_kill;
 mod lost_disk;
+mod lost_majority;
 mod mixed;
 mod no_majority;
 mod old_ledger;
@@ -51,6 +52,7 @@ pub const ALL: &[Scenario] = &[
     pause::SCENARIO,
     partition::SCENARIO,
     no_majority::SCENARIO,
+    lost_majority::SCENARIO,
     zone_loss::SCENARIO,
     bad_days::ZONE_AND_STORE,
     bad_days::LOSS_AND_RESTART,

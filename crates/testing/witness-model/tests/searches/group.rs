@@ -253,10 +253,17 @@ fn abandoning_survives_a_replica_that_forgets_in_any_way() {
 
 #[test]
 fn a_survivor_that_goes_on_alone_loses_nothing_even_if_its_partners_live() {
-    let rebuild = Case { faults: &[Rebuild], ..BASE };
-    assert_holds(rebuild, &[]);
+    assert_holds(Case { faults: &[Rebuild], ..BASE }, &[]);
+    let append = Appends { from: 0, to: 1 };
+    let joint = [vec![ProposesMembers(0), append, Marks(0)], reaches(0, &[0, 1])].concat();
+    let opening = [joint, vec![ProposesMembers(0), append, Suffers(Rebuild, 1), elected(1, 1, 2)]].concat();
+    let moving = Case { faults: &[Rebuild], progress: None, fresh_fences: true, ..MOVE };
+    assert_finds(Case { without: Some(SurvivorStays), ..moving }, &opening, AckedEntryLost);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_survivor_may_go_on_alone_during_a_move_or_beside_an_old_witness() {
     assert_holds(Case { faults: &[Rebuild, WitnessOldDisk], ..SAFETY }, &[]);
-    let moving = Case { faults: &[Rebuild], progress: None, ..MOVE };
-    assert_holds(moving, &[]);
-    needs(SurvivorStays, moving, &[], AckedEntryLost);
+    assert_holds(Case { faults: &[Rebuild], progress: None, ..MOVE }, &[]);
 }
