@@ -75,6 +75,7 @@
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
 - [What the public API costs](public-api.md)
+- [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [Rejoining, and the holes in it](rejoining.md)
 - [Testing that a release's data opens](released-data.md)
 - [Reorganising the code without changing what it does](reorganisation.md)
@@ -100,6 +101,7 @@
 - [A retry that was refused for a minute](starved-retries.md)
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
+- [After its witnesses restart, a shard compares itself with its stream](stream-as-second-line.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)

@@ -221,7 +221,7 @@ The new judgement has one blind spot. `old_claims` omits a claim while its live 
 
 ## The check against the list of promises
 
-Somebody who wrote none of the code listed [the promises](../../docs/promises.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 50
+Somebody who wrote none of the code listed [the promises](../../docs/guarantees.md) at f27bd9e, and wrote a new checker in Go from the public documents. It had 38 schedules then, and the independent checker added 50
 in the first two passes, 25 in the third, and 11 since. The checker is kept outside this repository. A schedule usually starts six real processes in three zones, sends 700 payments a second beside rivals, replays and forgeries, and injects its faults. It records
 every request and answer, ends with an audit of payments, coins, the feed and the archive, and judges the record against P1 to P15. **It does not check P16 to P21.**
 

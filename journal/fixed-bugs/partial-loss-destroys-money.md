@@ -79,7 +79,7 @@ once the attack `SlowLog` expected one Settle for a shard in place of one for ea
 
 Take an acked payment whose only input is on a sound shard, which has settled the claim. Its home loses it before the upload, and its client never returns. The coin's value can then end in only three ways.
 
-1. **Nobody can spend it.** That is this bug. Money has vanished ([P8](../../docs/promises.md)).
+1. **Nobody can spend it.** That is this bug. Money has vanished ([P8](../../docs/guarantees.md)).
 2. **Another payment can spend the coin.** Once that is acked, two acked payments have spent one coin (P2). A rival that was rejected before the loss is accepted if it is sent again (P9), and a coin that was reported spent is unspent (P4a).
    This covers every way of putting the coin back: keeping the claim, as above, or a scan of the archive for coins that no surviving payment has spent. It holds even if no child survives and the audit then balances.
    Losing the payment has already broken P1, but P2 still holds here, and such a fix would give it up.

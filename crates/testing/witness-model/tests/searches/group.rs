@@ -254,9 +254,9 @@ fn abandoning_survives_a_replica_that_forgets_in_any_way() {
 #[test]
 fn a_survivor_that_goes_on_alone_loses_nothing_even_if_its_partners_live() {
     assert_holds(Case { faults: &[Rebuild], ..BASE }, &[]);
-    let append = Appends { from: 0, to: 1 };
-    let joint = [vec![ProposesMembers(0), append, Marks(0)], reaches(0, &[0, 1])].concat();
-    let opening = [joint, vec![ProposesMembers(0), append, Suffers(Rebuild, 1), elected(1, 1, 2)]].concat();
+    let joint = vec![ProposesMembers(0), Appends { from: 0, to: 1 }, elected(1, 0, 2)];
+    let seals = reaches(1, &[0, 1, 0, 1, 0, 1]);
+    let opening = [joint, seals, vec![Suffers(Rebuild, 1)]].concat();
     let moving = Case { faults: &[Rebuild], progress: None, fresh_fences: true, ..MOVE };
     assert_finds(Case { without: Some(SurvivorStays), ..moving }, &opening, AckedEntryLost);
 }

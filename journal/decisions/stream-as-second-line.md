@@ -1,0 +1,29 @@
+# After its witnesses restart, a shard compares itself with its stream
+
+- **Decision:** While most of the starts that a roster names have ended, a shard's leader refuses requests and logs no new roster, until a store has shown that it lacks the record after the leader's last.
+- **Status:** In use.
+- **Key figure:** One look-up in each store for each shard, after a power cut. No payment waits for it otherwise.
+- **What lost:** Waiting for an ordinary upload, and a check by the witnesses.
+
+## The problem
+
+Every node and witness may be restored from one backup, while the witnesses' copies in the archive are as old, or were never written. The stream then has payments that nothing else remembers.
+An upload would notice, but only once it had reached the end of the spool, and the shard accepted rivals until then.
+
+| option | verdict |
+| --- | --- |
+| Wait until an upload finds nothing more | It needs every store, and after an outage the whole backlog. |
+| Each witness compares its marks with the streams | One witness may lag without having forgotten. |
+| Compare before sealing | A restarted replica does not know where its stream ends until it has applied its log. |
+| The leader reads one position, once it has applied its log | Chosen. |
+
+The condition is taken from the roster, which is renewed only afterwards. So a leader that dies meanwhile leaves the check to its successor, and nothing is stored. It covers two restarts of three as well, and an abandonment, since a store has had to answer in those cases too.
+A founding roster is exempt, so that a new cluster needs no store.
+
+This rule only refuses more, so it has no model. `a_cluster_that_goes_back_with_all_its_marks_refuses_if_its_stream_is_ahead` tests it, and the simulator runs it after every power cut.
+
+## What is left
+
+- The nodes must now reach a store after a power cut, and not only the witnesses.
+- The old replicas commit their new leader's first entry. A newer disk that is put back then stops with two histories, and only a restore uses it.
+- A shard whose own stream is not ahead goes on. If it had only spent a coin for another shard's payment, that coin can be spent again.
