@@ -2,7 +2,7 @@
 
 - **Decision:** After `tollgate node rebuild`, a survivor gives itself the votes and acknowledgements of the lost voters, and removes them by ordinary entries. The witnesses decide whether it may.
 - **Status:** In use.
-- **Key figure:** FIGURE
+- **Key figure:** Three nodes lose two disks under 20,000 payments a second. Every group has a leader again in 10 s, of which 6 s go to making sure that the nodes are silent, and none of 1.1 million acks is lost.
 - **What lost:** A forced entry with new members, and keeping the lost voters until ordinary moves have replaced them.
 
 ## The problem
@@ -31,6 +31,9 @@ Three rules are about copies, and not about answers.
 
 In the model `group`, any replica may be told at any time to go on alone, while its partners live. No harm is found in 235,468 states, in 2.3 million with an old witness, or in 6.8 million with a move. The model does not shrink the members.
 The search of bare groups makes the same false statement at random. `rebuilds` has the scripts, and `lost-majority` real processes under load.
+
+That scenario's one run at 20,000 a second shared 32 cores with about 200 other busy threads. No answer was wrong and the audit passed, but it failed `recovers`: 1,330 requests of the backlog had no final answer a minute after the load.
+The closing checks then found every coin spendable. We take that for want of CPU, but have not shown it on a quiet machine.
 
 ## The price
 

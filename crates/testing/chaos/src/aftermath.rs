@@ -20,6 +20,7 @@ const DUCKDB_PYTHON: &str = "TOLLGATE_DUCKDB_PYTHON";
 /// Runs the manual's views, and prints how many coins the export has, and in how many it differs from the payments.
 const COMPARE: &str = r#"
 import duckdb, sys
+duckdb.execute("SET enable_progress_bar = false")
 duckdb.execute("".join(part.split("```")[0] for part in sys.argv[1].split("```sql")[1:]))
 duckdb.execute("""
     SET VARIABLE time = (SELECT (content ->> '$.body.frontier.time')::BIGINT FROM read_text(getvariable('manifest')));
