@@ -15,8 +15,6 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   network_threads      threads for the links to other nodes [default: an eighth of the cores, at most 8]
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]
   signature_backend    fastest, or fallback for the portable code [default: fastest]
-  trust_saved_credentials
-                       true to take vouches and show payments although most of the directory's members are gone
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
   trace_one_in         trace one payment in this many, or none if 0; the same on every node [default: 1024]
   otlp_traces_url      where to export traces over OTLP/HTTP, such as http://collector:4318/v1/traces

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
-use tollgate_api::{Caller, Denied, Scope};
+use tollgate_api::{Caller, Denied};
 use tollgate_directory::{Credential, View};
 use tollgate_topology::ClientId;
 
@@ -118,15 +118,6 @@ impl Keyring {
             return Err(Denied::Expired);
         }
         Ok(credential)
-    }
-
-    /// The banned admin that must leave the directory before the one with this name may. The directory keeps one admin that
-    /// never expires, but after a restore it knows nothing of later revocations, and could keep one that no longer works.
-    pub fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str> {
-        let is_lasting = |it: &&Credential| it.scopes.contains(&Scope::Admin) && it.expires_unix_s.is_none();
-        let (banned, working): (Vec<_>, Vec<_>) =
-            view.credentials.iter().filter(is_lasting).partition(|it| self.banned.contains(&client_id(it)));
-        banned.first().filter(|_| working.iter().any(|it| it.name == name)).map(|it| it.name.as_str())
     }
 
     pub fn banned(&self) -> &BTreeSet<ClientId> {

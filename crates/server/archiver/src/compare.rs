@@ -1,7 +1,7 @@
 //! Comparing the stores' listings for ever, so that a file which one has lost is restored before another loses it too.
 //!
 //! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
-//! the first shard compare them all, and the revocations.
+//! the first shard compare them all.
 //!
 //! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
 //! file that a known store lacks or contradicts.
@@ -54,9 +54,6 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
         let mut folders = vec![names::stream(epoch, route.range.first)];
         if route.range.first == 0 {
             folders.push(names::ids(epoch));
-            let revocations = stores.restore_revocations().await?;
-            health.note_restored(revocations.restored);
-            sleep(PAUSE_PER_REQUEST * revocations.requests as u32).await;
             match stores.restore(&names::epoch(epoch)).await {
                 Ok(has_restored) => health.note_restored(has_restored.then(|| names::epoch(epoch))),
                 Err(error) if error.is_transient() => return Err(error),

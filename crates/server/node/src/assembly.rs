@@ -21,7 +21,7 @@ use tollgate_topology::{Incarnation, NodeId};
 use tollgate_witness::{ClusterId, WitnessClient};
 
 use crate::config::{NodeConfig, Threads};
-use crate::confirmation::{Confirmation, TokenPolicy};
+use crate::confirmation::Confirmation;
 use crate::lanes::{self, LaneShared, Lanes};
 use crate::limits::{self, MemoryLimit};
 use crate::partners::PartnerCheck;
@@ -126,16 +126,10 @@ impl<'a> Parts<'a> {
         ));
         let feed = Arc::new(Feed::new(archiver.clone(), ledger, genesis.epoch, config.feed_rate.as_u64()));
 
-        let policy =
-            TokenPolicy { requires_tokens: config.secure, trusts_saved: config.trust_saved_credentials };
-        let access = Arc::new(Access::new(
-            Confirmation::new(id, policy, view.subscribe()),
-            archiver.clone(),
-            lanes.clone(),
-        ));
+        let access =
+            Arc::new(Access::new(Confirmation::new(id, config.secure, view.subscribe()), lanes.clone()));
         let peer_views = Arc::new(PeerViews {
             id,
-            incarnation,
             ledger: genesis.cluster_id(),
             identity: identity.clone(),
             peer_ip: config.peer_ip(),
@@ -223,8 +217,6 @@ impl<'a> Parts<'a> {
         if config.secure {
             tokio::spawn(crate::lease::keep(access.clone(), lanes.clone(), view.subscribe()));
             tokio::spawn(voters::follow_voters(peer_views.clone()));
-            tokio::spawn(voters::check_new_starts(access.clone()));
-            tokio::spawn(tollgate_archiver::record_revocations_of_views(self.archiver.clone()));
         }
         let profile = config.profile(&identity.certificate().name);
         tokio::spawn(upkeep::announce_addresses(self.id, profile, view.subscribe(), lanes.clone()));

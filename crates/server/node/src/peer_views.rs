@@ -16,7 +16,7 @@ use tollgate_directory::{NodeRecord, View};
 use tollgate_mesh::{CallSession, Mesh};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
-use tollgate_topology::{Incarnation, NodeId};
+use tollgate_topology::NodeId;
 
 use crate::peer_call::{PeerCall, ViewQuery, Wanted};
 use crate::{lanes::Lanes, tokens::Access, view::SharedView};
@@ -26,7 +26,6 @@ const SEARCH_EVERY: Duration = Duration::from_secs(1);
 
 pub struct PeerViews {
     pub id: NodeId,
-    pub incarnation: Incarnation,
     pub ledger: LedgerId,
     pub identity: Identity,
     /// The address from which the node calls others.
@@ -76,7 +75,6 @@ impl DirectorySearch {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ViewAnswer {
     pub node: NodeId,
-    pub incarnation: Incarnation,
     /// Whether the node has a newer view with other credentials or other members of the directory.
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
@@ -110,7 +108,6 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
     }
     (query.ledger == peers.ledger).then_some(ViewAnswer {
         node: peers.id,
-        incarnation: peers.incarnation,
         has_access_changed,
         saved_version,
         view: sends_view.then(|| View::clone(&view)),

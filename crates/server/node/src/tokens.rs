@@ -1,12 +1,9 @@
 //! Judging tokens: by the keyring, and by how sure the node is that its keyring is current.
 
-use std::sync::Arc;
-
 use futures::future::{BoxFuture, join_all};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tollgate_admission::{ANYONE, Keyring, client_of, refusal_of_unknown};
 use tollgate_api::{Caller, Denied, Scope};
-use tollgate_archiver::{Archiver, record_revocation};
 use tollgate_directory::View;
 use tollgate_operator::{Certainty, Tokens};
 use tollgate_topology::{ClientId, GroupId};
@@ -17,15 +14,14 @@ use crate::lease::{LEASE, Lease};
 
 pub struct Access {
     keyring: RwLock<Keyring>,
-    archiver: Arc<Archiver>,
     lanes: Lanes,
     pub confirmation: Confirmation,
     pub lease: Lease,
 }
 
 impl Access {
-    pub fn new(confirmation: Confirmation, archiver: Arc<Archiver>, lanes: Lanes) -> Self {
-        Self { keyring: RwLock::default(), archiver, lanes, confirmation, lease: Lease::default() }
+    pub fn new(confirmation: Confirmation, lanes: Lanes) -> Self {
+        Self { keyring: RwLock::default(), lanes, confirmation, lease: Lease::default() }
     }
 
     pub fn keyring(&self) -> RwLockReadGuard<'_, Keyring> {
@@ -35,22 +31,8 @@ impl Access {
     /// Makes the keyring agree with this view of the node's.
     pub fn update_keyring(&self, view: &View) {
         let mut keyring = self.keyring.write();
-        self.ban(&mut keyring, view.revoked.iter().copied());
+        keyring.ban(view.revoked.iter().map(client_of));
         keyring.follow(view);
-    }
-
-    /// Refuses the tokens that any store lists. Returns whether enough stores have answered for that to be all of them.
-    pub async fn read_revocations(self: Arc<Self>) -> bool {
-        let archiver = self.archiver.clone();
-        tollgate_archiver::read_revocations(&archiver, move |it| self.ban(&mut self.keyring.write(), it))
-            .await
-    }
-
-    fn ban(&self, keyring: &mut Keyring, revoked: impl IntoIterator<Item = [u8; 32]>) {
-        // After a restore, the saved credentials may have no admin but one that has since been revoked.
-        if !self.confirmation.policy.trusts_saved {
-            keyring.ban(revoked.into_iter().map(|hash| client_of(&hash)));
-        }
     }
 
     pub fn ban_client(&self, client: ClientId) {
@@ -71,7 +53,7 @@ impl Access {
 
 impl Tokens for Access {
     fn are_required(&self) -> bool {
-        self.confirmation.policy.requires_tokens
+        self.confirmation.requires_tokens
     }
 
     fn authenticate(&self, bearer_token: Option<&str>) -> Result<Caller, Denied> {
@@ -93,14 +75,8 @@ impl Tokens for Access {
         Box::pin(self.confirmation.wait_until(certainty, &self.lease))
     }
 
-    fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool> {
-        Box::pin(async move {
-            !self.are_required()
-                || self
-                    .confirmation
-                    .save_revocation(version, record_revocation(&self.archiver, token_sha256))
-                    .await
-        })
+    fn save_revocation(&self, version: u64) -> BoxFuture<'_, bool> {
+        Box::pin(self.confirmation.save_revocation(version))
     }
 
     fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>> {
@@ -117,9 +93,5 @@ impl Tokens for Access {
             tokio::time::sleep(LEASE).await;
             Ok(())
         })
-    }
-
-    fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str> {
-        self.keyring().admin_to_revoke_before(view, name)
     }
 }

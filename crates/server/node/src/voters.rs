@@ -1,4 +1,4 @@
-//! The tasks that get a node's credentials [confirmed](crate::confirmation): by the directory's voters, and by the archive.
+//! The tasks that get a node's credentials [confirmed](crate::confirmation) by the directory's voters.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,21 +8,16 @@ use tokio::task::AbortHandle;
 use tokio::time::sleep;
 use tollgate_topology::NodeId;
 
-use crate::confirmation::{Answer, TICK};
+use crate::confirmation::Answer;
 use crate::peer_call::Wanted;
 use crate::peer_views::{self, PeerViews};
-use crate::tokens::Access;
 
+const TICK: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 /// Keeps one task asking each of the directory's other voters.
 pub async fn follow_voters(peers: Arc<PeerViews>) {
-    if peers.access.confirmation.policy.trusts_saved {
-        tracing::warn!(
-            "`trust_saved_credentials` is set, so a revoked admin may be able to read payments here"
-        );
-    }
     let mut tasks = BTreeMap::<NodeId, AbortHandle>::new();
     loop {
         let view = peers.view.current();
@@ -38,20 +33,8 @@ pub async fn follow_voters(peers: Arc<PeerViews>) {
     }
 }
 
-/// Reads the archive's revocations at this node's start, and whenever a voter turns out to have started.
-pub async fn check_new_starts(access: Arc<Access>) {
-    loop {
-        access.confirmation.unchecked_start().await;
-        let began = Instant::now();
-        match access.clone().read_revocations().await {
-            true => access.confirmation.note_archive_read(began),
-            false => sleep(RETRY_AFTER).await,
-        }
-    }
-}
-
 async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
-    let (mut session, mut is_behind, mut start) = (None, true, None);
+    let (mut session, mut is_behind) = (None, true);
     loop {
         // A change usually arrives in an update within the second. That is far cheaper than a whole view for every node.
         let wants = if is_behind { Wanted::IfAccessHasChanged } else { Wanted::Never };
@@ -60,12 +43,12 @@ async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
         let asked_at = Instant::now();
         let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
-        let confirming = answer.as_ref().filter(|answer| answer.node == voter && !is_behind).map(|answer| {
-            let first = start.filter(|&(known, _)| known == answer.incarnation);
-            let start = *start.insert(first.unwrap_or((answer.incarnation, Instant::now())));
-            Answer { asked_at, saved_version: answer.saved_version, start }
-        });
-        peers.access.confirmation.note_answer(voter, confirming);
+        if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
+            peers
+                .access
+                .confirmation
+                .note_answer(voter, Answer { asked_at, saved_version: answer.saved_version });
+        }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }
 }

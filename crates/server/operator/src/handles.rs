@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use futures::future::BoxFuture;
 use tollgate_api::{Caller, Denied};
-use tollgate_directory::{CommandOutcome, DirectoryCommand, View};
+use tollgate_directory::{CommandOutcome, DirectoryCommand};
 use tollgate_lane::{Inspection, LaneStats};
 use tollgate_topology::{GroupId, NodeId};
 use tollgate_witness_rules::LastResort;
@@ -26,12 +26,12 @@ pub trait AdminLanes: Send + Sync {
 /// How sure a node must be that it has heard of every revocation.
 #[derive(Clone, Copy)]
 pub enum Certainty {
-    /// A shard has lately shown its revocations, or a majority of the directory's voters have had no newer credentials.
+    /// A shard has lately shown its revocations.
+    Leased,
+    /// That, or a majority of the directory's voters have had no newer credentials.
     Confirmed,
     /// They had none when asked at or after this time.
     ConfirmedSince(Instant),
-    /// It has read the archive's revocations since its start.
-    ArchiveRead,
 }
 
 /// What the node knows of credentials.
@@ -43,15 +43,12 @@ pub trait Tokens: Send + Sync {
     /// Waits a few seconds, and returns whether the node is that sure.
     fn wait_until(&self, certainty: Certainty) -> BoxFuture<'_, bool>;
 
-    /// Waits until the revocation in this version of the view is saved for good, and returns whether it is.
-    fn save_revocation(&self, version: u64, token_sha256: [u8; 32]) -> BoxFuture<'_, bool>;
+    /// Waits until the revocation in this version of the view is saved by most of the directory's voters, and returns whether it is.
+    fn save_revocation(&self, version: u64) -> BoxFuture<'_, bool>;
 
     /// Waits until a revocation that is saved also binds the nodes that have not heard of it. The error is a shard that
     /// has not logged it.
     fn enforce_revocation(&self, token_sha256: [u8; 32]) -> BoxFuture<'_, Result<(), GroupId>>;
-
-    /// See [`tollgate_admission::Keyring::admin_to_revoke_before`].
-    fn admin_to_revoke_before<'a>(&self, view: &'a View, name: &str) -> Option<&'a str>;
 }
 
 pub trait Readiness: Send + Sync {

@@ -39,23 +39,22 @@ type Param<T> = std::result::Result<Path<T>, PathRejection>;
 type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
+    let leased = from_fn_with_state(node.tokens.clone(), guards::if_leased);
     let confirmed_afresh = from_fn_with_state(node.tokens.clone(), guards::if_confirmed_afresh);
-    let issuing =
-        post(issue).route_layer(from_fn_with_state(node.tokens.clone(), guards::if_archive_is_read));
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
-        .route("/v1/admin/audit", get(audit))
+        .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh))
-        .route("/v1/admin/credentials", get(credentials).merge(issuing))
+        .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/console/chart", crate::chart::route())
         .route("/v1/node/alarms", get(alarms))
-        .route("/v1/node/spans", post(spans));
+        .route("/v1/node/spans", post(spans).layer(leased));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
@@ -258,14 +257,7 @@ async fn issue(
 }
 
 async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {
-    let (name, view) = (param(name)?, node.view.borrow().clone());
-    if let Some(first) = node.tokens.admin_to_revoke_before(&view, &name) {
-        let message = format!(
-            "the admin {first} has been revoked but is still listed, as after a restore; revoke it again, and then {name}"
-        );
-        return Err(ApiError::new(StatusCode::CONFLICT, "refused", message));
-    }
-    order(&node, &headers, DirectoryCommand::Revoke(name)).await
+    order(&node, &headers, DirectoryCommand::Revoke(param(name)?)).await
 }
 
 async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
@@ -277,9 +269,9 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
     }
     let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
     let CommandReply::Revoked { version, token_sha256 } = reply else { return Ok(StatusCode::NO_CONTENT) };
-    if !node.tokens.save_revocation(version, token_sha256).await {
-        let message = "the credential is revoked, but that has yet to be saved by all of the directory's members, or by \
-                       most of them and the archive";
+    if !node.tokens.save_revocation(version).await {
+        let message =
+            "the credential is revoked, but that has yet to be saved by most of the directory's members";
         return Err(directory_unavailable(message));
     }
     if let Err(shard) = node.tokens.enforce_revocation(token_sha256).await {

@@ -9,7 +9,6 @@
 //! directory must still hold that very file after each call, since another directory may have been mounted meanwhile.
 
 mod repair;
-mod revocations;
 mod scrub;
 mod writes;
 

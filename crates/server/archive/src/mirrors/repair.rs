@@ -66,9 +66,6 @@ impl Mirrors {
     pub async fn vet_new_stores(&self) -> Result<(Comparison, bool)> {
         let comparison = self.compare(names::EPOCHS).await?;
         let is_clean = !comparison.shows_a_fork() && !comparison.is_partial;
-        if is_clean {
-            self.restore_revocations().await?;
-        }
         Ok((comparison, is_clean))
     }
 

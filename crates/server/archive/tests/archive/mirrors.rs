@@ -140,32 +140,6 @@ async fn a_damaged_file_is_restored_when_it_is_read_back_and_only_from_a_sound_o
     assert!(!paths[0].exists());
 }
 
-#[tokio::test]
-async fn revocations_outlast_the_loss_of_each_store_in_turn() {
-    let (sites, token) = (Sites::new().await, [7; 32]);
-    let node = sites.node(1).await;
-    node.record_revocation(&token).await.unwrap();
-    for folder in sites.paths(names::REVOCATIONS) {
-        fs::remove_dir_all(folder).unwrap();
-        assert_eq!(node.restore_revocations().await.unwrap().restored, [names::revocation(&token)]);
-    }
-    let mut lists = Vec::new();
-    assert!(node.read_revocations(|_, _| true, |list| lists.push(Vec::from_iter(list))).await);
-    assert_eq!(lists, [[token]; 2]);
-    assert!(node.restore_revocations().await.unwrap().restored.is_empty());
-}
-
-#[tokio::test]
-async fn a_new_store_has_the_revocations_before_it_is_believed() {
-    let (sites, token) = (Sites::new().await, [7; 32]);
-    let node = sites.node(1).await;
-    node.record_revocation(&token).await.unwrap();
-    let [new, _] = sites.paths(&names::revocation(&token));
-    fs::remove_file(&new).unwrap();
-    assert!(node.vet_new_stores().await.unwrap().1);
-    assert!(new.exists());
-}
-
 /// Damages the row of one payment, and not the file's index or its length.
 pub fn damage_row(path: &Path, payment: &PaymentId) {
     let mut bytes = fs::read(path).unwrap();

@@ -58,16 +58,16 @@ fn a_leader_whose_disk_hangs_during_a_split_gives_way() {
     });
 }
 
-/// The leader holds back the claim, since the entry before it is not released.
+/// The split follows an entry that the leader has yet to sync.
 #[test]
-fn a_leader_whose_disk_hangs_in_the_pause_before_a_split_gives_way() {
+fn a_leader_whose_disk_hangs_just_before_a_split_gives_way() {
     claim_on_a_hung_leader(Duration::ZERO, |script| {
         let (leader, mint) = (hang_the_leader(script, None), script.new_mint());
         script.ask(leader, ClientRequest::Submit(mint));
         script.wait(5 * TURN);
         script.world.order(SHARD, ChangeKind::Split(script.world.raft_checker.groups[&SHARD].range.last));
         script.wait(TURN);
-        assert!(!script.has_reached("split: proposed"), "the script needs the pause");
+        assert!(script.has_reached("split: proposed"), "the script needs the split");
         leader
     });
 }
