@@ -9,7 +9,7 @@
 
 The bugs are [the last second](../fixed-bugs/last-second.md), [an outage of the archive](../fixed-bugs/old-disks-in-an-outage.md), [a vouched clone](../fixed-bugs/vouched-twin.md),
 [reverted memory](../fixed-bugs/reverted-memory.md) and the false vouch that follows [a false `this replica is current`](../fixed-bugs/false-current.md). In each, a client
-is told of an entry that two voters hold and no [mark](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) covers.
+is told of an entry that two voters hold and no [mark](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) covers.
 
 ## The rule
 
@@ -109,7 +109,7 @@ So we can have the shortcut or the cure, and have found no way to have both.
 
 ## How it was built
 
-[The documentation](../../docs/replication.md#holding-answers) describes the result. These choices were not in the model.
+[The documentation](../retired/replication-without-witnesses.md#holding-answers) describes the result. These choices were not in the model.
 
 - **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter [testifies](../../crates/core/multiraft/src/replica/inherit.rs) to the new leader instead. That form was added to the model [afterwards](#review).
   We first tried to do without it, and to begin a handover or a split only just after a round. Then a slow archive delayed every handover, and eleven more attacks failed.

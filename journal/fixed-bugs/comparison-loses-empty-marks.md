@@ -7,7 +7,7 @@
 ## How it showed
 
 An independent reviewer read [the copying of marks](store-loses-marks.md) for false refusals. A learner that is still receiving its first snapshot writes a file with no marks. If it did so while one store was down, and then died, the next comparison left its marks
-[missing](../../docs/replication.md#missing-marks). That stops every shard that has the node as a member, and the alarm leads to `--accept-loss`.
+[missing](../retired/replication-without-witnesses.md#missing-marks). That stops every shard that has the node as a member, and the alarm leads to `--accept-loss`.
 
 ## The cause
 

@@ -22,7 +22,7 @@ The file grows by blank, stamped sectors that are synced before they are used, s
 
 The burden of proof is on the harmless case. A disk that garbles sectors in a power cut may cause a needless doubt, which only bars an ordinary vouch. A cluster whose nodes all come back needs none.
 
-A disk that reports a sync and later shows the sector's *old* contents leaves no trace, here or in any other design. It is an old disk, which [rejoining](../../docs/replication.md#rejoining-after-a-restart) deals with.
+A disk that reports a sync and later shows the sector's *old* contents leaves no trace, here or in any other design. It is an old disk, which [rejoining](../retired/replication-without-witnesses.md#rejoining-after-a-restart) deals with.
 
 The independent checker's power cuts of a loaded cluster, 130 in two runs, found no violation, and the cluster came back from each by itself.
 

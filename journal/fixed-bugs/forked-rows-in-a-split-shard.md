@@ -16,7 +16,7 @@ This was inferred from the logs and the code. A node has one history of payments
 
 ## The fix
 
-A new shard's [lineage](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) begins with its source's. In every poll, a lane compares the lineages of replicas whose ranges overlap, and stops both if they have forked.
+A new shard's [lineage](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) begins with its source's. In every poll, a lane compares the lineages of replicas whose ranges overlap, and stops both if they have forked.
 That also covers a source that applies the fork's entries after the snapshot has come. A source that merely lags stops nothing.
 
 A lineage does not show a fork within one term, which a leader that is cloned or reverted with its memory can make. So both also stop if the source has stopped for a fork in any other way.

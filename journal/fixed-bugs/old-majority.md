@@ -23,7 +23,7 @@ Rejoining finds an acked payment only if some disk that acked it is current. Not
 
 ## The fix
 
-- Nodes record [marks](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) in the archive, and a replica that cannot rely on the others' memory checks their answers against those.
+- Nodes record [marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) in the archive, and a replica that cannot rely on the others' memory checks their answers against those.
   The refusal raises `rejoin_stalled`, which names the node and the remedy.
 - A leader that finds records in the archive that it lacks answers nothing, and tells its followers. That also holds if the marks are lost, but only from its first upload on.
 - A node is not ready while a replica is still in doubt. It could be, and then refused a vouch.

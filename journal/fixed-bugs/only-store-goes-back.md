@@ -9,7 +9,7 @@
 On bare Raft groups, A releases a payment with C and a mark in both stores. A is reverted, the first store loses the mark, and the second goes down. A and B elect a leader, which overwrites C's copy.
 Its round passed in the first store, and counted since every voter had the marked entry. If A still led, it answered a read that lacked the payment, on B's confirmation and that store's marks.
 
-The bare groups have no [register](../../docs/replication.md#missing-marks). But that goes back with its store, and rounds do not read it. We did not try this on real nodes, where a store that has been replaced is not believed at once.
+The bare groups have no [register](../retired/replication-without-witnesses.md#missing-marks). But that goes back with its store, and rounds do not read it. We did not try this on real nodes, where a store that has been replaced is not believed at once.
 
 ## The cause
 

@@ -14,7 +14,7 @@ A rejoining replica waited for every other voter.
 
 ## The fix
 
-It now does without a silent voter if every majority has another member that has answered and has itself rejoined, and those members are a majority. [That trusts no disk.](../../docs/replication.md#five-replicas) A silent learner is still waited for.
+It now does without a silent voter if every majority has another member that has answered and has itself rejoined, and those members are a majority. [That trusts no disk.](../retired/replication-without-witnesses.md#five-replicas) A silent learner is still waited for.
 With two of five down, or two restarting at once while one is down, [the stall remains](restart-stall.md). The model of an election among five voters has this rule. The model of moves and splits does not, since it has three voters.
 
 ## Changed tests

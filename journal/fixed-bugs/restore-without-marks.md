@@ -18,7 +18,7 @@ An empty folder was read as a node that had never written a mark, and a damaged 
 
 ## The fix
 
-The archive can now [tell that marks are missing](../../docs/replication.md#missing-marks), and they count as a mark that no log has. So the usual refusal follows, and `--accept-loss` begins the usual replay.
+The archive can now [tell that marks are missing](../retired/replication-without-witnesses.md#missing-marks), and they count as a mark that no log has. So the usual refusal follows, and `--accept-loss` begins the usual replay.
 A node that has restarted writes no marks until its replicas have made up for the lost ones. After an accepted loss that takes an entry of the new era, or the same backup could be put back a second time unnoticed.
 
 We did not compare each shard with the end of its stream, as first proposed. That shows neither a claim nor a payment that was not yet archived, and the rule above needs no evidence of what was lost.

@@ -21,7 +21,7 @@ The rest of this entry describes clusters without witnesses, which 064f1c65 was 
 
 ## The cause
 
-A lane remembers that the archive is [out](../../docs/replication.md#when-the-archive-is-out), so that only the first answers of an outage wait. A snapshot has that verdict too.
+A lane remembers that the archive is [out](../retired/replication-without-witnesses.md#when-the-archive-is-out), so that only the first answers of an outage wait. A snapshot has that verdict too.
 
 ## Quick failures
 

@@ -23,7 +23,7 @@ Held answers check the marks in every term, and whenever a voter is missing. Tha
 
 | what it could do | what stops it |
 | --- | --- |
-| Take its own lost mark for one of its new log. | A mark has [the hash of the log](../../docs/replication.md#the-hash-of-a-log). |
+| Take its own lost mark for one of its new log. | A mark has [the hash of the log](../retired/replication-without-witnesses.md#the-hash-of-a-log). |
 | Overwrite that mark. | Files of marks are never replaced, and a mark is dropped only once a log is released beyond it. |
 | Have followers acknowledge the second entry, because they hold the first. | A follower stops if its hash differs, and the leader drops an acknowledgement whose hash does. |
 | Have every voter confirm a read that misses the first entry. | A confirmation names the follower's last entry. The leader waits until it has applied that, or steps down if it never wrote it. |

@@ -17,7 +17,7 @@ The higher version won, and a membership says nothing of the history that made i
 
 ## The fix
 
-Each replica keeps a [lineage](../../docs/replication.md#marks-when-a-majority-may-have-forgotten): the first entry of each term, and each change of members. A replica that is removed or stopped by other members shows it to them, and so does one that hears of
+Each replica keeps a [lineage](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten): the first entry of each term, and each change of members. A replica that is removed or stopped by other members shows it to them, and so does one that hears of
 a membership that its log never had. Both sides then see where they parted.
 
 One side goes on only if it has the higher version and committed entries in the last shared term that the other lacks, which proves that the other forgot. Otherwise both stop, keep their data, and raise the alarm.

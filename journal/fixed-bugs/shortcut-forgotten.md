@@ -18,7 +18,7 @@ A leader that had the shortcut read no marks either. If the machines were revert
 
 ## The fix
 
-Marks come first. A leader has the right to the shortcut as before, but uses it only while the archive is [out](../../docs/replication.md#when-the-archive-is-out) for its lane. These edges shaped that rule.
+Marks come first. A leader has the right to the shortcut as before, but uses it only while the archive is [out](../retired/replication-without-witnesses.md#when-the-archive-is-out) for its lane. These edges shaped that rule.
 
 | edge | what the code does |
 | --- | --- |

@@ -16,7 +16,7 @@ A store without a node's marks answered as if there were none. Only a node itsel
 
 ## The fix
 
-- A store that [has lost a node's marks](../../docs/replication.md#missing-marks) no longer answers for that node. A store that starts empty has no register, so the same goes for it, whoever reads it.
+- A store that [has lost a node's marks](../retired/replication-without-witnesses.md#missing-marks) no longer answers for that node. A store that starts empty has no register, so the same goes for it, whoever reads it.
 - The regular comparison copies marks and the register, as vetting does. It also replaces a damaged file.
 - A node that restarts gives such a store the marks that another has, and never only those of its own disk.
 - A replaced store may be an old copy, whose marks look whole. So a node of the panel says when a store is new to it, and a node that has used none then vets it as the others do.

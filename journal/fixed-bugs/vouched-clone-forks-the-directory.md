@@ -39,7 +39,7 @@ and repeat the changes of credentials. We tried the vouch only on simulated lane
 ## What we tried
 
 With `holds_answers` made true for the directory, the first test's token is not lost. That line alone is no fix: the directory would still answer before its entries were released,
-and its repairs would need the archive, when [they must go on without it](../../docs/replication.md#holding-answers).
+and its repairs would need the archive, when [they must go on without it](../retired/replication-without-witnesses.md#holding-answers).
 
 So commit f6c20d41 had the directory's leader make rounds as a shard's does, and hold only the answers to `credential issue` and `credential revoke` until their entries were released. Its moves waited for no round,
 it had no limit on unreleased entries, and missing marks only failed its rounds. We ran all of the simulator's tests and the 36 cluster tests in `access` and `old_views`, and then undid it.

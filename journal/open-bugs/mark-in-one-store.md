@@ -16,7 +16,7 @@ A round in one store counts once every voter has the entry, and a rejoin was con
 
 ## The fix
 
-A shard's replica that [needs the marks](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) to rejoin now needs those of every store. An ordinary vouch does not change that. One store still does for the directory, and for a disk whose run is proved.
+A shard's replica that [needs the marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) to rejoin now needs those of every store. An ordinary vouch does not change that. One store still does for the directory, and for a disk whose run is proved.
 
 Such a proof can be [out of date](../fixed-bugs/stale-proof-of-a-run.md), if the shard has gone on with copies of the disks. So the first release after a rejoin that rested on the marks needs every store too. Whichever store the original machines reach then has a mark that they lack.
 

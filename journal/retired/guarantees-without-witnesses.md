@@ -9,7 +9,7 @@ These are the assumptions and limits of 657d967a. They still describe a cluster 
 - A disk keeps what it has reported as synced. In each shard, a minority of the replicas (one of three, two of
   five) may at any one time break that rule, by coming back old, empty or corrupt.
 - A copy of a data directory that is opened on another machine, or at another path, joins as a new node. Two processes
-  [can still run as one node](../../docs/replication.md#two-processes-with-one-identity), as when a hung machine wakes after its clone has started. That
+  [can still run as one node](../retired/replication-without-witnesses.md#two-processes-with-one-identity), as when a hung machine wakes after its clone has started. That
   counts as one old disk in each of its shards. Once the stand-in has rejoined a shard, the first process never counts
   towards a majority there again, whoever restarts, and it exits when it hears so.
 - A machine may be reverted or cloned together with its memory, as when a snapshot of a running virtual machine is resumed. That too counts as one old disk in each
@@ -34,7 +34,7 @@ A shard is **healthy** when it has a majority, and the replicas of that majority
 - can be reached from the client's endpoint;
 - complete a write, which is a round trip and a sync, within 150 ms, and have the processor time to do so under their load.
 
-[Each answer also waits for the archive](../../docs/replication.md#holding-answers). The shard's other replicas may be down, slow or cut off, provided that every store of the archive then answers quickly.
+[Each answer also waits for the archive](../retired/replication-without-witnesses.md#holding-answers). The shard's other replicas may be down, slow or cut off, provided that every store of the archive then answers quickly.
 
 ## The open bugs, by promise
 
@@ -66,7 +66,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 
 - **No command recovers a shard that has lost its majority for good,** short of [a cold restore](../../docs/deployment.md) of the whole cluster. It refuses for ever, and the coins that its
   payments have claimed elsewhere stay held. Losing one disk during a repair, or one zone
-  during a move, [does not cause this](../decisions/moves-and-repairs.md). Nor does any command, [unless it accepts the loss](../../docs/replication.md#giving-up-a-disk).
+  during a move, [does not cause this](../decisions/moves-and-repairs.md). Nor does any command, [unless it accepts the loss](../retired/replication-without-witnesses.md#giving-up-a-disk).
   But a removed node counts as a lost disk until its replicas are rebuilt. The simulator counts a run as one of `lost_majorities` only if a
   majority of a shard's disks are lost or old, and then demands only right answers, and an end to the claims that do not need that shard.
 - **Expiry and timestamps go by [ledger time](../../docs/architecture.md#time), which is only as good as the clocks.** While most of the cluster's clocks are ahead,
@@ -102,11 +102,11 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 - **A hung process and its stand-in can both exit.** A process that wakes, and [for 2 s reaches only a new shard](../fixed-bugs/both-twins-exit-after-a-cut.md), may
   supersede its stand-in there while it is itself superseded elsewhere. No answer is wrong. Start one of them again.
 - **Old disks are noticed only as far as the marks go.** If a majority of a shard's replicas come back on old disks, or former members
-  do, or an old disk is vouched for, the archive's [marks](../../docs/replication.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer [waits](../../docs/replication.md#holding-answers) until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
+  do, or an old disk is vouched for, the archive's [marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer [waits](../../docs/replication.md#holding-answers) until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
   The mark then follows as soon as it can. Until it has, [two voters that forget the entry](../fixed-bugs/outage-forgotten.md) can lose it unnoticed, if they are vouched for or the third forgets it too. So can disks that go back together with the archive, which
   [no protocol can notice](../open-bugs/everything-goes-back.md).
   While just one store is down, the mark is [only in the other](../open-bugs/mark-in-one-store.md). Machines that are reverted with their memory can then lose the entry unnoticed, if they resume when only the store without the mark answers.
-- **A shard that lacks a voter needs every store of the archive, and one whose voter has [rebooted](../fixed-bugs/one-reboot-in-an-outage.md) needs any store,** as does one whose voters have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md). One whose election has [overwritten a follower's entry](../fixed-bugs/overwritten-in-an-outage.md) needs [every store](../fixed-bugs/overwritten-with-a-store-down.md). Until it has them, it [waits](../../docs/replication.md#holding-answers) as if it had no majority, says `archive_unavailable`, and raises an alarm.
+- **A shard that lacks a voter needs every store of the archive, and one whose voter has [rebooted](../fixed-bugs/one-reboot-in-an-outage.md) needs any store,** as does one whose voters have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md). One whose election has [overwritten a follower's entry](../fixed-bugs/overwritten-in-an-outage.md) needs [every store](../fixed-bugs/overwritten-with-a-store-down.md). Until it has them, it [waits](../retired/replication-without-witnesses.md#holding-answers) as if it had no majority, says `archive_unavailable`, and raises an alarm.
   While no store answers, no replica is moved or repaired.
 - **After a reboot of a majority, a shard waits for [every store](../fixed-bugs/reboot-with-a-store-down.md) of the archive,** to read those marks.
 - **A payment is no quicker than the archive.** Each of its steps [waits for a write and a read there](../fixed-bugs/answers-wait-for-the-archive.md), with every voter up too.
