@@ -69,6 +69,7 @@
 - [Splitting the node into parts](node-parts.md)
 - [Offers: three hops in place of four](offers.md)
 - [Six nodes on one machine](one-machine.md)
+- [One way to commit: with witnesses](one-way.md)
 - [Forming, watching and changing witnesses](operating-witnesses.md)
 - [The console, and following our own deployment guide](operations.md)
 - [CPU outside the lanes](outside-the-lanes.md)

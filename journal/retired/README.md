@@ -6,6 +6,7 @@
 - [The guarantees of a cluster without witnesses](guarantees-without-witnesses.md)
 - [The bugs of f27bd9e, and what became of them](outcomes.md)
 - [A new shard that could not wait for its source shard](overdue-children.md)
+- [Replication without witnesses](replication-without-witnesses.md)
 - [The slowest percent belongs to the slowest machine](slow-machines.md)
 - [Validating a payment at its home](validation-at-the-home.md)
 - [What earlier versions got wrong](what-earlier-versions-got-wrong.md)

@@ -147,11 +147,11 @@ If no store has them, they are **missing**, and count as a mark that no log has.
 - A node that has run since before the loss writes its marks again, within a second or two.
 - A node that has restarted writes none, since those of an old disk would hide the loss. It first waits until each of its replicas has rejoined and caught up, as they do by themselves if their partners have stayed up.
 - An operator accepts the loss. The shard then replays the archive, and does without the marks of a node that is down until they are back, or that node or the one that took the vouch restarts.
-  The vouch is for that loss alone. A reader numbers each loss by the node's entry in the register, or by the name of the damaged file, so a later loss has another number [unless it leaves the register as the first did](../open-bugs/vouch-outlives-its-loss.md).
+  The vouch is for that loss alone. A reader numbers each loss by the node's entry in the register, or by the name of the damaged file, so a later loss has another number [unless it leaves the register as the first did](../fixed-bugs/vouch-outlives-its-loss.md).
 
 A node reads its own entry before each write. If a store has lost marks that are later than the node remembers, its machine may have been reverted, and it passes no round until it has copied them from another store. If none has them, it exits.
 
-The loss from every store of [a node's last second of writes](../open-bugs/last-marks-lost-everywhere.md) goes unnoticed.
+The loss from every store of [a node's last second of writes](../fixed-bugs/last-marks-lost-everywhere.md) goes unnoticed.
 
 ### The hash of a log
 
@@ -172,7 +172,7 @@ then erase a mark. Each write creates a file, whose name has the hash of its con
 
 ### The price, and vouching
 
-While one replica of three is gone, a second that restarts cannot rejoin, so the shard [stalls](../open-bugs/restart-stall.md) and raises the alarm `rejoin_stalled`.
+While one replica of three is gone, a second that restarts cannot rejoin, so the shard [stalls](../fixed-bugs/restart-stall.md) and raises the alarm `rejoin_stalled`.
 The stall ends when the missing node returns, or when an operator runs `tollgate vouch`. To **vouch** is to state that a disk was never
 restored or copied, so that its replicas may rejoin without the silent voter. A wrong vouch can lose payments.
 A vouch excuses only a minority: the replica and those that have answered it must be a majority, as they must be to serve.
@@ -288,10 +288,10 @@ For example, A and B store entry 100 while C is down. A marks it before it answe
 
 They still say `accepted` of released payments. Their claims last until they go on.
 
-A leader that reads a mark which it lacks stops serving. Usually it has only been deposed. If the shard has two histories, it stays so until an operator [chooses one](../../docs/runbook.md#held-answers).
+A leader that reads a mark which it lacks stops serving. Usually it has only been deposed. If the shard has two histories, it stays so until an operator [chooses one](../../docs/runbook.md).
 
 **The directory's answers are not held.** It decides no payment, and shards check their own ranges and members. It must also go on while a node and the archive are both down, to raise the alarms and to take
-the operator's commands. So two of its disks that go back by less than a second can still lose its last change unnoticed, and [a vouched clone can fork it](../open-bugs/vouched-clone-forks-the-directory.md).
+the operator's commands. So two of its disks that go back by less than a second can still lose its last change unnoticed, and [a vouched clone can fork it](../fixed-bugs/vouched-clone-forks-the-directory.md).
 
 ### When the archive is out
 
@@ -313,6 +313,6 @@ After an exchange has failed, the node still reads whatever marks it can, as fro
 One store that is down does not put the archive out, since a round in the other counts once every voter has the entry. If some leader needs every store, its whole lane waits up to 3 s for the last, but only once for one that hangs. Any other round uses every store that answers within 350 ms. One that has been late
 is left out until it takes the regular marks promptly again, or a leader needs it.
 
-**What remains:** if two voters forget an entry that took the shortcut before its mark is written, and an operator vouches for them while the third is silent, [it is lost](../open-bugs/outage-forgotten.md). So it is if all three forget it.
+**What remains:** if two voters forget an entry that took the shortcut before its mark is written, and an operator vouches for them while the third is silent, [it is lost](../fixed-bugs/outage-forgotten.md). So it is if all three forget it.
 The same goes for an entry whose round [passed in only one store](../open-bugs/mark-in-one-store.md), if the machines are reverted with their memory and that store does not answer.
-And machines that are all reverted with their memory do not notice that while the archive is out, or [for a moment](../open-bugs/reverted-into-an-outage.md) if it hung or was slow at their snapshot and they show no sign of the revert.
+And machines that are all reverted with their memory do not notice that while the archive is out, or [for a moment](../fixed-bugs/reverted-into-an-outage.md) if it hung or was slow at their snapshot and they show no sign of the revert.
