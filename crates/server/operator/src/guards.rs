@@ -14,7 +14,9 @@ type Result = std::result::Result<Response, ApiError>;
 /// Goes outside the check of the token, so that the node takes a token that was issued while it was down.
 pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
     if !tokens.wait_until(Certainty::Confirmed).await {
-        return Err(Denied::Unconfirmed.into());
+        // A revocation is final, so it needs no confirming.
+        let denied = tokens.authenticate(bearer_token(request.headers())).err();
+        return Err(denied.filter(|it| matches!(it, Denied::Revoked)).unwrap_or(Denied::Unconfirmed).into());
     }
     Ok(next.run(request).await)
 }

@@ -1,6 +1,5 @@
 //! Nodes miss a revocation, or forget it with their disks.
 
-use std::fs;
 use std::time::Instant;
 
 use tollgate_admin::{Admin, CredentialInfo, Scope};
@@ -53,7 +52,7 @@ async fn assert_powerless(cluster: &TestCluster, node: usize, token: &str) {
     }
 }
 
-/// The third node misses a revocation, which the archive then loses. Only that node is running. Returns the revoked token, and a later one.
+/// The third node misses a revocation. Only that node is running. Returns the revoked token, and a later one.
 async fn miss_a_revocation() -> (TestCluster, [String; 2]) {
     let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
     let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
@@ -61,7 +60,6 @@ async fn miss_a_revocation() -> (TestCluster, [String; 2]) {
     let heir = issue_admin(&cluster, "heir", None).await;
     revoke_after_a_restart(&cluster, "leaked").await;
     cluster.local.kill_all();
-    lose_archived_revocations(&cluster);
     cluster.local.node_mut(2).start().unwrap();
     (cluster, [leaked, heir])
 }
@@ -89,7 +87,6 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     cluster.local.node_mut(2).kill();
     revoke_after_a_restart(&cluster, "leaked").await;
     cluster.local.kill_all();
-    lose_archived_revocations(&cluster);
     cluster.swap_disk_of(1);
     cluster.local.node_mut(2).start().unwrap();
 
@@ -113,14 +110,13 @@ async fn nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revok
     }
 }
 
-/// The third node has a view with the token, and starts beside the second, which knows of the revocation. No store has that, and the
-/// directory has no leader.
+/// The third node has a view with the token, and starts beside the second, which knows of the revocation. The directory
+/// and the shards are down.
 async fn meet_another_view(does_it_seem_newer: bool) {
     let mut cluster = TestCluster::start_as(Spec { secure: true, validators: 2, ..Spec::new(1) }).await;
     let leaked = issue_admin(&cluster, "leaked", Some(2)).await;
     let heir = issue_admin(&cluster, "heir", Some(2)).await;
     cluster.local.node_mut(2).kill();
-    cluster.local.archive_dirs().iter().for_each(|store| fs::write(store.join("revocations"), "").unwrap());
     cluster.admin(0).revoke("leaked").await.unwrap();
     let informed = DataDir(cluster.local.node(1).data_dir());
     let is_saved = async || Some(informed.load().ok()??.view).filter(|it| it.credential("leaked").is_none());
@@ -136,8 +132,13 @@ async fn meet_another_view(does_it_seem_newer: bool) {
     .await;
     cluster.local.node_mut(1).start().unwrap();
     wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
-    wait_for_answer(&cluster, 2, &heir, "ok").await;
     assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
+    // No voter and no shard can say that the heir's token is still good.
+    assert!(ask_for_metrics(&cluster, 2, &heir).await.ends_with("_unavailable"));
+
+    cluster.local.node_mut(0).start().unwrap();
+    wait_for_answer(&cluster, 2, &heir, "ok").await;
+    assert_eq!(ask_for_metrics(&cluster, 2, &leaked).await, "credential_revoked");
 }
 
 #[tokio::test]
@@ -163,7 +164,6 @@ async fn a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revi
     revoke_after_a_restart(&cluster, "leaked").await;
     let later = issue_admin(&cluster, "later", Some(3)).await;
     cluster.local.kill_all();
-    lose_archived_revocations(&cluster);
 
     (0..3).for_each(|node| cluster.swap_disk_of(node));
     assert_powerless(&cluster, 0, &leaked).await;
@@ -199,10 +199,6 @@ async fn a_shard_restarts_pays_and_can_be_read_after_the_directory_is_lost() {
     assert_eq!(open_feed(&cluster, restarted, &token).await, Code::Ok);
 }
 
-fn lose_archived_revocations(cluster: &TestCluster) {
-    cluster.local.archive_dirs().iter().for_each(|store| _ = fs::remove_dir_all(store.join("revocations")));
-}
-
 /// The node that was asked dies, and so does a voter, while the command is under way. An operator then tries again.
 #[tokio::test]
 async fn a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_saved_it() {
@@ -222,7 +218,6 @@ async fn a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_
     revoke_after_a_restart(&cluster, "leaked").await;
 
     cluster.local.kill_all();
-    lose_archived_revocations(&cluster);
     cluster.swap_disk_of(1);
     cluster.local.node_mut(2).start().unwrap();
     assert_powerless(&cluster, 2, &leaked).await;
