@@ -131,14 +131,22 @@ async fn meet_another_view(does_it_seem_newer: bool) {
     })
     .await;
     cluster.local.node_mut(1).start().unwrap();
-    wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
-    assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
+    if does_it_seem_newer {
+        // No directory makes such a view, so nodes do not compare two histories. Neither may serve the token.
+        assert_powerless(&cluster, 2, &leaked).await;
+        assert_powerless(&cluster, 1, &leaked).await;
+    } else {
+        wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
+        assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
+    }
     // No voter and no shard can say that the heir's token is still good.
     assert!(ask_for_metrics(&cluster, 2, &heir).await.ends_with("_unavailable"));
 
     cluster.local.node_mut(0).start().unwrap();
     wait_for_answer(&cluster, 2, &heir, "ok").await;
-    assert_eq!(ask_for_metrics(&cluster, 2, &leaked).await, "credential_revoked");
+    for node in [2, 1] {
+        wait_for_answer(&cluster, node, &leaked, "credential_revoked").await;
+    }
 }
 
 #[tokio::test]
