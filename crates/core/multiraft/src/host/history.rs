@@ -44,7 +44,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         }
         let shards = || self.replicas.values().filter(|replica| replica.group != GroupId::DIRECTORY);
         let held = shards().filter_map(|replica| Some(replica.state()?.range));
-        let incoming: Vec<IdRange> = shards().filter_map(|it| Some(it.job.fetch()?.header.range)).collect();
+        let incoming: Vec<IdRange> = shards().filter_map(|it| Some(it.fetcher().header()?.range)).collect();
         for needed in held.chain(incoming.iter().copied()) {
             self.unneeded = self.unneeded.iter().flat_map(|range| range.without(&needed)).collect();
         }
@@ -76,8 +76,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         };
         // A split's source shard replays the new shard's range too, and a snapshot brings rows of its own.
         let incoming = self.replicas.values().filter(|it| it.group != GroupId::DIRECTORY);
-        let incoming =
-            incoming.filter_map(|it| it.job.fetch()).map(|it| (it.header.range, it.header.horizon));
+        let incoming = incoming.filter_map(|it| it.fetcher().header()).map(|it| (it.range, it.horizon));
         let needed: Vec<(IdRange, Expiry)> =
             self.replicas.values().filter_map(restart).chain(incoming).collect();
         for replica in self.replicas.values_mut() {

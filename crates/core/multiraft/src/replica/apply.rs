@@ -3,10 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, Incarnation, Member, Membership, NodeId, Now, ReplicaId};
+use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
 use tollgate_witness_rules::{Roster, Seat};
 
-use super::{AppliedState, Replica};
+use super::Replica;
 use crate::StateMachine;
 use crate::disk::{Disk, Entry, Position};
 use crate::hashes::Stamp;
@@ -45,35 +45,6 @@ impl GroupEntry {
     }
 }
 
-/// An entry counts as at least this much towards a checkpoint. An idle shard's entries hold only the time, but each
-/// also takes memory in the log's index and time at a restart.
-const LEAST_ENTRY_BYTES: usize = 128;
-
-impl<M: StateMachine> AppliedState<M> {
-    /// Counts the entry as applied. The caller must then carry it out.
-    pub fn advance_to(&mut self, entry: &Entry) {
-        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
-        let stamp = Stamp::of(entry).expect("a stored entry has a stamp");
-        assert_eq!(stamp.previous, self.hash, "a log has one history");
-        (self.applied, self.hash) = (Position { term: entry.term, index: entry.index }, stamp.hash);
-        self.log_bytes += entry.data.len().max(LEAST_ENTRY_BYTES) as u64;
-    }
-
-    /// Carries out an entry that is not a [`GroupEntry`]. A new leader's first is empty.
-    pub fn apply_writes(
-        &mut self,
-        (group, disk): (GroupId, &impl Disk),
-        now: Now,
-        entry: &Entry,
-        is_ours: bool,
-    ) {
-        if !entry.data.is_empty() {
-            self.machine.apply(now, &entry.data, is_ours);
-            self.write_pages(group, disk);
-        }
-    }
-}
-
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// Proposes a group entry. Raft treats each as a change of membership, and so allows only one at a time.
     pub(super) fn propose_change(&mut self, change: GroupEntry) {
@@ -109,7 +80,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.advance_apply_to(entry.index);
         }
         let applied = self.raft.applied_index();
-        let copied = self.slowest_follower(io, ALIVE_FOR).unwrap_or(applied);
+        let copied = self.leadership(io.now).and_then(|it| it.slowest_follower(ALIVE_FOR)).unwrap_or(applied);
         self.raft.mut_store().evict(applied, copied, io.tuning.log_cache_bytes);
     }
 

@@ -4,14 +4,26 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::Now;
+use tollgate_topology::{GroupId, Now, ReplicaId};
 
-use super::{CheckpointJob, Replica};
+use super::AppliedState;
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::HostContext;
+use crate::log::RaftLog;
+use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 
-pub(crate) struct Capture {
+/// Writes a replica's own checkpoints, and keeps the last one while another replica fetches it.
+pub(super) struct Checkpoints {
+    group: GroupId,
+    capture: Option<Capture>,
+    /// The checkpoint is not replaced before this time.
+    retain_until: Now,
+    /// Who last asked for a piece of it, and when.
+    last_reader: Option<(ReplicaId, Now)>,
+}
+
+struct Capture {
     header: CheckpointHeader,
     token: u64,
     stage: CaptureStage,
@@ -40,7 +52,7 @@ enum CaptureStage {
 }
 
 impl Capture {
-    pub fn deadline(&self) -> Option<Now> {
+    fn deadline(&self) -> Option<Now> {
         match self.stage {
             CaptureStage::Resting(due) => Some(due),
             CaptureStage::Writing(_) | CaptureStage::Finishing => None,
@@ -53,19 +65,31 @@ pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)
 }
 
-impl<M: StateMachine, D: Disk> Replica<M, D> {
+impl Checkpoints {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, capture: None, retain_until: Now::ZERO, last_reader: None }
+    }
+
+    pub fn is_capturing(&self) -> bool {
+        self.capture.is_some()
+    }
+
+    pub fn deadline(&self) -> Option<Now> {
+        self.capture.as_ref()?.deadline()
+    }
+
     /// How badly a checkpoint is needed: 1 or more means that it is due.
-    pub fn checkpoint_urgency(&self, io: &HostContext<D>) -> f64 {
-        let idle = !self.is_removed() && self.job.fetch().is_none() && self.created <= io.logged;
-        let Some(state) =
-            self.state().filter(|_| idle && !self.has_forked() && io.now >= self.retain_checkpoint_until)
-        else {
-            return 0.0;
-        };
-        let log = self.raft.store();
+    pub fn urgency<M: StateMachine, D: Disk>(
+        &self,
+        io: &HostContext<D>,
+        state: &AppliedState<M>,
+        log: &RaftLog<D>,
+    ) -> f64 {
         // Never take two checkpoints at one index. A fetch names a checkpoint by its index, and the second could be
         // divided into different pieces, so a fetch that took some of each would lose state.
-        if log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied) {
+        if io.now < self.retain_until
+            || log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied)
+        {
             return 0.0;
         }
         if log.checkpoint.is_none() || log.checkpoint_wanted.get() {
@@ -81,13 +105,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if horizon_lag_s > io.tuning.max_horizon_lag_s { urgency.max(1.0) } else { urgency }
     }
 
-    /// The sizes of what a restart would load and replay.
-    pub fn state_and_log_bytes(&self) -> (u64, u64) {
-        self.state().map_or((0, 0), |state| (state.machine.size_bytes(), state.log_bytes))
-    }
-
-    pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
-        let state = self.lifecycle.state_mut().expect("an uninitialized replica needs no checkpoint");
+    pub fn begin<M: StateMachine, D: Disk>(&mut self, io: &mut HostContext<D>, state: &mut AppliedState<M>) {
         let header = state.header();
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, header.clone()));
         state.machine.begin_capture();
@@ -95,18 +113,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
         state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
         let stage = CaptureStage::Resting(io.now);
-        self.job.begin(CheckpointJob::Capturing(Capture {
-            header,
-            token: io.token(),
-            stage,
-            soonest: io.now,
-        }));
+        self.capture = Some(Capture { header, token: io.token(), stage, soonest: io.now });
     }
 
     /// A burst of writing slows every payment on a small machine. So unless it is urgent, a checkpoint is written at
     /// 1.5 times the rate that it needs to keep up with the logs.
-    fn checkpoint_bytes_per_s(&self, io: &HostContext<D>) -> u64 {
-        let (log, most) = (self.raft.store(), io.tuning.checkpoint_bytes_per_s);
+    fn bytes_per_s<D: Disk>(io: &HostContext<D>, log: &RaftLog<D>) -> u64 {
+        let most = io.tuning.checkpoint_bytes_per_s;
         if log.checkpoint.is_none()
             || log.checkpoint_wanted.get()
             || io.checkpoint_awaited != AwaitedBy::Nobody
@@ -116,11 +129,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         ((1.5 * io.recent_log_bytes / io.log_to_state_ratio) as u64).clamp(most.div_ceil(16), most)
     }
 
-    pub(super) fn poll_capture(&mut self, io: &mut HostContext<D>) {
-        let bytes_per_s = self.checkpoint_bytes_per_s(io);
-        let (Some(capture), Some(state)) = (self.job.capture_mut(), self.lifecycle.state_mut()) else {
-            return;
-        };
+    pub fn poll<M: StateMachine, D: Disk>(&mut self, io: &HostContext<D>, machine: &mut M, log: &RaftLog<D>) {
+        let Some(capture) = &mut self.capture else { return };
+        let bytes_per_s = Self::bytes_per_s(io, log);
         let most = io.tuning.checkpoint_bytes_per_s;
         let Some(due) = capture.deadline() else { return };
         let due = if bytes_per_s == most && !planted(Bug::FinishPause) { capture.soonest } else { due };
@@ -130,7 +141,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             return;
         }
         let (group, token) = (self.group, capture.token);
-        match state.machine.capture_piece(io.tuning.piece_bytes) {
+        match machine.capture_piece(io.tuning.piece_bytes) {
             Some(piece) => {
                 capture.stage = CaptureStage::Writing(io.now + pace(piece.len(), bytes_per_s));
                 capture.soonest = io.now + pace(piece.len(), most);
@@ -143,51 +154,58 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    pub fn piece_written(&mut self, io: &mut HostContext<D>, token: u64) {
-        if let Some(capture) = self.job.capture_mut().filter(|capture| capture.token == token)
+    pub fn piece_written(&mut self, token: u64) {
+        if let Some(capture) = self.capture.as_mut().filter(|capture| capture.token == token)
             && let CaptureStage::Writing(due) = capture.stage
         {
             capture.stage = CaptureStage::Resting(due);
         }
-        self.fetched_piece_written(io, token);
     }
 
-    pub fn checkpoint_finished(&mut self, io: &mut HostContext<D>, token: u64) {
-        let Some(Capture { header, .. }) = self.job.end_capture_if(|capture| capture.token == token) else {
-            return self.install(io, token);
-        };
+    /// Returns false if the token is not that of its capture. `needed` is the last entry that every member has.
+    pub fn finish<M, D: Disk>(
+        &mut self,
+        io: &mut HostContext<D>,
+        token: u64,
+        (state, log): (&mut AppliedState<M>, &mut RaftLog<D>),
+        needed: u64,
+    ) -> bool {
+        let Some(Capture { header, .. }) = self.capture.take_if(|it| it.token == token) else { return false };
         reached("checkpoint: finished");
-        let state = self.lifecycle.state_mut().expect("it was captured");
         (state.restart_range, state.restart_horizon) = (header.range, header.horizon);
-        let outdated = header.range != state.range;
-
         // Keep the entries that a member still lacks, though only until the next checkpoint.
-        let needed = self.copied_by_all(io);
-        let log = self.raft.mut_store();
         let previous = log.checkpoint.as_ref().map_or(log.base(), |previous| previous.position);
         let cut = needed.clamp(previous.index, header.position.index);
         log.truncate(cut);
+        log.checkpoint_wanted.set(header.range != state.range);
         log.checkpoint = Some(header);
-        log.checkpoint_wanted.set(outdated);
         io.writes.push(LogWrite::Truncate(self.group, cut));
-        self.save(io);
-    }
-
-    /// The last entry that every member has, but for those that have long been silent. A follower goes by its leader's word,
-    /// since it may be the leader by the time that a member comes back for the rest.
-    pub(super) fn copied_by_all(&self, io: &HostContext<D>) -> u64 {
-        match self.is_serving() {
-            true => self.slowest_follower(io, io.tuning.keep_log_for).unwrap_or(u64::MAX),
-            false => self.copied_by_all,
-        }
+        true
     }
 
     /// Gives up a capture, unless the disk is already putting it in place.
-    pub(super) fn abandon_capture(&mut self, io: &HostContext<D>) {
-        if self.job.end_capture_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
+    pub fn abandon(&mut self, disk: &impl Disk, machine: &mut impl StateMachine) {
+        if self.capture.take_if(|capture| capture.stage != CaptureStage::Finishing).is_some() {
             reached("checkpoint: abandoned");
-            self.lifecycle.state_mut().expect("it was captured").machine.abandon_capture();
-            io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
+            machine.abandon_capture();
+            disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
+    }
+
+    pub fn retain_for(&mut self, reader: ReplicaId, now: Now) {
+        (self.retain_until, self.last_reader) = (now + FETCH_TIMEOUT, Some((reader, now)));
+    }
+
+    /// A receiver asks for nothing while its disk has yet to write the last piece. But it answers heartbeats, so the offers go on.
+    pub fn retain_if_reading(&mut self, offered_to: ReplicaId, now: Now) {
+        let is_reading =
+            |(reader, asked)| reader == offered_to && now + FETCH_TIMEOUT <= asked + SLOW_FETCH_TIMEOUT;
+        if self.last_reader.is_some_and(is_reading) {
+            self.retain_until = now + FETCH_TIMEOUT;
+        }
+    }
+
+    pub fn stop_retaining(&mut self, now: Now) {
+        self.retain_until = now;
     }
 }

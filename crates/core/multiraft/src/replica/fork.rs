@@ -17,14 +17,21 @@ use crate::StateMachine;
 use crate::disk::Disk;
 use crate::io::HostContext;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fork {
+    None,
+    MetByEarlierStart,
+    Stopped,
+}
+
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn has_forked(&self) -> bool {
-        self.is_stopped_by_fork || self.state().is_some_and(|state| state.machine.has_forked())
+        self.fork == Fork::Stopped || self.state().is_some_and(|state| state.machine.has_forked())
     }
 
     /// Whether it must be neither deleted nor replaced.
     pub fn is_kept_for_fork(&self) -> bool {
-        self.has_met_fork || self.has_forked()
+        self.fork != Fork::None || self.has_forked()
     }
 
     /// Whether a membership that is no older than the applied one has a member that this replica's log has removed, or
@@ -35,12 +42,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub fn stop_for_fork(&mut self, io: &mut HostContext<D>) {
-        if !std::mem::replace(&mut self.is_stopped_by_fork, true) {
+        if std::mem::replace(&mut self.fork, Fork::Stopped) != Fork::Stopped {
             tracing::error!(group = %self.group, "this replica has another history than its group, and stops");
             self.raft.step_down(self.raft.term());
             self.retire(io);
             if !self.is_removed() {
-                self.has_met_fork = true;
                 self.save(io);
             }
         }

@@ -12,13 +12,12 @@ use std::time::Duration;
 
 use raft::StateRole;
 use raft::eraftpb::MessageType;
-use tollgate_probe::reached;
-use tollgate_topology::{Member, Membership, Now};
+use tollgate_topology::{Member, Membership, Now, ReplicaId, Slowness};
 
-use super::Replica;
+use super::writes::PendingWrites;
 use crate::message::{Envelope, Payload, RaftMessage};
 use crate::timeouts::{HUNG_AFTER, LEFT_BEHIND_FOR};
-use crate::{StateMachine, disk::Disk, io::HostContext};
+use crate::{disk::Disk, io::HostContext, raft_node::RaftNode};
 
 #[derive(Default)]
 pub(super) struct DiskWatch {
@@ -31,79 +30,65 @@ pub(super) struct DiskWatch {
     gave_others_a_turn: bool,
 }
 
-impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub(super) fn watch_disk(&mut self, io: &HostContext<D>) {
-        let stuck_after = self.disk_watch.stuck_after.filter(|&(job, _)| job == io.logged);
-        self.disk_watch.stuck_after =
-            (!self.unsynced.is_empty()).then_some(stuck_after.unwrap_or((io.logged, io.now)));
-        match self.raft.role() {
-            StateRole::Leader => return self.step_down_if_left_behind(io),
-            StateRole::Candidate => {
-                let is_slow = |(_, since)| io.now >= since + LEFT_BEHIND_FOR;
-                self.disk_watch.gave_others_a_turn |= self.disk_watch.stuck_after.is_some_and(is_slow)
+impl DiskWatch {
+    /// Returns whether a leader must step down. `quickest` is the least slowness that another member has stated.
+    pub fn tick<D: Disk>(
+        &mut self,
+        io: &HostContext<D>,
+        (raft, membership): (&RaftNode<D>, Option<&Membership>),
+        writes: &PendingWrites,
+        quickest: Option<Slowness>,
+    ) -> bool {
+        let stuck_after = self.stuck_after.filter(|&(job, _)| job == io.logged);
+        self.stuck_after = (!writes.is_empty()).then_some(stuck_after.unwrap_or((io.logged, io.now)));
+        match (raft.role(), membership) {
+            (StateRole::Leader, Some(members)) => return self.is_left_behind(io, raft, members, quickest),
+            (StateRole::Candidate, _) => {
+                self.gave_others_a_turn |=
+                    self.stuck_after.is_some_and(|(_, since)| io.now >= since + LEFT_BEHIND_FOR)
             }
-            _ => self.disk_watch.gave_others_a_turn &= self.raft.leader().is_none(),
+            _ => self.gave_others_a_turn &= raft.leader().is_none(),
         }
-        self.disk_watch.left_behind = None;
+        self.left_behind = None;
+        false
     }
 
-    pub(super) fn announce_unsynced_vote(&self, io: &mut HostContext<D>) {
-        let term = self.raft.term();
-        let is_vote = |envelope: &&Envelope| {
-            matches!(&envelope.payload, Payload::Raft(RaftMessage(it))
-                if it.msg_type == MessageType::MsgRequestVoteResponse && !it.reject && it.term == term)
-        };
-        if let Some(vote) = self.unsynced.iter().flat_map(|write| &write.envelopes).find(is_vote)
-            && self.raft.leader().is_none()
-        {
-            self.send(io, vote.to, Payload::VoteFollows { term });
-        }
-    }
-
-    pub fn await_vote(&mut self, term: u64) {
-        if self.raft.role() == StateRole::Candidate && self.raft.term() == term {
-            self.raft.cap_election_elapsed(0);
-        }
-    }
-
-    pub(super) fn is_hung(&self, io: &HostContext<D>) -> bool {
-        let is_hung = |(job, since)| job == io.logged && io.now >= since + HUNG_AFTER;
-        self.disk_watch.stuck_after.is_some_and(is_hung)
-    }
-
-    pub(super) fn is_hung_learner(&self, io: &HostContext<D>) -> bool {
-        self.is_hung(io) && !self.raft.is_voter()
+    pub fn is_hung<D>(&self, io: &HostContext<D>) -> bool {
+        self.stuck_after.is_some_and(|(job, since)| job == io.logged && io.now >= since + HUNG_AFTER)
     }
 
     /// One voter that is ahead is enough. The leader may be cut off from the others, and its heartbeats would keep that
     /// one from electing any of them.
-    fn step_down_if_left_behind(&mut self, io: &HostContext<D>) {
-        if self.disk_watch.gave_others_a_turn && !self.followers_are_a_majority() {
-            return;
+    fn is_left_behind<D: Disk>(
+        &mut self,
+        io: &HostContext<D>,
+        raft: &RaftNode<D>,
+        members: &Membership,
+        quickest: Option<Slowness>,
+    ) -> bool {
+        let has_taken_entries = |member: &Member| member.id.node != io.node && raft.matched(member.id) > 0;
+        if self.gave_others_a_turn
+            && !members.has_quorum(|node| members.on(node).is_some_and(has_taken_entries))
+        {
+            return false;
         }
-        self.disk_watch.gave_others_a_turn = false;
-        let is_ahead = |&(index, _): &(u64, Now)| index > self.raft.persisted_index();
-        let voters = self.membership().into_iter().flat_map(Membership::voters);
-        let furthest = voters.map(|id| (self.raft.matched(id), io.now)).max();
-        self.disk_watch.left_behind =
-            self.disk_watch.left_behind.filter(is_ahead).or(furthest.filter(is_ahead));
+        let is_ahead = |&(index, _): &(u64, Now)| index > raft.persisted_index();
+        let furthest = members.voters().map(|id| (raft.matched(id), io.now)).max();
+        self.left_behind = self.left_behind.filter(is_ahead).or(furthest.filter(is_ahead));
 
         // Where every disk is slow, a follower can be a whole sync ahead by chance.
-        let allowance = self.slowness.quickest().map_or(Duration::ZERO, |it| HUNG_AFTER.min(it.into()));
-        if self.disk_watch.left_behind.is_some_and(|(_, since)| io.now >= since + LEFT_BEHIND_FOR + allowance)
-        {
-            tracing::warn!(group = %self.group, "stepping down, since this disk is far behind a follower's");
-            reached("slowness: a leader was left behind");
-            self.raft.step_down(self.raft.term());
-            self.stop_serving(io);
-            (self.disk_watch.left_behind, self.disk_watch.gave_others_a_turn) = (None, true);
-        }
+        let allowance = quickest.map_or(Duration::ZERO, |it| HUNG_AFTER.min(it.into()));
+        let is_overdue = |&mut (_, since): &mut (u64, Now)| io.now >= since + LEFT_BEHIND_FOR + allowance;
+        self.gave_others_a_turn = self.left_behind.take_if(is_overdue).is_some();
+        self.gave_others_a_turn
     }
+}
 
-    /// Whether those that have taken entries in this term are a majority without the leader.
-    fn followers_are_a_majority(&self) -> bool {
-        let follows = |member: &Member| member.id != self.id && self.raft.matched(member.id) > 0;
-        self.membership()
-            .is_some_and(|members| members.has_quorum(|node| members.on(node).is_some_and(follows)))
-    }
+/// The candidate whose vote of this term waits for a sync, unless there is a leader already.
+pub(super) fn owed_vote<D: Disk>(raft: &RaftNode<D>, writes: &PendingWrites) -> Option<ReplicaId> {
+    let is_vote = |envelope: &&Envelope| {
+        matches!(&envelope.payload, Payload::Raft(RaftMessage(it))
+            if it.msg_type == MessageType::MsgRequestVoteResponse && !it.reject && it.term == raft.term())
+    };
+    writes.held().find(is_vote).map(|vote| vote.to).filter(|_| raft.leader().is_none())
 }

@@ -6,17 +6,15 @@
 //!       |                                 |       deposed      |
 //!       +-----------------------------> Removed <--------------+
 //! ```
-//!
-//! Two other things vary independently of this, and have their own types: how far the replica has got in starting
-//! ([`crate::witnessing::Startup`]), and whether it is writing a checkpoint ([`CheckpointJob`]).
 
-use tollgate_topology::{Membership, Now};
+use tollgate_topology::{Membership, Now, ReplicaId};
 
 use super::AppliedState;
-use super::checkpoint::Capture;
+use super::leadership::Leadership;
 use super::serve::Serving;
-use super::snapshot::Fetch;
 use crate::StateMachine;
+use crate::disk::Disk;
+use crate::raft_node::RaftNode;
 
 #[derive(Default)]
 pub(super) enum Lifecycle<M> {
@@ -86,59 +84,17 @@ impl<M: StateMachine> Lifecycle<M> {
         if let Self::Leading(_, serving) = self { Some(serving) } else { None }
     }
 
+    pub fn leadership<'a, D: Disk>(
+        &'a self,
+        id: ReplicaId,
+        raft: &'a RaftNode<D>,
+        now: Now,
+    ) -> Option<Leadership<'a, D>> {
+        let Self::Leading(state, serving) = self else { return None };
+        Some(Leadership { id, now, raft, membership: &state.membership, heard: serving.heard() })
+    }
+
     pub fn serving_mut(&mut self) -> Option<&mut Serving> {
         if let Self::Leading(_, serving) = self { Some(serving) } else { None }
-    }
-}
-
-/// What is being written to the group's next checkpoint. The disk has room for only one unfinished checkpoint.
-#[derive(Default)]
-pub(crate) enum CheckpointJob<M> {
-    #[default]
-    Idle,
-    /// The replica's own state.
-    Capturing(Capture),
-    /// A snapshot from another replica.
-    Fetching(Fetch<M>),
-}
-
-impl<M> CheckpointJob<M> {
-    pub fn begin(&mut self, job: Self) {
-        assert!(matches!(self, Self::Idle), "a replica writes one checkpoint at a time");
-        *self = job;
-    }
-
-    pub fn capture(&self) -> Option<&Capture> {
-        if let Self::Capturing(capture) = self { Some(capture) } else { None }
-    }
-
-    pub fn capture_mut(&mut self) -> Option<&mut Capture> {
-        if let Self::Capturing(capture) = self { Some(capture) } else { None }
-    }
-
-    pub fn fetch(&self) -> Option<&Fetch<M>> {
-        if let Self::Fetching(fetch) = self { Some(fetch) } else { None }
-    }
-
-    pub fn fetch_mut(&mut self) -> Option<&mut Fetch<M>> {
-        if let Self::Fetching(fetch) = self { Some(fetch) } else { None }
-    }
-
-    /// Ends the job and returns it, if it is a capture for which `condition` holds.
-    pub fn end_capture_if(&mut self, condition: impl FnOnce(&Capture) -> bool) -> Option<Capture> {
-        match std::mem::take(self) {
-            Self::Capturing(capture) if condition(&capture) => return Some(capture),
-            other => *self = other,
-        }
-        None
-    }
-
-    /// Ends the job and returns it, if it is a fetch for which `condition` holds.
-    pub fn end_fetch_if(&mut self, condition: impl FnOnce(&Fetch<M>) -> bool) -> Option<Fetch<M>> {
-        match std::mem::take(self) {
-            Self::Fetching(fetch) if condition(&fetch) => return Some(fetch),
-            other => *self = other,
-        }
-        None
     }
 }

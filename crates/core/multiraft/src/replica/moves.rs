@@ -8,185 +8,171 @@
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ChangeKind, GroupChange, Member, Membership, Now, ReplicaId};
+use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, Now, ReplicaId};
 
+use super::AppliedState;
 use super::apply::GroupEntry;
-use super::{Lifecycle, Replica};
-use crate::StateMachine;
+use super::leadership::{Heard, Leadership};
 use crate::disk::Disk;
 use crate::io::HostContext;
+use crate::raft_node::RaftNode;
 use crate::timeouts::{ALIVE_FOR, LEARNER_TIMEOUT};
 
-/// A member this few entries behind the commit index counts as caught up.
-pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
+/// It lasts for as long as a leader serves.
+pub(super) struct Mover {
+    group: GroupId,
+    id: ReplicaId,
+    /// An order from the directory that has yet to be carried out, and when it arrived.
+    order: Option<(GroupChange, Now)>,
+}
 
-impl<M: StateMachine, D: Disk> Replica<M, D> {
-    pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
-        // It may wait long for a witness, and must not hold up a move meanwhile.
-        if let ChangeKind::Witnesses { from, to } = order.step {
-            return self.witnessing.take_order(io.now, from, to);
-        }
-        self.stop_serving_if_deposed(io);
-        self.keep_order(order, io.now);
-        self.tick_moves(io);
+pub(super) enum MoveStep {
+    Propose(GroupEntry),
+    Split(u32),
+    HandOver(ReplicaId),
+}
+
+/// An order has to wait for a split to close, or to hear from somebody.
+struct NotYet;
+
+impl Mover {
+    pub fn new(group: GroupId, id: ReplicaId) -> Self {
+        Self { group, id, order: None }
     }
 
-    fn keep_order(&mut self, order: GroupChange, since: Now) {
-        if let Some(serving) = self.lifecycle.serving_mut() {
-            serving.order = Some((order, since));
-        }
+    pub fn take_order(&mut self, now: Now, order: GroupChange) {
+        self.order = Some((order, now));
     }
 
-    pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
-        self.stop_serving_if_deposed(io);
-        let Lifecycle::Leading(state, serving) = &mut self.lifecycle else { return };
-        if self.raft.is_changing() {
-            return;
-        }
-        let (range, membership) = (state.range, state.membership.clone());
-        let current = |order: &GroupChange| order.range == range && order.version == membership.version;
-        if io.stopping {
-            serving.order = None;
-            self.hand_over(io, &membership);
-        } else if let Some((order, since)) = serving.order.take().filter(|(order, _)| current(order)) {
-            let is_done = self.carry_out(io, (order.step, since), &membership);
-            if !is_done && io.now < since + ALIVE_FOR {
-                self.keep_order(order, since);
-            }
-        } else if let Some(learner) = membership.learner() {
-            self.advance_learner(io, learner, &membership);
-        } else if membership.leaving == Some(self.id) {
-            self.hand_over(io, &membership);
-        } else if let Some(leaving) = membership.leaving {
-            // A joint membership needs two majorities, so leave it as soon as possible.
-            reached("move: a member removed");
-            self.propose_change(GroupEntry::Remove(leaving));
-        }
-    }
-
-    /// Returns false if the step has to wait for a split to close, or to hear from somebody.
-    fn carry_out(
+    pub fn next_step<M, D: Disk>(
         &mut self,
         io: &mut HostContext<D>,
+        (raft, state): (&RaftNode<D>, &AppliedState<M>),
+        heard: &mut Heard,
+    ) -> Option<MoveStep> {
+        if raft.is_changing() {
+            return None;
+        }
+        let membership = &state.membership;
+        let current = |order: &GroupChange| order.range == state.range && order.version == membership.version;
+        let order = self.order.take().filter(|(order, _)| current(order));
+        if let Some(learner) = membership.learner().filter(|_| !io.stopping && order.is_none()) {
+            heard.expect(learner.id, io.now);
+        }
+        let leader = Leadership { id: self.id, now: io.now, raft, membership, heard };
+        if io.stopping {
+            hand_over(&leader)
+        } else if let Some((order, since)) = order {
+            let step = self.carry_out(io, (order.step, since), &leader, state);
+            self.order = (step.is_err() && io.now < since + ALIVE_FOR).then_some((order, since));
+            step.ok()?
+        } else if let Some(learner) = membership.learner() {
+            advance_learner(io, learner, &leader).map(MoveStep::Propose)
+        } else if membership.leaving? == self.id {
+            hand_over(&leader)
+        } else {
+            // A joint membership needs two majorities, so leave it as soon as possible.
+            reached("move: a member removed");
+            Some(MoveStep::Propose(GroupEntry::Remove(membership.leaving?)))
+        }
+    }
+
+    /// `None` if the order no longer makes sense.
+    fn carry_out<M, D: Disk>(
+        &self,
+        io: &mut HostContext<D>,
         (step, since): (ChangeKind, Now),
-        membership: &Membership,
-    ) -> bool {
+        leader: &Leadership<D>,
+        state: &AppliedState<M>,
+    ) -> Result<Option<MoveStep>, NotYet> {
+        let membership = leader.membership;
         let replica_on = |node| membership.on(node).map(|member| member.id);
-        let (range, is_splitting) = (self.state().expect("it leads").range, self.open_split().is_some());
         let silent_voter_on =
-            |node| membership.voters().find(|&id| id.node == node && id != self.id && !self.is_alive(io, id));
-        match step {
-            ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_) if is_splitting => {
-                return false;
+            |node| membership.voters().find(|&id| id.node == node && id != self.id && !leader.is_alive(id));
+        Ok(match step {
+            ChangeKind::Move { .. } | ChangeKind::Drop(_) | ChangeKind::Split(_)
+                if state.open_split.is_some() =>
+            {
+                return Err(NotYet);
             }
             // With nobody to replace, the move would add a voter, and nothing ever removes a spare one.
-            ChangeKind::Move { from: Some(from), .. } if replica_on(from).is_none() => {}
+            ChangeKind::Move { from: Some(from), .. } if replica_on(from).is_none() => None,
             ChangeKind::Move { from, to } if !membership.is_moving() && replica_on(to).is_none() => {
                 let Some(during) = io.incarnations.confirmed_since(to, io.now.saturating_sub(ALIVE_FOR))
                 else {
                     io.send_hello(to, self.group);
-                    return false;
+                    return Err(NotYet);
                 };
-                self.propose_change(GroupEntry::AddLearner {
-                    node: to,
-                    during,
-                    replaces: from.and_then(replica_on),
-                });
+                let replaces = from.and_then(replica_on);
+                Some(MoveStep::Propose(GroupEntry::AddLearner { node: to, during, replaces }))
             }
             ChangeKind::Move { from: Some(from), to }
                 if membership.learner().is_some_and(|it| it.id.node == to) =>
             {
-                if let Some(silent) = silent_voter_on(from).filter(|&id| Some(id) != membership.leaving) {
+                silent_voter_on(from).filter(|&id| Some(id) != membership.leaving).map(|silent| {
                     reached("move: turned into a repair");
-                    self.propose_change(GroupEntry::Retarget(silent));
-                }
+                    MoveStep::Propose(GroupEntry::Retarget(silent))
+                })
             }
-            ChangeKind::Drop(node) if !membership.is_joint() => {
-                if let Some(dead) = silent_voter_on(node) {
-                    // If another voter has only just died, the group may yet need the one to be dropped.
-                    if !self.can_spare(io, dead, membership, io.now - since) {
-                        return false;
-                    }
+            ChangeKind::Drop(node) if !membership.is_joint() => match silent_voter_on(node) {
+                // If another voter has only just died, the group may yet need the one to be dropped.
+                Some(dead) if !can_spare(leader, dead, io.now - since) => return Err(NotYet),
+                dead => dead.map(|dead| {
                     reached("move: a voter dropped");
-                    self.propose_change(GroupEntry::Remove(dead));
-                }
-            }
+                    MoveStep::Propose(GroupEntry::Remove(dead))
+                }),
+            },
             ChangeKind::Lead(node) => {
-                if let Some(successor) = replica_on(node).filter(|&id| self.is_caught_up(io, id)) {
-                    self.raft.transfer_leader(successor);
-                }
+                replica_on(node).filter(|&id| leader.is_caught_up(id)).map(MoveStep::HandOver)
             }
-            ChangeKind::Split(at) if !membership.is_moving() && range.split(at).is_some() => {
+            ChangeKind::Split(at) if !membership.is_moving() && state.range.split(at).is_some() => {
                 reached("split: proposed");
-                self.propose_change(GroupEntry::Split { at, starts: self.starts.clone() })
+                Some(MoveStep::Split(at))
             }
             ChangeKind::Move { .. }
             | ChangeKind::Drop(_)
             | ChangeKind::Split(_)
-            | ChangeKind::Witnesses { .. } => {}
-        }
-        true
+            | ChangeKind::Witnesses { .. } => None,
+        })
     }
+}
 
-    fn advance_learner(&mut self, io: &HostContext<D>, learner: &Member, membership: &Membership) {
-        let Some(serving) = self.lifecycle.serving_mut() else { return };
-        serving.heard.entry(learner.id).or_insert(io.now);
-        // A learner that has restarted may be on another disk, so the planner begins the move again.
-        let restarted =
-            io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
-        if restarted || !serving.heard_within(learner.id, io.now, LEARNER_TIMEOUT) {
-            reached("move: undone");
-            self.propose_change(GroupEntry::Remove(learner.id));
-        } else if self.is_caught_up(io, learner.id)
-            && membership.leaving.is_none_or(|leaving| self.can_spare(io, leaving, membership, ALIVE_FOR))
-        {
-            // The next learner needs a newer checkpoint, so stop retaining the one that this learner fetched.
-            self.retain_checkpoint_until = io.now;
-            reached("move: a promotion proposed");
-            self.propose_change(GroupEntry::Promote(learner.id));
-        }
+fn advance_learner<D: Disk>(
+    io: &HostContext<D>,
+    learner: &Member,
+    leader: &Leadership<D>,
+) -> Option<GroupEntry> {
+    // A learner that has restarted may be on another disk, so the planner begins the move again.
+    let restarted =
+        io.incarnations.current(learner.id.node).is_some_and(|it| Some(it) != learner.added_during);
+    if restarted || !leader.has_heard(learner.id, LEARNER_TIMEOUT) {
+        reached("move: undone");
+        return Some(GroupEntry::Remove(learner.id));
     }
+    let is_ready = leader.is_caught_up(learner.id)
+        && leader.membership.leaving.is_none_or(|leaving| can_spare(leader, leaving, ALIVE_FOR));
+    is_ready.then(|| {
+        reached("move: a promotion proposed");
+        GroupEntry::Promote(learner.id)
+    })
+}
 
-    /// Whether the other voters, counting only those heard from within `lately`, can do without `leaving`.
-    fn can_spare(
-        &self,
-        io: &HostContext<D>,
-        leaving: ReplicaId,
-        membership: &Membership,
-        lately: Duration,
-    ) -> bool {
-        let is_heard = |id| self.lifecycle.serving().is_some_and(|it| it.heard_within(id, io.now, lately));
-        let staying: Vec<ReplicaId> = membership.voters().filter(|&id| id != leaving).collect();
-        let ready = staying
-            .iter()
-            .filter(|&&id| id == self.id || (is_heard(id) && self.is_caught_up(io, id)))
-            .count();
-        // A live voter is not removed while another is missing. One that seems dead may in fact be alive, so the voters
-        // that stay must be a majority without it. Otherwise its vote could commit the change without their knowledge.
-        let is_live = leaving == self.id || self.is_alive(io, leaving);
-        let voters =
-            if planted(Bug::CountUnheardVoter) { staying.len() } else { membership.voters().count() };
-        ready >= if is_live { staying.len() } else { voters / 2 + 1 }
-    }
+/// Whether the other voters, counting only those heard from within `lately`, can do without `leaving`.
+fn can_spare<D: Disk>(leader: &Leadership<D>, leaving: ReplicaId, lately: Duration) -> bool {
+    let staying = Vec::from_iter(leader.membership.voters().filter(|&id| id != leaving));
+    let is_ready =
+        |&&id: &&ReplicaId| id == leader.id || (leader.has_heard(id, lately) && leader.is_caught_up(id));
+    // A live voter is not removed while another is missing. One that seems dead may in fact be alive, so the voters
+    // that stay must be a majority without it. Otherwise its vote could commit the change without their knowledge.
+    let is_live = leaving == leader.id || leader.is_alive(leaving);
+    let voters =
+        if planted(Bug::CountUnheardVoter) { staying.len() } else { leader.membership.voters().count() };
+    staying.iter().filter(is_ready).count() >= if is_live { staying.len() } else { voters / 2 + 1 }
+}
 
-    fn hand_over(&mut self, io: &HostContext<D>, membership: &Membership) {
-        let successors =
-            membership.voters().filter(|&id| self.is_caught_up(io, id) && Some(id) != membership.leaving);
-        if let Some(successor) = successors.max_by_key(|&id| self.raft.matched(id)) {
-            reached("move: leadership handed over");
-            self.raft.transfer_leader(successor);
-        }
-    }
-
-    pub(super) fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
-        self.lifecycle.serving().is_some_and(|serving| serving.heard_within(member, io.now, ALIVE_FOR))
-    }
-
-    /// Whether another member is alive, is initialized, has the last membership change, and is close behind.
-    pub(super) fn is_caught_up(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
-        let matched = self.raft.matched(member);
-        self.is_alive(io, member)
-            && self.membership().is_some_and(|membership| matched >= membership.made_by.index.max(1))
-            && matched + CAUGHT_UP_ENTRIES >= self.raft.commit_index()
-    }
+fn hand_over<D: Disk>(leader: &Leadership<D>) -> Option<MoveStep> {
+    let is_fit = |&id: &ReplicaId| leader.is_caught_up(id) && Some(id) != leader.membership.leaving;
+    let successor = leader.membership.voters().filter(is_fit).max_by_key(|&id| leader.raft.matched(id))?;
+    reached("move: leadership handed over");
+    Some(MoveStep::HandOver(successor))
 }

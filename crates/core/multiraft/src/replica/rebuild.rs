@@ -43,7 +43,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 StateRole::PreCandidate => self
                     .raft
                     .step(Message { term: term + 1, ..answer(MessageType::MsgRequestPreVoteResponse) }),
-                StateRole::Candidate if self.unsynced.is_empty() => {
+                StateRole::Candidate if self.writes.is_empty() => {
                     reached("rebuild: a survivor voted for the lost");
                     self.alone_in_term = term;
                     self.raft.step(answer(MessageType::MsgRequestVoteResponse));

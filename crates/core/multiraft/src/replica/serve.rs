@@ -1,13 +1,13 @@
-//! A leader's work for its machine: proposing batches, and confirming reads with a quorum.
-
-use std::{collections::BTreeMap, time::Duration};
+//! A leader's work for its machine: proposing batches, confirming reads with a quorum, and taking the steps of moves.
 
 use raft::eraftpb::{Message, MessageType};
 use raft::{ReadState, StateRole};
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{GroupChange, Now, Position, ReplicaId};
+use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, Position, ReplicaId};
 
-use super::{Lifecycle, Replica};
+use super::leadership::{Heard, Leadership};
+use super::moves::{MoveStep, Mover};
+use super::{GroupEntry, Lifecycle, Replica};
 use crate::disk::Disk;
 use crate::io::{HostContext, encode};
 use crate::{ReplicaTuning, StateMachine};
@@ -15,13 +15,10 @@ use crate::{ReplicaTuning, StateMachine};
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
 pub(super) struct Serving {
     term: u64,
-    since: Now,
     next_proposal: Now,
     read: Option<ReadBatch>,
-    /// When each member was last heard from.
-    pub heard: BTreeMap<ReplicaId, Now>,
-    /// An order from the directory that cannot be carried out yet, and when it arrived.
-    pub order: Option<(GroupChange, Now)>,
+    heard: Heard,
+    mover: Mover,
 }
 
 /// The one batch of reads that is under way.
@@ -36,6 +33,10 @@ struct ReadBatch {
 }
 
 impl Serving {
+    pub fn heard(&self) -> &Heard {
+        &self.heard
+    }
+
     pub fn confirm(&mut self, read: &ReadState) {
         if let Some(batch) = self.read.as_mut().filter(|batch| batch.context == read.request_ctx) {
             batch.index.get_or_insert(read.index);
@@ -43,7 +44,8 @@ impl Serving {
     }
 
     /// Takes a member's message, and the `last` entry that it names.
-    pub fn note_confirmation(&mut self, message: &Message, last: Option<Position>) {
+    pub fn hear(&mut self, now: Now, message: &Message, last: Option<Position>) {
+        self.heard.note(ReplicaId::from_raft(message.from), now);
         let is_reply = message.msg_type == MessageType::MsgHeartbeatResponse && message.term == self.term;
         if let Some(batch) = self.read.as_mut().filter(|batch| is_reply && batch.context == message.context)
             && let Some(last) =
@@ -51,15 +53,6 @@ impl Serving {
         {
             batch.followers_last = batch.followers_last.max(last.index);
         }
-    }
-
-    /// A member that this leader has never heard counts as heard when it began to serve.
-    pub fn last_heard(&self, member: ReplicaId) -> Now {
-        *self.heard.get(&member).unwrap_or(&self.since)
-    }
-
-    pub fn heard_within(&self, member: ReplicaId, now: Now, limit: Duration) -> bool {
-        self.heard.get(&member).is_some_and(|&heard| now <= heard + limit)
     }
 }
 
@@ -113,11 +106,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             tracing::info!(group = %self.group, term, "leading");
             let serving = Serving {
                 term,
-                since: io.now,
                 next_proposal: io.now,
                 read: None,
-                heard: BTreeMap::new(),
-                order: None,
+                heard: Heard::new(io.now),
+                mover: Mover::new(self.group, self.id),
             };
             self.lifecycle.transition(|it| it.lead(io.now, serving));
         }
@@ -139,7 +131,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             self.raft.step_down(term);
             self.stop_serving(io);
             // The followers know nothing of this term, and would wait out their election timeout.
-            self.campaign_eagerly(io);
+            self.election.campaign_eagerly(io);
         }
     }
 
@@ -154,12 +146,47 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.lifecycle.serving().is_some()
     }
 
-    /// The last index that all of a leader's followers have stored, but for those that have been silent for `limit`.
-    pub(super) fn slowest_follower(&self, io: &HostContext<D>, limit: Duration) -> Option<u64> {
-        let serving = self.lifecycle.serving()?;
-        // One that this leader has never heard is often its predecessor, which has only just gone down.
-        let is_recent = |id: &ReplicaId| io.now <= serving.last_heard(*id) + limit;
-        let followers = self.membership()?.members.iter().map(|it| it.id).filter(|&id| id != self.id);
-        followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
+    /// `None` unless it serves.
+    pub(super) fn leadership(&self, now: Now) -> Option<Leadership<'_, D>> {
+        self.lifecycle.leadership(self.id, &self.raft, now)
+    }
+
+    pub(super) fn is_alive(&self, io: &HostContext<D>, member: ReplicaId) -> bool {
+        self.leadership(io.now).is_some_and(|it| it.is_alive(member))
+    }
+
+    pub fn take_order(&mut self, io: &mut HostContext<D>, order: GroupChange) {
+        // It may wait long for a witness, and must not hold up a move meanwhile.
+        if let ChangeKind::Witnesses { from, to } = order.step {
+            return self.witnessing.take_order(io.now, from, to);
+        }
+        self.stop_serving_if_deposed(io);
+        self.lifecycle.serving_mut().into_iter().for_each(|it| it.mover.take_order(io.now, order));
+        self.tick_moves(io);
+    }
+
+    pub(super) fn tick_moves(&mut self, io: &mut HostContext<D>) {
+        self.stop_serving_if_deposed(io);
+        let Lifecycle::Leading(state, Serving { mover, heard, .. }) = &mut self.lifecycle else { return };
+        match mover.next_step(io, (&self.raft, state), heard) {
+            Some(MoveStep::Propose(change)) => {
+                if matches!(change, GroupEntry::Promote(_)) {
+                    // The next learner needs a newer checkpoint than the one that this learner has fetched.
+                    self.checkpoints.stop_retaining(io.now);
+                }
+                self.propose_change(change);
+            }
+            Some(MoveStep::Split(at)) => {
+                self.propose_change(GroupEntry::Split { at, starts: self.starts.latest().clone() })
+            }
+            Some(MoveStep::HandOver(successor)) => self.raft.transfer_leader(successor),
+            None => {}
+        }
+    }
+
+    /// Empty unless it serves.
+    pub fn slow_voters(&self, io: &HostContext<D>) -> Vec<NodeId> {
+        let leader = self.leadership(io.now).zip(io.slowness);
+        leader.map_or_else(Vec::new, |(leader, own)| self.slowness.slow_voters(&leader, own))
     }
 }

@@ -17,9 +17,9 @@ use rand::seq::IndexedRandom;
 use tollgate_probe::reached;
 use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, Slowness};
 
-use super::{Replica, moves::CAUGHT_UP_ENTRIES};
+use super::leadership::Leadership;
 use crate::timeouts::{ALIVE_FOR, HAND_OVER_AFTER, HAND_OVER_AGAIN_AFTER, SLOW_LEADER_MEMORY};
-use crate::{StateMachine, disk::Disk, io::HostContext};
+use crate::{disk::Disk, io::HostContext};
 
 /// A new leader starts a move's snapshot again, and a new leader of the directory its grace periods. So those
 /// leaderships move only for a difference of this much.
@@ -40,7 +40,7 @@ pub(super) struct MemberSlowness {
 }
 
 impl MemberSlowness {
-    fn hear(&mut self, now: Now, from: NodeId, slowness: Option<Slowness>, is_leader: bool) {
+    pub fn hear(&mut self, now: Now, from: NodeId, slowness: Option<Slowness>, is_leader: bool) {
         let Some(slowness) = slowness else {
             self.current.remove(&from);
             return;
@@ -75,33 +75,16 @@ impl MemberSlowness {
         }
         self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOW_LEADER_MEMORY);
     }
-}
-
-impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// The slowness to state in an envelope. It is `None` if this replica would refuse the leadership, or would first have
-    /// much to apply.
-    pub(super) fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
-        let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
-        let may_lead = self.is_active() && self.is_fit_to_lead() && !io.stopping && !is_behind;
-        io.slowness.filter(|_| may_lead)
-    }
-
-    pub fn hear_slowness(&mut self, now: Now, from: ReplicaId, slowness: Option<Slowness>) {
-        self.slowness.hear(now, from.node, slowness, self.raft.leader() == Some(from));
-    }
 
     /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
     /// that has not said counts as slow, or the planner could choose a slow one that a new leader has yet to hear from.
-    pub fn slow_voters(&self, io: &HostContext<D>) -> Vec<NodeId> {
-        let (Some(membership), Some(own), true) = (self.membership(), io.slowness, self.is_serving()) else {
-            return Vec::new();
-        };
-        let expected =
-            |id: ReplicaId| if id == self.id { Some(own) } else { self.slowness.expected(id.node) };
+    pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
+        let membership = leader.membership;
+        let expected = |id: ReplicaId| if id == leader.id { Some(own) } else { self.expected(id.node) };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
         // How slow it once was as the leader does not count here, since rule 2 may remember that for ever.
         let is_unfit = |id: ReplicaId| {
-            let stated = self.slowness.current.get(&id.node).filter(|_| id != self.id);
+            let stated = self.current.get(&id.node).filter(|_| id != leader.id);
             stated.is_some_and(|&(it, _)| Duration::from(it) > TOO_SLOW_TO_TAKE_OVER)
         };
         let is_slow =
@@ -109,39 +92,52 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         membership.voters().filter(is_slow).map(|id| id.node).collect()
     }
 
-    pub(super) fn hand_over_if_slow(&mut self, io: &mut HostContext<D>) {
-        self.slowness.expire(io.now, io.slowness.filter(|_| self.is_serving()));
-        let successors = self.quicker_followers(io);
-        if successors.is_empty() {
-            return self.slowness.hand_over_at = None;
-        }
-        let due = *self.slowness.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
-        if io.now < due || self.raft.is_changing() {
-            return;
+    /// Returns the follower to which a `leader` should now hand over.
+    pub fn tick<D: Disk>(
+        &mut self,
+        io: &mut HostContext<D>,
+        group: GroupId,
+        leader: Option<Leadership<D>>,
+    ) -> Option<ReplicaId> {
+        let leader = leader.zip(io.slowness);
+        self.expire(io.now, leader.as_ref().map(|&(_, own)| own));
+        let successors =
+            leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
+        let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {
+            self.hand_over_at = None;
+            return None;
+        };
+        let due = *self.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
+        if io.now < due || leader.raft.is_changing() {
+            return None;
         }
         // The choice is random, so that a node with many shards does not give them all to one other.
         let successor = *successors.choose(&mut io.random).expect("there is one");
-        let [own_us, its_us] = [io.slowness, self.slowness.expected(successor.node)].map(|it| Some(it?.0));
-        tracing::info!(group = %self.group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
+        let (own_us, its_us) = (own.0, self.expected(successor.node).map(|it| it.0));
+        tracing::info!(%group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
         reached("slowness: leadership handed over");
-        self.raft.transfer_leader(successor);
-        self.slowness.hand_over_at = Some(io.now + HAND_OVER_AGAIN_AFTER);
+        self.hand_over_at = Some(io.now + HAND_OVER_AGAIN_AFTER);
         io.slow_handovers += 1;
+        Some(successor)
     }
 
-    fn quicker_followers(&self, io: &HostContext<D>) -> Vec<ReplicaId> {
-        let slow = self.slow_voters(io);
-        let (Some(own), Some(membership), true) = (io.slowness, self.membership(), slow.contains(&io.node))
-        else {
+    fn quicker_followers<D: Disk>(
+        &self,
+        group: GroupId,
+        leader: &Leadership<D>,
+        own: Slowness,
+    ) -> Vec<ReplicaId> {
+        let (slow, membership) = (self.slow_voters(leader, own), leader.membership);
+        if !slow.contains(&leader.id.node) {
             return Vec::new();
-        };
-        let is_costly = self.group == GroupId::DIRECTORY || membership.is_moving();
+        }
+        let is_costly = group == GroupId::DIRECTORY || membership.is_moving();
         let least_gain = if is_costly { GRAVE } else { Duration::ZERO };
         let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
         let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);
         staying
-            .filter(|&id| !slow.contains(&id.node) && self.is_caught_up(io, id))
-            .filter(|id| self.slowness.expected(id.node).is_some_and(gains))
+            .filter(|&id| !slow.contains(&id.node) && leader.is_caught_up(id))
+            .filter(|id| self.expected(id.node).is_some_and(gains))
             .collect()
     }
 }

@@ -10,16 +10,13 @@
 use std::time::Duration;
 
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, NodeId, Now, ReplicaId};
+use tollgate_topology::{GroupId, NodeId, Now, ReplicaId};
 
 use super::checkpoint::pace;
-use super::{AppliedState, CheckpointJob, Replica, SavedReplica, Unsynced, start_raft};
 use crate::StateMachine;
-use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, LogWrite, Piece};
+use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, Piece};
 use crate::io::HostContext;
-use crate::log::RaftLog;
-use crate::message::Payload;
-use crate::timeouts::{ALIVE_FOR, ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
+use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
 /// How many pieces of an urgent snapshot may be on their way or unwritten. Any other snapshot has one at a time.
 /// More would hold up the heartbeats that share a slow link with them.
@@ -27,14 +24,24 @@ const URGENT_WINDOW: usize = 4;
 /// The `context` of an urgent offer.
 pub(crate) const URGENT: &[u8] = b"!";
 
-pub(crate) struct Fetch<M> {
+/// Fetches a replica's snapshots, one at a time.
+pub(crate) struct Fetcher<M> {
+    group: GroupId,
+    fetch: Option<Fetch<M>>,
+    /// Its last fetch was urgent, and had to give way to another group's.
+    was_displaced: bool,
+    /// That has happened to some fetch since it last installed a snapshot.
+    had_a_turn: bool,
+}
+
+struct Fetch<M> {
     sender: ReplicaId,
-    pub header: CheckpointHeader,
+    header: CheckpointHeader,
     machine: M,
     /// Its rows are stored under this author, so they count for no state but the one that it brings.
     author: Author,
     token: u64,
-    pub bytes: u64,
+    bytes: u64,
     /// When the last piece arrived, or would have at the limited rate. The next is not asked for any sooner.
     last_piece: Now,
     /// When the sender last offered this very checkpoint, which shows that it is alive and still has it.
@@ -42,7 +49,7 @@ pub(crate) struct Fetch<M> {
     /// The last piece that arrived did not fit on the disk.
     is_out_of_room: bool,
     /// True if the last offer said that the group cannot commit until a snapshot is installed.
-    pub is_urgent: bool,
+    is_urgent: bool,
     /// The fetch before this one was urgent, and had to give way to another group's.
     follows_displaced: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
@@ -100,7 +107,7 @@ impl<M> Fetch<M> {
         }
     }
 
-    pub fn deadline(&self) -> Option<Now> {
+    fn deadline(&self) -> Option<Now> {
         let next = (self.next.is_some() && self.has_room()).then_some(self.last_piece);
         self.asked.iter().map(|it| it.ask_at).chain(next).min()
     }
@@ -136,81 +143,91 @@ fn room_for_snapshots<D: Disk>(io: &HostContext<D>) -> u64 {
     io.snapshot_room.unwrap_or(if io.is_disk_full { 0 } else { u64::MAX })
 }
 
-impl<M: StateMachine, D: Disk> Replica<M, D> {
-    /// Whether the checkpoint holds something that this replica's own log cannot give it.
-    pub(super) fn needs(&self, header: &CheckpointHeader) -> bool {
-        header.position.index > self.raft.commit_index() && !self.raft.has_entry(header.position)
+impl<M: StateMachine> Fetcher<M> {
+    pub(super) fn new(group: GroupId) -> Self {
+        Self { group, fetch: None, was_displaced: false, had_a_turn: false }
+    }
+
+    /// `None` unless a fetch is under way.
+    pub fn header(&self) -> Option<&CheckpointHeader> {
+        self.fetch.as_ref().map(|fetch| &fetch.header)
+    }
+
+    pub fn is_fetching(&self) -> bool {
+        self.fetch.is_some()
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.fetch.as_ref().is_some_and(|fetch| fetch.is_urgent)
+    }
+
+    pub fn had_a_turn(&self) -> bool {
+        self.had_a_turn
+    }
+
+    pub(super) fn bytes(&self) -> Option<u64> {
+        self.fetch.as_ref().map(|fetch| fetch.bytes)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Now> {
+        self.fetch.as_ref()?.deadline()
     }
 
     pub(super) fn is_installing(&self) -> bool {
-        self.job.fetch().is_some_and(|fetch| fetch.is_installing)
+        self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
     }
 
-    pub(super) fn begin_fetch(
+    /// Returns whether a fetch could begin.
+    pub(super) fn hear_offer<D: Disk>(
         &mut self,
-        io: &mut HostContext<D>,
+        io: &HostContext<D>,
         sender: ReplicaId,
-        header: CheckpointHeader,
-        may_fetch: &dyn Fn(IdRange) -> Option<M>,
-    ) {
-        if let Some(fetch) = self.job.fetch_mut()
+        header: &CheckpointHeader,
+    ) -> bool {
+        if let Some(fetch) = self.fetch.as_mut()
             && (fetch.sender, fetch.header.position) == (sender, header.position)
         {
             fetch.last_offer = io.now;
         }
         // The old sender may have died, and the new leader may need this replica for its majority.
         if self
-            .job
-            .fetch()
+            .fetch
+            .as_ref()
             .is_some_and(|it| it.sender != sender && it.is_stalled(io.now, SWITCH_SENDER_AFTER))
         {
             reached("snapshot: turned to another sender");
-            self.abandon_fetch(io);
+            self.abandon(io);
         }
-        if self.job.fetch().is_some() || self.created > io.logged || room_for_snapshots(io) == 0 {
-            return;
-        }
-        let Some(machine) = may_fetch(header.range) else { return };
-        // Our own checkpoint is of a state that the snapshot will replace, and may be paced to take minutes.
-        if !planted(Bug::FinishOwnCheckpoint) {
-            self.abandon_capture(io);
-        }
-        if self.job.capture().is_some() {
-            return;
-        }
+        self.fetch.is_none() && room_for_snapshots(io) > 0
+    }
+
+    /// `machine` is empty. The disk must have no other unfinished checkpoint of the group.
+    pub(super) fn begin<D: Disk>(
+        &mut self,
+        io: &mut HostContext<D>,
+        sender: ReplicaId,
+        header: CheckpointHeader,
+        machine: M,
+    ) {
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         let mut fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
         fetch.follows_displaced = std::mem::take(&mut self.was_displaced);
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
-        self.job.begin(CheckpointJob::Fetching(fetch));
-    }
-
-    /// Whether a leader has no majority of live voters that its log can serve, so that it waits for a voter's snapshot.
-    pub(super) fn waits_for_snapshot_of(&self, io: &HostContext<D>, receiver: ReplicaId) -> bool {
-        let Some(membership) = self.membership().filter(|it| it.voters().any(|id| id == receiver)) else {
-            return false;
-        };
-        // A leader begins to serve when it has committed an entry.
-        let Some(serving) = self.lifecycle.serving() else { return true };
-        let follows = |id| {
-            serving.heard_within(id, io.now, ALIVE_FOR)
-                && self.raft.matched(id) >= self.raft.store().base().index
-        };
-        !membership
-            .has_quorum(|node| node == self.id.node || membership.on(node).is_some_and(|it| follows(it.id)))
+        self.fetch = Some(fetch);
     }
 
     /// The rate limit protects payments from a copy that nothing waits for. It is lifted while they wait for this one.
-    pub(super) fn set_fetch_urgency(&mut self, io: &HostContext<D>, is_urgent: bool) {
-        let Some(fetch) = self.job.fetch_mut() else { return };
+    pub(super) fn set_urgency(&mut self, now: Now, is_urgent: bool) {
+        let Some(fetch) = self.fetch.as_mut() else { return };
         fetch.is_urgent = is_urgent && !planted(Bug::PaceUrgentSnapshot);
         if fetch.is_urgent {
-            fetch.last_piece = fetch.last_piece.min(io.now);
+            fetch.last_piece = fetch.last_piece.min(now);
         }
     }
 
-    pub(super) fn poll_fetch(&mut self, io: &mut HostContext<D>) {
-        let Some(fetch) = self.job.fetch_mut() else { return };
+    /// The pieces to ask for now: their sender, its checkpoint's index and their cursors.
+    pub(super) fn poll<D>(&mut self, io: &HostContext<D>) -> Option<(ReplicaId, u64, Vec<Cursor>)> {
+        let fetch = self.fetch.as_mut()?;
         while fetch.last_piece <= io.now
             && fetch.has_room()
             && let Some(cursor) = fetch.next.take()
@@ -225,18 +242,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             piece.ask_at = io.now + fetch.patience;
             due.push(piece.cursor);
         }
-        due.into_iter().for_each(|cursor| self.send(io, sender, Payload::Fetch { index, cursor }));
+        Some((sender, index, due))
     }
 
-    /// Whether a snapshot would add a shard to a disk that is nearly full. One that replaces a state may free space.
-    pub(super) fn lacks_room(&self, io: &HostContext<D>) -> bool {
-        io.is_disk_full && self.state().is_none() && self.group != GroupId::DIRECTORY
-    }
-
-    pub(super) fn tick_fetch(&mut self, io: &HostContext<D>) {
-        let must_stop = |it: &Fetch<M>| self.lacks_room(io) && !it.is_urgent && !it.is_installing;
-        if self.job.fetch().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
-            self.abandon_fetch(io);
+    pub(super) fn tick<D: Disk>(&mut self, io: &HostContext<D>, lacks_room: bool) {
+        let must_stop = |it: &Fetch<M>| lacks_room && !it.is_urgent && !it.is_installing;
+        if self.fetch.as_ref().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
+            self.abandon(io);
         }
     }
 
@@ -244,49 +256,35 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// of one sender wait for the same disk, and would only displace each other for ever. So would those of three slow
     /// senders, and an urgent fetch therefore does not give way twice in a row. The exception is the offer of a group that
     /// has not `had_a_turn`, since its sender may be healthy.
-    pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId, had_a_turn: bool) -> bool {
-        let Some(fetch) = self.job.fetch() else { return false };
+    pub(super) fn yield_if_stalled<D: Disk>(
+        &mut self,
+        io: &HostContext<D>,
+        sender: NodeId,
+        had_a_turn: bool,
+    ) -> bool {
+        let Some(fetch) = self.fetch.as_ref() else { return false };
         let keeps_place =
             fetch.is_urgent && (fetch.sender.node == sender || (fetch.follows_displaced && had_a_turn));
         let must_yield = fetch.is_stalled(io.now, FETCH_TIMEOUT) && !keeps_place;
         if must_yield {
             self.was_displaced = fetch.is_urgent;
             self.had_a_turn |= fetch.is_urgent;
-            self.abandon_fetch(io);
+            self.abandon(io);
         }
         must_yield
     }
 
-    /// Keeps the checkpoint in place while another replica reads it. One that is being written would replace it, and
-    /// so is given up if the group waits for that reader.
-    pub fn retain_checkpoint(&mut self, io: &HostContext<D>, reader: ReplicaId) {
-        self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
-        self.last_reader = Some((reader, io.now));
-        if self.raft.leader() == Some(self.id) && self.waits_for_snapshot_of(io, reader) {
-            self.abandon_capture(io);
-        }
-    }
-
-    /// A receiver asks for nothing while its disk has yet to write the last piece. But it answers heartbeats, so the offers go on.
-    pub(super) fn retain_offered_checkpoint(&mut self, io: &HostContext<D>, to: ReplicaId) {
-        let is_reading =
-            |(reader, asked)| reader == to && io.now + FETCH_TIMEOUT <= asked + SLOW_FETCH_TIMEOUT;
-        if self.last_reader.is_some_and(is_reading) && !self.raft.store().checkpoint_wanted.get() {
-            self.retain_checkpoint_until = io.now + FETCH_TIMEOUT;
-        }
-    }
-
-    pub fn take_piece(
+    pub(super) fn take_piece<D: Disk>(
         &mut self,
         io: &mut HostContext<D>,
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
-        let Some(fetch) = self.job.fetch_mut() else { return };
+        let Some(fetch) = self.fetch.as_mut() else { return };
         if !fetch.awaits(from, index, cursor) {
             return;
         }
-        let Some((piece, next)) = read else { return self.abandon_fetch(io) };
+        let Some((piece, next)) = read else { return self.abandon(io) };
         let bytes = match &piece {
             Piece::State(state) => state.len(),
             Piece::Page(_, page) => page.len(),
@@ -326,75 +324,43 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         });
     }
 
-    pub(super) fn fetched_piece_written(&mut self, io: &HostContext<D>, token: u64) {
-        if let Some(fetch) = self.job.fetch_mut().filter(|fetch| fetch.token == token) {
+    pub(super) fn piece_written(&mut self, now: Now, token: u64) {
+        if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.token == token) {
             fetch.unwritten -= 1;
             // Time spent waiting for our own disk is not the sender's silence.
-            fetch.last_piece = fetch.last_piece.max(io.now.saturating_sub(ASK_AGAIN_AFTER));
+            fetch.last_piece = fetch.last_piece.max(now.saturating_sub(ASK_AGAIN_AFTER));
         }
     }
 
-    /// Has the disk put a complete snapshot in place of the old checkpoint, if it is still needed.
-    pub fn finish_fetch(&mut self, io: &HostContext<D>) {
-        let Some(fetch) = self.job.fetch().filter(|fetch| fetch.is_complete() && !fetch.is_installing) else {
-            return;
-        };
-        let (header, token) = (fetch.header.clone(), fetch.token);
-        if !self.needs(&header) {
-            return self.abandon_fetch(io);
-        } else if self.commit_open_split(&header) {
-            return;
-        }
-        io.disk.submit(DiskJob::FinishCheckpoint { group: self.group, token });
-        self.stop_serving(io);
-        self.job.fetch_mut().expect("it is complete").is_installing = true;
+    /// The snapshot, if every piece is written and it has yet to be installed.
+    pub(super) fn complete(&self) -> Option<&CheckpointHeader> {
+        self.fetch.as_ref().filter(|it| it.is_complete() && !it.is_installing).map(|fetch| &fetch.header)
     }
 
-    pub(super) fn install(&mut self, io: &mut HostContext<D>, token: u64) {
-        let Some(Fetch { header, machine, .. }) = self.job.end_fetch_if(|fetch| fetch.token == token) else {
-            return;
-        };
-        reached(if self.state().is_some() {
-            "snapshot: replaced a state"
-        } else {
-            "snapshot: initialized a replica"
-        });
-        tracing::info!(group = %self.group, index = header.position.index, "installed a snapshot");
+    /// Has the disk put the complete snapshot in place of the old checkpoint.
+    pub(super) fn begin_install(&mut self, disk: &impl Disk) {
+        let fetch = self.fetch.as_mut().expect("it is complete");
+        disk.submit(DiskJob::FinishCheckpoint { group: self.group, token: fetch.token });
+        fetch.is_installing = true;
+    }
+
+    /// `None` if the token is not that of its fetch.
+    pub(super) fn finish_install(&mut self, token: u64) -> Option<(CheckpointHeader, M)> {
+        let Fetch { header, machine, .. } = self.fetch.take_if(|fetch| fetch.token == token)?;
         self.had_a_turn = false;
-        let state = AppliedState::restored(machine, &header, io.new_author());
-        self.reset_to(io, state, Some(header));
-    }
-
-    /// Starts Raft on committed state, with an empty log. The term and the vote stay.
-    pub(super) fn reset_to(
-        &mut self,
-        io: &mut HostContext<D>,
-        state: AppliedState<M>,
-        checkpoint: Option<CheckpointHeader>,
-    ) {
-        let saved = SavedReplica { base: state.applied, commit: state.applied.index, ..self.saved() };
-        let mut log = RaftLog::new(self.group, io.disk.clone(), state.applied);
-        log.checkpoint = checkpoint;
-        self.raft = start_raft(&io.tuning, &saved, log, Some(&state));
-        self.lifecycle.transition(|it| it.initialize(state));
-        io.writes.push(LogWrite::Clear(self.group));
-        self.save(io);
-        // The new Raft instance knows nothing of the old one's pending writes, but a vote that waits for such a write
-        // is still valid.
-        self.unsynced.iter_mut().for_each(|write| write.ready = 0);
-        self.unsynced.push_back(Unsynced { sequence: io.sequence, ready: 0, envelopes: Vec::new() });
+        Some((header, machine))
     }
 
     /// After a restart the sender may have another checkpoint at the same index, cut into other pieces.
-    pub(super) fn abandon_fetch_from(&mut self, io: &HostContext<D>, restarted: NodeId) {
-        if self.job.fetch().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
+    pub(super) fn abandon_from<D: Disk>(&mut self, io: &HostContext<D>, restarted: NodeId) {
+        if self.fetch.as_ref().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
             reached("snapshot: the sender restarted");
-            self.abandon_fetch(io);
+            self.abandon(io);
         }
     }
 
-    pub(super) fn abandon_fetch(&mut self, io: &HostContext<D>) {
-        if self.job.end_fetch_if(|_| true).is_some() {
+    pub(super) fn abandon<D: Disk>(&mut self, io: &HostContext<D>) {
+        if self.fetch.take().is_some() {
             reached("snapshot: abandoned");
             io.disk.submit(DiskJob::AbandonCheckpoint(self.group));
         }
@@ -415,7 +381,7 @@ mod tests {
         let header = CheckpointHeader {
             position: Position { term: 1, index: 9 },
             hash: Default::default(),
-            range: IdRange::ALL,
+            range: tollgate_topology::IdRange::ALL,
             membership: Membership::default(),
             open_split: None,
             horizon: Expiry(0),

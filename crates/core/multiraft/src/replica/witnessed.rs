@@ -153,8 +153,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if !have_all_answered {
             reached("witnesses: a replica started without a partner");
             // The wait has used up an election timeout. A partner that already stands gets the time to ask once more.
-            let ticks = self.election_ticks.saturating_sub(3 * io.tuning.heartbeat_ticks);
-            (0..ticks).for_each(|_| self.raft.tick_without_campaigning());
+            self.election.shorten_wait_to(&mut self.raft, 3 * io.tuning.heartbeat_ticks);
         }
     }
 }

@@ -1,0 +1,77 @@
+//! What a serving leader knows of its followers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_topology::{Membership, Now, ReplicaId};
+
+use crate::disk::Disk;
+use crate::raft_node::RaftNode;
+use crate::timeouts::ALIVE_FOR;
+
+/// A member this few entries behind the commit index counts as caught up.
+pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
+
+/// When a leader last heard from each member.
+pub(super) struct Heard {
+    serving_since: Now,
+    last: BTreeMap<ReplicaId, Now>,
+}
+
+impl Heard {
+    pub fn new(serving_since: Now) -> Self {
+        Self { serving_since, last: BTreeMap::new() }
+    }
+
+    pub fn note(&mut self, member: ReplicaId, now: Now) {
+        self.last.insert(member, now);
+    }
+
+    /// Counts the silence of a member that has never been heard from now on.
+    pub fn expect(&mut self, member: ReplicaId, now: Now) {
+        self.last.entry(member).or_insert(now);
+    }
+}
+
+/// A view that changes nothing.
+pub(super) struct Leadership<'a, D: Disk> {
+    pub id: ReplicaId,
+    pub now: Now,
+    pub raft: &'a RaftNode<D>,
+    pub membership: &'a Membership,
+    pub heard: &'a Heard,
+}
+
+impl<D: Disk> Leadership<'_, D> {
+    pub fn has_heard(&self, member: ReplicaId, within: Duration) -> bool {
+        self.heard.last.get(&member).is_some_and(|&heard| self.now <= heard + within)
+    }
+
+    pub fn is_alive(&self, member: ReplicaId) -> bool {
+        self.has_heard(member, ALIVE_FOR)
+    }
+
+    /// Whether another member is alive, is initialized, has the last membership change, and is close behind.
+    pub fn is_caught_up(&self, member: ReplicaId) -> bool {
+        let matched = self.raft.matched(member);
+        self.is_alive(member)
+            && matched >= self.membership.made_by.index.max(1)
+            && matched + CAUGHT_UP_ENTRIES >= self.raft.commit_index()
+    }
+
+    /// The last index that all followers have stored, but for those that have been silent for `limit`.
+    pub fn slowest_follower(&self, limit: Duration) -> Option<u64> {
+        // One that this leader has never heard is often its predecessor, which has only just gone down.
+        let Heard { serving_since, last } = self.heard;
+        let is_recent = |id: &ReplicaId| self.now <= *last.get(id).unwrap_or(serving_since) + limit;
+        let followers = self.membership.members.iter().map(|it| it.id).filter(|&id| id != self.id);
+        followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
+    }
+
+    /// Whether a majority is alive, and needs no snapshot.
+    pub fn can_commit_from_log(&self) -> bool {
+        let follows = |id| self.is_alive(id) && self.raft.matched(id) >= self.raft.store().base().index;
+        let members = self.membership;
+        members.has_quorum(|node| node == self.id.node || members.on(node).is_some_and(|it| follows(it.id)))
+    }
+}

@@ -1,0 +1,170 @@
+//! Passing a message through the replica's parts to Raft, and one from Raft to its recipient.
+
+use raft::eraftpb::{Message, MessageType};
+use raft::{SnapshotStatus, StateRole};
+use tollgate_probe::{Bug, planted};
+use tollgate_topology::{IdRange, Now, Position, ReplicaId, Slowness};
+
+use super::election::Lateness;
+use super::leadership::CAUGHT_UP_ENTRIES;
+use super::{HashedPosition, Replica};
+use crate::StateMachine;
+use crate::disk::Disk;
+use crate::io::HostContext;
+use crate::message::{ACKNOWLEDGEMENT_FOLLOWS, Envelope, Payload, RaftMessage};
+use crate::starts::Start;
+use crate::witnessing::Forked;
+
+impl<M: StateMachine, D: Disk> Replica<M, D> {
+    /// Whether to drop a leader's message that a much later one has overtaken. Each would reset the election timer, so a trickle
+    /// of old ones would hide the leader's death.
+    pub fn is_overtaken(&mut self, io: &HostContext<D>, message: &Message, sent_ms: u64) -> bool {
+        match self.election.judge_lateness(io.now, message, sent_ms) {
+            Lateness::Timely => return false,
+            Lateness::AlwaysOvertaken if message.term == self.raft.term() => {
+                self.raft.step_down(message.term + 1);
+                self.stop_serving(io);
+            }
+            Lateness::Overtaken | Lateness::AlwaysOvertaken => {}
+        }
+        // One of an earlier term resets no timer, and its reply deposes the sender.
+        message.term >= self.raft.term()
+    }
+
+    pub fn step(
+        &mut self,
+        io: &mut HostContext<D>,
+        (mut message, compared): (Message, Option<HashedPosition>),
+        sender: Start,
+        may_fetch: &dyn Fn(IdRange) -> Option<M>,
+    ) {
+        if !self.is_active() {
+            return;
+        }
+        match self.witnessing.admit((&mut self.raft, self.lifecycle.state()), &mut message, compared) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(Forked) => return self.stop_for_fork(io),
+        }
+        if let Some(serving) = self.lifecycle.serving_mut() {
+            serving.hear(io.now, &message, compared.map(|(position, _)| position));
+        }
+        let members = self.lifecycle.state().map(|state| &state.membership);
+        self.starts.count(ReplicaId::from_raft(message.from), sender, members);
+        let may_campaign = self.may_campaign(io);
+        if !self.election.hear(io, (&mut self.raft, members), &message, may_campaign) {
+            return;
+        }
+        match message.msg_type {
+            MessageType::MsgAppend => {
+                self.leaders_word.commit = message.commit;
+                if message.term >= self.raft.term() {
+                    let index = message.index.max(message.commit);
+                    self.witnessing.startup_mut().hear_leader(Position { term: message.term, index });
+                }
+            }
+            MessageType::MsgHeartbeat => self.leaders_word.copied_by_all = message.index,
+            // A candidate that learns of a committed change of membership gives up, which would leave the group without
+            // a leader. So we wait to hear of the commit from the leader, which repeats this message.
+            MessageType::MsgTimeoutNow if io.stopping || self.has_open_change() => return,
+            MessageType::MsgSnapshot if !self.take_offer(io, &message, may_fetch) => return,
+            _ => {}
+        }
+        self.raft.step(message);
+    }
+
+    /// A voter's disk is [slow](super::hung_disk), and the candidate keeps its term meanwhile.
+    pub fn await_vote(&mut self, term: u64) {
+        if self.raft.role() == StateRole::Candidate && self.raft.term() == term {
+            self.raft.cap_election_elapsed(0);
+        }
+    }
+
+    pub fn hear_slowness(&mut self, now: Now, from: ReplicaId, slowness: Option<Slowness>) {
+        self.slowness.hear(now, from.node, slowness, self.raft.leader() == Some(from));
+    }
+
+    /// It is `None` if this replica would refuse the leadership, or would first have much to apply.
+    fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
+        let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
+        io.slowness.filter(|_| self.is_active() && self.may_campaign(io) && !is_behind)
+    }
+
+    pub(super) fn send_raft(&mut self, io: &mut HostContext<D>, mut message: Message, after_sync: bool) {
+        if message.msg_type == MessageType::MsgSnapshot {
+            // Reporting failure makes `raft` repeat the offer after each heartbeat, so we need no state of our own to
+            // repeat it.
+            self.raft.report_snapshot(message.to, SnapshotStatus::Failure);
+            self.prepare_offer(io, &mut message);
+        }
+        if !self.witnessing.may_send(&message) {
+            return;
+        }
+        if message.msg_type == MessageType::MsgHeartbeat {
+            // `raft` neither sets nor reads a heartbeat's index or its `log_term`.
+            message.index = self.copied_by_all(io);
+            message.log_term = self.raft.term_at(message.commit).unwrap_or(0);
+        }
+        if message.msg_type == MessageType::MsgRequestVote {
+            self.election.note_vote_request(&message);
+        }
+        if message.msg_type == MessageType::MsgHeartbeatResponse
+            && self.disk_watch.is_hung(io)
+            && !self.raft.is_voter()
+        {
+            return;
+        }
+        // A heartbeat's reply promises nothing about the disk. It goes at once, so a slow sync causes no election.
+        let after_sync = after_sync && message.msg_type != MessageType::MsgHeartbeatResponse;
+        let to = ReplicaId::from_raft(message.to);
+        let has_unsent = || self.writes.held().any(|it| it.to == to);
+        if message.msg_type == MessageType::MsgHeartbeatResponse && has_unsent() {
+            message.index = ACKNOWLEDGEMENT_FOLLOWS;
+        }
+        let payload = Payload::Raft(RaftMessage(Box::new(message)));
+        if after_sync { self.send_once_saved(io, to, payload) } else { self.send(io, to, payload) }
+    }
+
+    /// Sends the payload once all that this replica has written is synced.
+    pub fn send_once_saved(&mut self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+        if let Some(envelope) = self.address(io, to, payload).and_then(|it| self.writes.hold(it)) {
+            io.post(self.group, envelope);
+        }
+    }
+
+    pub(super) fn send(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) {
+        if let Some(envelope) = self.address(io, to, payload) {
+            io.post(self.group, envelope);
+        }
+    }
+
+    fn address(&self, io: &mut HostContext<D>, to: ReplicaId, payload: Payload) -> Option<Envelope> {
+        if self.is_silent(io) {
+            return None;
+        }
+        let envelope = io.address(self.group, self.id, to, payload)?;
+        // An uninitialized replica may be the first to write to another, and has only heard of the members.
+        let members = self.membership().into_iter().chain([&self.heard]).flat_map(|it| &it.members);
+        let is_new_member = members.filter(|it| it.id == to).any(|it| match planted(Bug::SkipForAnyStart) {
+            true => it.added_during.is_some(),
+            false => it.added_during == Some(envelope.recipient),
+        });
+        let compared = match &envelope.payload {
+            Payload::Raft(RaftMessage(message)) => self.entry_to_compare(message),
+            _ => None,
+        };
+        Some(Envelope {
+            is_new_member,
+            compared,
+            starts: self.starts.latest().clone(),
+            slowness: self.stated_slowness(io),
+            is_fit_to_lead: self.is_fit_to_lead(),
+            ..envelope
+        })
+    }
+
+    /// Whether it sends nothing, while its process [checks its standing](crate::host::StandingCheck).
+    pub(super) fn is_silent(&self, io: &HostContext<D>) -> bool {
+        !self.has_joined() && io.standing.as_ref().is_some_and(|it| it.silent.contains(&self.group))
+    }
+}
