@@ -92,24 +92,40 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
 /// The entry must have passed its checksum.
 pub fn decode(entry: &[u8]) -> impl Iterator<Item = Write> {
     let (mut from, mut last) = (Unpacker::new(entry), Ticket::default());
-    std::iter::from_fn(move || (!from.is_finished()).then(|| decode_one(&mut from, &mut last)))
+    std::iter::from_fn(move || (!from.is_finished()).then(|| decode_one(from.number(), &mut from, &mut last)))
 }
 
 /// A leader applies its own entries from memory. One that could not be decoded would be committed, and would then stop
 /// every replica at every start. This stops only the leader, before the entry is in any log.
 pub fn assert_decodable(entry: &[u8], writes: usize) {
-    assert_eq!(decode(entry).count(), writes, "an entry decodes to the writes that it was made of");
+    let (mut from, mut last, mut count) = (Unpacker::new(entry), Ticket::default(), 0);
+    while !from.is_finished() {
+        count += 1;
+        match from.number() {
+            COMMIT => {
+                from.skip_payment();
+                decode_attempt(&mut from, &mut last);
+            }
+            kind => drop(decode_one(kind, &mut from, &mut last)),
+        }
+    }
+    assert_eq!(count, writes, "an entry decodes to the writes that it was made of");
 }
 
-fn decode_one(from: &mut Unpacker, last: &mut Ticket) -> Write {
-    match from.number() {
+/// What follows a Commit's payment: its ticket, its claimed inputs and its `after`.
+fn decode_attempt(from: &mut Unpacker, last: &mut Ticket) -> (Ticket, Vec<u16>, Timestamp) {
+    let ticket = Ticket::unpack(from, last);
+    let claimed = (0..from.number()).map(|_| from.number() as u16).collect();
+    (ticket, claimed, Timestamp(shorten(from.number(), ticket)))
+}
+
+fn decode_one(kind: u64, from: &mut Unpacker, last: &mut Ticket) -> Write {
+    match kind {
         CLAIM => Write::Claim { payment: from.id(), ticket: Ticket::unpack(from, last), input: from.input() },
-        COMMIT => Write::Commit {
-            payment: from.payment(),
-            ticket: Ticket::unpack(from, last),
-            claimed: (0..from.number()).map(|_| from.number() as u16).collect(),
-            after: Timestamp(shorten(from.number(), *last)),
-        },
+        COMMIT => {
+            let (payment, (ticket, claimed, after)) = (from.payment(), decode_attempt(from, last));
+            Write::Commit { payment, ticket, claimed, after }
+        }
         ABORT => Write::Abort { payment: from.id(), ticket: Ticket::unpack(from, last) },
         SETTLE => Write::Settle { coin: from.coin() },
         RELEASE => Write::Release { coin: from.coin(), ticket: Ticket::unpack(from, last) },

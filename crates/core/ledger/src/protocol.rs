@@ -153,7 +153,7 @@ impl Write {
     /// Whether a Commit's payment no longer has its ID, as after a fault in a validator's memory. It must not enter a log: the leader
     /// would apply it under that ID, and its followers under the one that they derive, with amounts that nobody has checked.
     pub(crate) fn is_damaged(&self) -> bool {
-        matches!(self, Self::Commit { payment, .. } if PaymentId::of_submission(payment.submission()) != Some(payment.id()))
+        matches!(self, Self::Commit { payment, .. } if !payment.has_its_id())
     }
 
     /// Starts to fetch a Commit's payment into the cache.

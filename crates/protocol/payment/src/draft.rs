@@ -1,7 +1,5 @@
 //! Putting a payment together.
 
-use bytes::BufMut;
-
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, VERSION};
 use crate::{Expiry, Input, InvalidPayment, Output, Payment, PaymentKind, Placement};
 
@@ -69,29 +67,54 @@ impl Draft {
         let reference = u8::try_from(self.reference.len()).map_err(|_| InvalidPayment::ReferenceTooLong)?;
         let records = self.inputs.len() * INPUT_BYTES + self.outputs.len() * OUTPUT_BYTES;
         let mut body = Vec::with_capacity(HEADER_BYTES + records + self.reference.len());
-        body.put_slice(&[VERSION, self.kind as u8, self.placement as u8, reference]);
-        body.put_u16(self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?);
-        body.put_u16(self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?);
-        body.put_u64(self.nonce);
-        body.put_u32(self.expiry.0);
-        self.inputs.iter().for_each(|input| input.encode(&mut body));
-        self.outputs.iter().for_each(|output| output.encode(&mut body));
-        body.put_slice(&self.reference);
+        let inputs = self.inputs.len().try_into().map_err(|_| InvalidPayment::TooManyInputs)?;
+        let outputs = self.outputs.len().try_into().map_err(|_| InvalidPayment::TooManyOutputs)?;
+        let flags = [VERSION, self.kind as u8, self.placement as u8, reference];
+        body.extend(encode_header(flags, [inputs, outputs], self.nonce, self.expiry));
+        self.inputs.iter().for_each(|input| body.extend(input.to_bytes()));
+        self.outputs.iter().for_each(|output| body.extend(output.to_bytes()));
+        body.extend(&self.reference);
         Ok(body)
     }
 }
 
+#[inline]
+pub(crate) fn encode_header(
+    flags: [u8; 4],
+    [inputs, outputs]: [u16; 2],
+    nonce: u64,
+    expiry: Expiry,
+) -> [u8; HEADER_BYTES] {
+    joined([
+        &flags,
+        &inputs.to_be_bytes(),
+        &outputs.to_be_bytes(),
+        &nonce.to_be_bytes(),
+        &expiry.0.to_be_bytes(),
+    ])
+}
+
 impl Input {
-    pub(crate) fn encode(&self, body: &mut impl BufMut) {
-        body.put_slice(&self.coin.payment.0);
-        body.put_u16(self.coin.index);
-        Output { owner: self.owner, amount: self.amount }.encode(body);
+    #[inline]
+    pub(crate) fn to_bytes(self) -> [u8; INPUT_BYTES] {
+        let spent = Output { owner: self.owner, amount: self.amount };
+        joined([&self.coin.payment.0, &self.coin.index.to_be_bytes(), &spent.to_bytes()])
     }
 }
 
 impl Output {
-    pub(crate) fn encode(&self, body: &mut impl BufMut) {
-        body.put_slice(&self.owner.0);
-        body.put_u64(self.amount.get());
+    #[inline]
+    pub(crate) fn to_bytes(self) -> [u8; OUTPUT_BYTES] {
+        joined([&self.owner.0, &self.amount.get().to_be_bytes()])
     }
+}
+
+#[inline(always)]
+fn joined<const BYTES: usize, const PARTS: usize>(parts: [&[u8]; PARTS]) -> [u8; BYTES] {
+    let mut bytes = [0; BYTES];
+    let mut rest = &mut bytes[..];
+    for part in parts {
+        rest.split_off_mut(..part.len()).expect("the parts fit").copy_from_slice(part);
+    }
+    bytes
 }

@@ -4,8 +4,9 @@
 //! An expiry is written as its distance from the one before. A payment's ID is left out, and worked out
 //! again. The rest is digests, keys and signatures, which nothing can shorten.
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 
+use crate::draft::encode_header;
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
 use crate::{Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PublicKey};
 
@@ -141,31 +142,48 @@ impl<'a> Unpacker<'a> {
         self.id().coin(self.number() as u16)
     }
 
+    #[inline]
     pub fn input(&mut self) -> Input {
         let (coin, Output { owner, amount }) = (self.coin(), self.output());
         Input { coin, owner, amount }
     }
 
     pub fn payment(&mut self) -> Payment {
-        let flags @ [.., reference_bytes] = self.take::<FLAGS_BYTES>();
-        let (inputs, outputs) = (self.number() as usize, self.number() as usize);
-        let verbatim = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
+        let (header, inputs, outputs, verbatim) = self.header();
         let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + verbatim;
         let mut body = std::mem::take(&mut self.bodies);
         if body.capacity() < length {
             body = BytesMut::with_capacity(length + (2 * self.bytes.len()).min(BODIES_BYTES));
         }
-        body.put_slice(&flags);
-        body.put_u16(inputs as u16);
-        body.put_u16(outputs as u16);
-        body.put_u64(self.number());
-        body.put_u32(self.expiry().0);
-        (0..inputs).for_each(|_| self.input().encode(&mut body));
-        (0..outputs).for_each(|_| self.output().encode(&mut body));
-        body.put_slice(self.bytes.split_off(..verbatim).expect("it was packed whole"));
+        body.extend_from_slice(&header);
+        (0..inputs).for_each(|_| body.extend_from_slice(&self.input().to_bytes()));
+        (0..outputs).for_each(|_| body.extend_from_slice(&self.output().to_bytes()));
+        body.extend_from_slice(self.verbatim(verbatim));
         let payment = Payment::of_valid_bytes(body.split().freeze());
         self.bodies = body;
         payment
+    }
+
+    /// Reads past a payment, and neither builds nor hashes it.
+    pub fn skip_payment(&mut self) {
+        let (_, inputs, outputs, verbatim) = self.header();
+        (0..inputs).for_each(|_| _ = self.input());
+        (0..outputs).for_each(|_| _ = self.output());
+        self.verbatim(verbatim);
+    }
+
+    /// A payment's header, its numbers of inputs and outputs, and how many bytes follow those unpacked.
+    #[inline]
+    fn header(&mut self) -> ([u8; HEADER_BYTES], usize, usize, usize) {
+        let flags @ [.., reference_bytes] = self.take::<FLAGS_BYTES>();
+        let (inputs, outputs) = (self.number() as u16, self.number() as u16);
+        let verbatim = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
+        let header = encode_header(flags, [inputs, outputs], self.number(), self.expiry());
+        (header, inputs.into(), outputs.into(), verbatim)
+    }
+
+    fn verbatim(&mut self, bytes: usize) -> &'a [u8] {
+        self.bytes.split_off(..bytes).expect("it was packed whole")
     }
 
     fn expiry(&mut self) -> Expiry {
@@ -174,6 +192,7 @@ impl<'a> Unpacker<'a> {
         Expiry(self.last_expiry)
     }
 
+    #[inline]
     fn output(&mut self) -> Output {
         let owner = PublicKey(self.name());
         Output { owner, amount: Amount::new(self.number()).expect("only amounts are packed as amounts") }
@@ -191,6 +210,7 @@ impl<'a> Unpacker<'a> {
         }
     }
 
+    #[inline]
     fn take<const N: usize>(&mut self) -> [u8; N] {
         let (taken, rest) = self.bytes.split_first_chunk().expect("it was packed whole");
         self.bytes = rest;
@@ -200,6 +220,7 @@ impl<'a> Unpacker<'a> {
 
 /// The name's index in the cache. It comes from a middle byte, because many IDs share their first bytes (the slot) and
 /// their last (the expiry).
+#[inline]
 fn place_of(name: &IdOrKey) -> usize {
     usize::from(name[16]) % PLACES
 }

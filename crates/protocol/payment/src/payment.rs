@@ -100,26 +100,32 @@ impl Payment {
     /// Reads the payment at the front of `bytes` and checks every rule. Also returns its digest.
     pub(crate) fn read(bytes: &Bytes) -> Result<(Self, [u8; 32]), InvalidPayment> {
         let digest: [u8; 32] = Sha256::digest(&bytes[..body_length(bytes)?]).into();
-        let payment = Self { id: PaymentId(digest), bytes: bytes.clone() };
+        let mut payment = Self { id: PaymentId(digest), bytes: bytes.clone() };
         payment.check_rules()?;
-        Ok((payment.placed(), digest))
+        payment.id = payment.id_of(digest);
+        Ok((payment, digest))
     }
 
     /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
     pub fn of_valid_bytes(bytes: Bytes) -> Self {
         let mut payment = Self { id: PaymentId([0; 32]), bytes };
-        payment.id = PaymentId(payment.digest());
-        payment.placed()
+        payment.id = payment.id_of(payment.digest());
+        payment
+    }
+
+    /// Whether the body is still the one that the ID was made of, and so still obeys the rules.
+    pub fn has_its_id(&self) -> bool {
+        let has_slot = || self.placement() == Placement::Scatter || self.input_count() > 0;
+        body_length(&self.bytes).is_ok() && has_slot() && self.id_of(self.digest()) == self.id
     }
 
     /// Turns the digest into the ID.
-    fn placed(mut self) -> Self {
+    #[inline]
+    fn id_of(&self, mut digest: [u8; 32]) -> PaymentId {
         if self.placement() == Placement::Follow {
-            let slot = self.input(0).coin.payment.slot();
-            self.id.0[..2].copy_from_slice(&slot.to_be_bytes());
+            digest[..2].copy_from_slice(&self.input_records()[0][..2]);
         }
-        self.id = self.id.with_expiry(Expiry(u32::from_be_bytes(field(&self.bytes, 16))));
-        self
+        PaymentId(digest).with_expiry(Expiry(u32::from_be_bytes(field(&self.bytes, 16))))
     }
 
     #[inline]
