@@ -112,19 +112,10 @@ impl CoinTable {
 
     /// Prefetches the memory that finding or creating these coins will touch. Each coin costs two dependent cache
     /// misses. The loops are short and have no branches, so the processor overlaps the misses of many coins.
-    pub fn warm(&self, tags: impl IntoIterator<Item = CoinTag>) {
-        let (mut batch, mut count) = ([CoinTag(0); WARM_AT_ONCE], 0);
-        tags.into_iter().for_each(|tag| {
-            batch[count] = tag;
-            count = (count + 1) % WARM_AT_ONCE;
-            if count == 0 {
-                self.warm_batch(&batch);
-            }
-        });
-        self.warm_batch(&batch[..count]);
+    pub fn warm(&self, tags: &[CoinTag]) {
+        tags.chunks(WARM_AT_ONCE).for_each(|tags| self.warm_batch(tags));
     }
 
-    /// Not generic, so that it is compiled in this crate, where the buckets' methods are inlined.
     fn warm_batch(&self, tags: &[CoinTag]) {
         let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
         let buckets = &mut buckets[..tags.len()];

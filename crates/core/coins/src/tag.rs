@@ -7,6 +7,7 @@ use siphasher::sip128::SipHasher24;
 use tollgate_payment::{CoinId, PublicKey};
 
 const MAC_BITS: u32 = 96;
+pub(crate) const MESSAGE_BYTES: usize = 62;
 
 /// The 32-bit prefix of a coin's ID, and then 96 bits of a MAC of the rest of the ID and the owner.
 ///
@@ -16,6 +17,12 @@ const MAC_BITS: u32 = 96;
 pub struct CoinTag(pub(crate) u128);
 
 impl CoinTag {
+    #[inline]
+    pub(crate) fn new(prefix: u32, hash: u128) -> Self {
+        let mac = hash >> (u128::BITS - MAC_BITS);
+        Self(Self::floor(prefix).0 | mac | u128::from(mac as u16 == 0))
+    }
+
     /// A lower bound on the tags of all coins with this prefix.
     pub(crate) fn floor(prefix: u32) -> Self {
         Self(u128::from(prefix) << MAC_BITS)
@@ -44,15 +51,21 @@ impl TagKey {
     /// SipHash-2-4 with its 128-bit output, which needs no special instructions.
     #[inline]
     pub fn tag(&self, coin: &CoinId, owner: &PublicKey) -> CoinTag {
-        // The tag holds the prefix in the clear, so the MAC need not cover it. Leaving it out saves two rounds of
-        // SipHash.
-        let mut message = [0; 62];
-        message[..32].copy_from_slice(&owner.0);
-        message[32..60].copy_from_slice(&coin.payment.0[4..]);
-        message[60..].copy_from_slice(&coin.index.to_le_bytes());
-        let mac = SipHasher24::new_with_key(&self.0).hash(&message).as_u128() >> (u128::BITS - MAC_BITS);
-        CoinTag(CoinTag::floor(coin.payment.prefix()).0 | mac | u128::from(mac as u16 == 0))
+        CoinTag::new(
+            coin.payment.prefix(),
+            SipHasher24::new_with_key(&self.0).hash(&message(coin, owner)).as_u128(),
+        )
     }
+}
+
+/// What the MAC covers. The tag holds the prefix in the clear, and leaving it out saves two rounds of SipHash.
+#[inline]
+pub(crate) fn message(coin: &CoinId, owner: &PublicKey) -> [u8; MESSAGE_BYTES] {
+    let mut message = [0; MESSAGE_BYTES];
+    message[..32].copy_from_slice(&owner.0);
+    message[32..60].copy_from_slice(&coin.payment.0[4..]);
+    message[60..].copy_from_slice(&coin.index.to_le_bytes());
+    message
 }
 
 impl fmt::Debug for TagKey {

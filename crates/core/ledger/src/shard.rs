@@ -376,8 +376,8 @@ impl<H: History> StateMachine for Shard<H> {
         while rest.peek().is_some() {
             writes.extend(rest.by_ref().take(WARM_WRITES));
             self.tracer.note(writes.iter(), self.tuning.sampling, false);
-            for (write, tags) in writes.iter().zip(self.state.prepare(writes.iter())) {
-                self.state.apply_prepared(write, &tags);
+            for (write, tags) in writes.iter().zip(self.state.prepare(writes.iter()).iter()) {
+                self.state.apply_prepared(write, tags);
                 if self.has_forked() {
                     return;
                 }

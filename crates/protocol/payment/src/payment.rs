@@ -189,10 +189,7 @@ impl Payment {
     /// If there is no input at `position`.
     #[inline]
     pub fn input(&self, position: u16) -> Input {
-        let bytes = &self.input_records()[usize::from(position)];
-        let Output { owner, amount } = read_output(&bytes[34..]).expect("the rules forbid zero");
-        let coin = PaymentId(field(bytes, 0)).coin(u16::from_be_bytes(field(bytes, 32)));
-        Input { coin, owner, amount }
+        read_input(&self.input_records()[usize::from(position)])
     }
 
     /// # Panics
@@ -204,12 +201,12 @@ impl Payment {
 
     #[inline]
     pub fn inputs(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
-        (0..self.input_count()).map(|position| self.input(position))
+        self.input_records().iter().map(read_input)
     }
 
     #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output> + Clone {
-        (0..self.output_count()).map(|index| self.output(index))
+        self.output_records().iter().map(|bytes| read_output(bytes).expect("the rules forbid zero"))
     }
 
     /// The input by which a later payment would spend this one's output `index`.
@@ -220,8 +217,11 @@ impl Payment {
     }
 
     /// The coins that it creates, one for each output.
+    #[inline]
     pub fn coins(&self) -> impl ExactSizeIterator<Item = Input> + Clone {
-        (0..self.output_count()).map(|index| self.spend(index))
+        let spend =
+            |(index, Output { owner, amount })| Input { coin: self.id.coin(index as u16), owner, amount };
+        self.outputs().enumerate().map(spend)
     }
 
     pub fn input_sum(&self) -> u64 {
@@ -363,6 +363,12 @@ fn checked_sum<'a>(
         let output = read_output(record).ok_or(zero(position))?;
         sum.checked_add(output.amount.get()).ok_or(InvalidPayment::Overflow)
     })
+}
+
+#[inline(always)]
+fn read_input(bytes: &[u8; INPUT_BYTES]) -> Input {
+    let Output { owner, amount } = read_output(&bytes[34..]).expect("the rules forbid zero");
+    Input { coin: PaymentId(field(bytes, 0)).coin(u16::from_be_bytes(field(bytes, 32))), owner, amount }
 }
 
 #[inline]

@@ -274,9 +274,7 @@ impl Proposer {
 
     fn screen<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite, is_new: bool) {
         let range = state.range();
-        // A write that ends a claim is judged without looking at its coin.
-        let takes_coins = payment_of(&pending.write).is_some();
-        let tags = if takes_coins { state.input_tags(&pending.write) } else { Default::default() };
+        let tags = state.input_tags(&pending.write);
         let judged = self.recall_spender(state, &pending.write, &tags);
         let judged = judged.and_then(|()| {
             state.judge_tagged(&pending.write, &tags, |parent| self.expects(&pending, parent))
@@ -520,13 +518,13 @@ impl Proposer {
             }
         }
         self.warm_oldest(state.range(), count);
-        for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)) {
+        for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)).iter() {
             let pending = self.queue.pop_front().expect("the entry was made of the queue");
             let bytes = pending.write.size_bytes();
             self.queued_bytes -= bytes;
             self.drain.note_applied(bytes);
             self.capacity.note_applied(&pending.write);
-            match self.apply_write(state, &pending.write, &tags) {
+            match self.apply_write(state, &pending.write, tags) {
                 ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
                     reached("proposer: the log overruled the screening");
                     self.backlog.push(pending);
@@ -552,7 +550,7 @@ impl Proposer {
         &mut self,
         state: &mut ShardState<H>,
         write: &Write,
-        tags: &WriteTags,
+        tags: WriteTags,
     ) -> ShardReply {
         if let Write::Settle { coin } = write {
             self.settling.remove(coin);

@@ -1,0 +1,179 @@
+//! Makes many tags at once, eight to a vector.
+//!
+//! A payment needs about 18 tags on its three replicas, and one by one they were a tenth of a lane's instructions
+//! (journal/decisions/batches.md). No library has SipHash for several messages, so its rounds are written out here, for a message of this
+//! one length. A test holds them to [`TagKey::tag`].
+
+use tollgate_payment::{CoinId, PublicKey};
+
+use crate::tag::{MESSAGE_BYTES, message};
+use crate::{CoinTag, TagKey};
+
+const LANES: usize = 8;
+/// Messages wait until there are this many blocks of them, so that the rounds of one block overlap with those of the next.
+const BLOCKS: usize = 4;
+
+/// One word of each lane.
+type Words = [u64; LANES];
+
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+struct Block {
+    message: [Words; 8],
+    prefixes: [u32; LANES],
+}
+
+pub struct Tagger {
+    key: [u64; 2],
+    blocks: [Block; BLOCKS],
+    waiting: usize,
+    tags: Vec<CoinTag>,
+}
+
+impl Tagger {
+    /// `expected` is a guess at the number of tags.
+    #[inline]
+    pub fn new(key: &TagKey, expected: usize) -> Self {
+        let key = u128::from_le_bytes(key.0);
+        let blocks = [Block { message: [[0; _]; _], prefixes: [0; _] }; _];
+        Self { key: [key as u64, (key >> 64) as u64], blocks, waiting: 0, tags: Vec::with_capacity(expected) }
+    }
+
+    #[inline]
+    pub fn push(&mut self, coin: &CoinId, owner: &PublicKey) {
+        let (block, lane) = (&mut self.blocks[self.waiting / LANES % BLOCKS], self.waiting % LANES);
+        // SipHash ends its last word with the message's length.
+        let mut padded = [0; 64];
+        padded[..MESSAGE_BYTES].copy_from_slice(&message(coin, owner));
+        padded[63] = MESSAGE_BYTES as u8;
+        for (words, bytes) in block.message.iter_mut().zip(padded.as_chunks().0) {
+            words[lane] = u64::from_le_bytes(*bytes);
+        }
+        block.prefixes[lane] = coin.payment.prefix();
+        self.waiting += 1;
+        if self.waiting == BLOCKS * LANES {
+            self.flush(fastest());
+        }
+    }
+
+    /// The tags, in the order in which their coins were pushed.
+    pub fn finish(&mut self) -> Vec<CoinTag> {
+        self.flush(fastest());
+        std::mem::take(&mut self.tags)
+    }
+
+    fn flush(&mut self, hash: BlockHasher) {
+        let (count, end) = (self.waiting.div_ceil(LANES), self.tags.len() + self.waiting);
+        for block in &self.blocks[..count] {
+            let [low, high] = hash(self.key, &block.message);
+            let mac = |lane: usize| u128::from(high[lane]) << 64 | u128::from(low[lane]);
+            self.tags.extend((0..LANES).map(|lane| CoinTag::new(block.prefixes[lane], mac(lane))));
+        }
+        self.tags.truncate(end);
+        self.waiting = 0;
+    }
+}
+
+type BlockHasher = fn([u64; 2], &[Words; 8]) -> [Words; 2];
+
+fn fastest() -> BlockHasher {
+    hashers().next().expect("the last one runs anywhere")
+}
+
+/// The same code, compiled for each set of instructions that this processor has, the widest first.
+#[cfg(target_arch = "x86_64")]
+#[allow(unsafe_code)]
+fn hashers() -> impl Iterator<Item = BlockHasher> {
+    #[target_feature(enable = "avx512f")]
+    fn with_avx512(key: [u64; 2], message: &[Words; 8]) -> [Words; 2] {
+        hash_block(key, message)
+    }
+    #[target_feature(enable = "avx2")]
+    fn with_avx2(key: [u64; 2], message: &[Words; 8]) -> [Words; 2] {
+        hash_block(key, message)
+    }
+    // SAFETY: Each is returned only if the processor has its instructions.
+    let hashers: [(bool, BlockHasher); 3] = [
+        (is_x86_feature_detected!("avx512f"), |key, message| unsafe { with_avx512(key, message) }),
+        (is_x86_feature_detected!("avx2"), |key, message| unsafe { with_avx2(key, message) }),
+        (true, hash_block),
+    ];
+    hashers.into_iter().filter_map(|(is_supported, hasher)| is_supported.then_some(hasher))
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+fn hashers() -> impl Iterator<Item = BlockHasher> {
+    std::iter::once(hash_block as BlockHasher)
+}
+
+/// The low and the high half of each lane's SipHash-2-4. The loop's body has no branches, so the compiler makes vectors of its lanes.
+#[inline(always)]
+fn hash_block([k0, k1]: [u64; 2], message: &[Words; 8]) -> [Words; 2] {
+    let mut halves = [[0; LANES]; 2];
+    for lane in 0..LANES {
+        let mut state = SipState([
+            k0 ^ 0x736f_6d65_7073_6575,
+            k1 ^ 0x646f_7261_6e64_6f6d ^ 0xee,
+            k0 ^ 0x6c79_6765_6e65_7261,
+            k1 ^ 0x7465_6462_7974_6573,
+        ]);
+        let [a, b, c, d, e, f, g, h] = message;
+        state.absorb(a[lane]).absorb(b[lane]).absorb(c[lane]).absorb(d[lane]);
+        state.absorb(e[lane]).absorb(f[lane]).absorb(g[lane]).absorb(h[lane]);
+        state.0[2] ^= 0xee;
+        halves[0][lane] = state.squeeze();
+        state.0[1] ^= 0xdd;
+        halves[1][lane] = state.squeeze();
+    }
+    halves
+}
+
+struct SipState([u64; 4]);
+
+impl SipState {
+    #[inline(always)]
+    fn absorb(&mut self, word: u64) -> &mut Self {
+        self.0[3] ^= word;
+        self.round().round().0[0] ^= word;
+        self
+    }
+
+    #[inline(always)]
+    fn squeeze(&mut self) -> u64 {
+        let [a, b, c, d] = self.round().round().round().round().0;
+        a ^ b ^ c ^ d
+    }
+
+    #[inline(always)]
+    fn round(&mut self) -> &mut Self {
+        let [a, b, c, d] = self.0;
+        let (a, c) = (a.wrapping_add(b), c.wrapping_add(d));
+        let (b, d) = (b.rotate_left(13) ^ a, d.rotate_left(16) ^ c);
+        let (a, c) = (a.rotate_left(32).wrapping_add(d), c.wrapping_add(b));
+        self.0 = [a, b.rotate_left(17) ^ c, c.rotate_left(32), d.rotate_left(21) ^ a];
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+    use tollgate_payment::PaymentId;
+
+    use super::*;
+
+    proptest! {
+        /// Replicas on different processors must agree, so every hasher is checked.
+        #[test]
+        fn tags_are_those_that_are_made_one_by_one(key: [u8; 16], coins in vec(any::<([u8; 32], u16, [u8; 32])>(), 0..100)) {
+            let coins = Vec::from_iter(coins.into_iter().map(|(id, index, owner)| (PaymentId(id).coin(index), PublicKey(owner))));
+            let expected = Vec::from_iter(coins.iter().map(|(coin, owner)| TagKey(key).tag(coin, owner)));
+            for hasher in hashers() {
+                let mut tagger = Tagger::new(&TagKey(key), 0);
+                coins.iter().for_each(|(coin, owner)| tagger.push(coin, owner));
+                tagger.flush(hasher);
+                prop_assert_eq!(&tagger.finish(), &expected);
+            }
+        }
+    }
+}
