@@ -13,6 +13,8 @@ use crate::{Ledger, PublicKey, RejectReason, Rejection, Signature, SignedPayment
 
 /// Below this many signatures, checking each alone is as cheap as another batch.
 const SMALLEST_BATCH: usize = 4;
+/// The vector code works on this many signatures at once, and fewer cost the same.
+const VECTOR_SIGNATURES: usize = 8;
 
 /// The library that does the arithmetic. Both accept exactly the same signatures.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,11 +35,11 @@ impl Backend {
         Self::Fallback
     }
 
-    /// Batches have from this many signatures to twice as many. Larger ones save little more, and lose it again once
-    /// one signature in a thousand is forged.
+    /// Batches have from this many signatures to twice as many. Larger ones save little more, and lose it again once one signature in a
+    /// thousand is forged. With IFMA each signature also takes 10 kB of tables, which must stay in the core's own cache.
     fn best_batch(self) -> usize {
         match self {
-            Self::Ifma => 64,
+            Self::Ifma => 32,
             Self::Fallback => 24,
         }
     }
@@ -82,10 +84,14 @@ impl Verifier {
             }
             results.push(Ok(()));
         }
-        let batches = (checks.len() / self.backend.best_batch()).max(1);
-        for batch in checks.chunks(checks.len().div_ceil(batches).max(1)) {
+        let mut rest = &checks[..];
+        for batches_left in (2..=checks.len() / self.backend.best_batch()).rev() {
+            let vectors = (rest.len() / batches_left + VECTOR_SIGNATURES / 2) / VECTOR_SIGNATURES;
+            let batch;
+            (batch, rest) = rest.split_at(vectors * VECTOR_SIGNATURES);
             self.find_forgeries(batch, false, &mut results);
         }
+        self.find_forgeries(rest, false, &mut results);
         results
     }
 

@@ -34,8 +34,8 @@ const OVERLOADED_HERE: Retry = Retry { elsewhere: true, ..OVERLOADED };
 /// A full batch: about a hundred ordinary payments.
 const BATCH_COST: u64 = 64 << 10;
 /// A smaller batch than this waits until [`BATCH_GAP`] after the last one, whichever thread took that. Every batch costs
-/// wake-ups, and as much arithmetic as two more signatures. The lanes would not send it on before their next round anyway.
-const WORTHWHILE_COST: u64 = BATCH_COST / 4;
+/// wake-ups, and as much arithmetic as several more signatures. The lanes would not send it on before their next round anyway.
+const WORTHWHILE_COST: u64 = BATCH_COST / 2;
 const BATCH_GAP: Duration = Duration::from_micros(1_500);
 /// A client may hold this many times the free memory. A single stream may hold only as much as is free.
 const CLIENT_SHARE: u64 = 4;
