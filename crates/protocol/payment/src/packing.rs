@@ -17,6 +17,7 @@ const PLACES: usize = 64;
 const NEW_NAME: u8 = 0xff;
 /// A payment's version, kind and placement, and the length of its reference.
 const FLAGS_BYTES: usize = 4;
+const LONGEST_NUMBER_BYTES: usize = 10;
 /// Unpacked payments share buffers of about this size.
 const BODIES_BYTES: usize = 16 << 10;
 
@@ -121,15 +122,15 @@ impl<'a> Unpacker<'a> {
 
     #[inline]
     pub fn number(&mut self) -> u64 {
-        let (mut number, mut shift) = (0, 0);
-        loop {
-            let [byte] = self.take();
-            number |= u64::from(byte & 0x7f) << shift;
+        let mut number = 0;
+        for (at, &byte) in self.bytes.iter().take(LONGEST_NUMBER_BYTES).enumerate() {
+            number |= u64::from(byte & 0x7f) << (7 * at);
             if byte < 0x80 {
+                self.bytes = &self.bytes[at + 1..];
                 return number;
             }
-            shift += 7;
         }
+        panic!("it was packed whole")
     }
 
     #[inline]

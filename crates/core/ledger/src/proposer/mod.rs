@@ -710,10 +710,12 @@ fn coins_taken(range: IdRange, write: &Write) -> impl Iterator<Item = (u16, Coin
         .filter(move |(_, coin)| range.contains(&coin.payment))
 }
 
+#[inline]
 fn coin_at(write: &Write, position: u16) -> CoinId {
     input_at(write, position).coin
 }
 
+#[inline(always)]
 fn input_at(write: &Write, position: u16) -> Input {
     match write {
         Write::Claim { input, .. } => *input,
@@ -722,6 +724,7 @@ fn input_at(write: &Write, position: u16) -> Input {
     }
 }
 
+#[inline]
 fn payment_of(write: &Write) -> Option<PaymentId> {
     match write {
         Write::Claim { payment, .. } => Some(*payment),
