@@ -33,7 +33,7 @@ In the model `group`, any replica may be told at any time to go on alone, while 
 The search of bare groups makes the same false statement at random. `rebuilds` has the scripts, and `lost-majority` real processes under load.
 
 That scenario's one run at 20,000 a second shared 32 cores with about 200 other busy threads. No answer was wrong and the audit passed, but it failed `recovers`: 1,330 requests of the backlog had no final answer a minute after the load.
-The closing checks then found every coin spendable. We take that for want of CPU, but have not shown it on a quiet machine.
+The closing checks then found every coin spendable. We take that for want of CPU, but have not shown it on a quiet machine. At 500 a second it passes, and all three replicas are back 12 s after the empty machines start.
 
 ## The price
 

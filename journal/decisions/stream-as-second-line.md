@@ -27,3 +27,8 @@ This rule only refuses more, so it has no model. `a_cluster_that_goes_back_with_
 - The nodes must now reach a store after a power cut, and not only the witnesses.
 - The old replicas commit their new leader's first entry. A newer disk that is put back then stops with two histories, and only a restore uses it.
 - A shard whose own stream is not ahead goes on. If it had only spent a coin for another shard's payment, that coin can be spent again.
+
+## A changed test, for an independent review
+
+Seed 264 then ended with a directory that lacked a marked entry, in a run that lets only a minority forget. Both holders had been reverted within a second. The first counted as current again at once, since nobody had applied that entry.
+The refusal was right, and the simulator's count of faults was wrong. It injects the same faults as before. It now excuses that wait only if no voter has the entry, nobody has ever applied it, a majority lost it by injected faults, and a replica reports the loss.

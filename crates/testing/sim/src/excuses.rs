@@ -39,6 +39,7 @@ impl World {
         match () {
             _ if could_seal || !is_quorum(&|_| true) => None,
             _ if is_tied && !self.copied.is_empty() => Some(TIE),
+            _ if marks().any(|it| self.raft_checker.was_lost_in_turn(group, it.position)) => Some(LOST_ENTRY),
             _ => self.raft_checker.has_overstepped(group).then_some(LOST_ENTRY),
         }
     }

@@ -21,6 +21,8 @@ pub struct RaftChecker {
     forgetful: Forgetful,
     /// The groups that have ever been without a majority of disks that remember, and their new shards.
     overstepped: BTreeSet<GroupId>,
+    /// Who has lost each entry after syncing it, while nobody had applied it.
+    lost_unapplied: BTreeMap<(GroupId, u64, u64), BTreeSet<NodeId>>,
     pub groups: BTreeMap<GroupId, GroupRecord>,
     /// Nodes with two running processes, neither of which holds everything that the node has acknowledged.
     pub twinned: BTreeSet<NodeId>,
@@ -54,6 +56,14 @@ impl RaftChecker {
 
     pub fn has_overstepped(&self, group: GroupId) -> bool {
         self.overstepped.contains(&group)
+    }
+
+    /// A member counts as current again once it has applied all that anybody has, which leaves out an entry that is marked and
+    /// nowhere applied. So a majority can lose such an entry in turn, even in a run that lets only a minority forget.
+    pub fn was_lost_in_turn(&self, id: GroupId, Position { term, index }: Position) -> bool {
+        let (group, losers) = (&self.groups[&id], self.lost_unapplied.get(&(id, index, term)));
+        index > group.applied
+            && losers.is_some_and(|it| group.membership.has_quorum(|node| it.contains(&node)))
     }
 
     /// An entry that is applied has been checked already.
@@ -165,7 +175,11 @@ impl RaftChecker {
             }
             Forgetful::Witnesses => false,
         };
-        for group in self.groups.values_mut().filter(|_| is_tolerated) {
+        for (&id, group) in self.groups.iter_mut().filter(|_| is_tolerated) {
+            let unapplied = self.synced.range((id, group.applied + 1, 0)..=(id, u64::MAX, u64::MAX));
+            for (&entry, _) in unapplied.filter(|(_, nodes)| nodes.contains(&node)) {
+                self.lost_unapplied.entry(entry).or_default().insert(node);
+            }
             group.stale.extend(group.membership.on(node).map(|member| (member.id, None)));
             group.removed.iter_mut().for_each(|(replica, is_stale)| *is_stale |= replica.node == node);
         }
