@@ -81,6 +81,11 @@ impl IndexProcess {
         }
     }
 
+    /// Since its last start.
+    pub fn cpu_time(&self) -> Duration {
+        self.process.as_ref().map_or(Duration::ZERO, |it| crate::cpu_time(it.id()))
+    }
+
     pub fn has_exited(&mut self) -> bool {
         self.process.as_mut().is_some_and(|it| !matches!(it.try_wait(), Ok(None)))
     }
@@ -126,7 +131,7 @@ impl IndexApi {
                 ))
             };
             match attempt.await {
-                Ok((status, body)) if status != 503 => return Ok((status, body)),
+                Ok((status, body)) if !matches!(status, 429 | 503) => return Ok((status, body)),
                 other if began.elapsed() > PATIENCE => bail!("the index does not answer: {other:?}"),
                 _ => tokio::time::sleep(Duration::from_millis(50)).await,
             }

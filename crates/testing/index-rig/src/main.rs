@@ -96,13 +96,18 @@ async fn main() -> Result<()> {
     ensure!(tally.violations == 0, "{:?}", tally.examples);
     let (payments, filled_us) =
         (tally.window().planned - tally.window().unanswered(), client.present().await?.latest().1);
-    let began = Instant::now();
+    let servers_cpu = || servers.iter().map(Postgres::cpu_time).sum::<Duration>();
+    let (began, cpu_before) = (Instant::now(), servers_cpu());
     index.start()?;
     catch_up(&index.api, filled_us).await?;
     let payments_per_s = (payments as f64 / began.elapsed().as_secs_f64()) as u64;
+    let [index_us, postgres_us] = [index.cpu_time(), servers_cpu().saturating_sub(cpu_before)]
+        .map(|it| it.as_micros() as u64 / payments);
 
     let rate = args.rate.unwrap_or(payments_per_s / 2);
-    eprintln!("It takes {payments_per_s} a second. Measuring latencies at {rate}");
+    eprintln!(
+        "It takes {payments_per_s} a second, at {index_us} + {postgres_us} µs each. Measuring latencies at {rate}"
+    );
     let running = load.start(&endpoints, plan(rate, args.seconds)).await?;
     let (balances, webhooks) = tokio::try_join!(
         time_balances(&index.api, &args),
@@ -116,6 +121,8 @@ async fn main() -> Result<()> {
         "owners": args.owners,
         "payments": payments,
         "payments_per_s": payments_per_s,
+        "index_cpu_us_per_payment": index_us,
+        "postgres_cpu_us_per_payment": postgres_us,
         "rate": rate,
         "balance_ms": quantiles(others.into_iter().map(|it| it.1)),
         "merchant_balance_ms": quantiles(merchants.into_iter().map(|it| it.1)),

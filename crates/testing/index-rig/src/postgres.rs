@@ -65,13 +65,16 @@ impl Postgres {
         let Some(mut process) = self.process.take() else { return };
         // While it is stopped, it neither starts children nor reaps them, so their IDs stay theirs.
         _ = kill_process(Pid::from_child(&process), Signal::STOP);
-        let children =
-            fs::read_to_string(format!("/proc/{0}/task/{0}/children", process.id())).unwrap_or_default();
-        for child in children.split_whitespace().filter_map(|it| Pid::from_raw(it.parse().ok()?)) {
+        for child in crate::children(process.id()).into_iter().filter_map(|it| Pid::from_raw(it as i32)) {
             _ = kill_process(child, Signal::KILL);
         }
         _ = process.kill();
         _ = process.wait();
+    }
+
+    /// Since its last start, with its children's.
+    pub fn cpu_time(&self) -> Duration {
+        self.process.as_ref().map_or(Duration::ZERO, |it| crate::cpu_time(it.id()))
     }
 
     pub fn log(&self) -> String {

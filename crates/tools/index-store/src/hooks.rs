@@ -3,7 +3,7 @@
 //! A delivery is queued by the transaction that moves a reader's cursor past its payment, so none is lost. Senders lease
 //! whole hooks, so one receiver's backlog never stands before another's deliveries.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -120,19 +120,29 @@ impl Database {
         if is_idle {
             return Ok(Vec::new());
         }
-        let (mut transaction, mut rounds) = (self.pool.begin(Access::Write).await?, Vec::new());
-        for id in transaction.run(&format!("{due} {{for update}} {{skip locked}}"), parameters).await? {
-            let sql = "UPDATE hooks SET due = $2, free = $2 WHERE id = $1 RETURNING hook";
-            let hook = transaction.run(sql, row![id[0].clone(), lease_us]).await?[0][0].decode()?;
-            let sql = "SELECT key, event, attempts FROM deliveries WHERE hook = $1 AND due <= $2 ORDER BY due LIMIT $3";
-            let mut deliveries = Vec::new();
-            for row in transaction.run(sql, row![id[0].clone(), now_us, each]).await? {
-                let (key, attempts) = (row[0].clone(), row[2].number() as u32);
-                deliveries.push(Delivery { key, event: row[1].decode()?, attempts });
-            }
-            rounds.push(Round { hook, deliveries, lease_us });
+        let mut transaction = self.pool.begin(Access::Write).await?;
+        let ids = transaction.run(&format!("{due} {{for update}} {{skip locked}}"), parameters).await?;
+        let leases = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), lease_us]));
+        let sql = "UPDATE hooks SET due = c2, free = c2 FROM {given} WHERE id = c1 RETURNING hook";
+        let hooks = transaction.run_on(sql, &leases).await?;
+        let queues = Vec::from_iter(ids.iter().map(|id| row![id[0].clone(), now_us, each]));
+        let sql = "SELECT hook, key, event, attempts FROM deliveries WHERE hook = $1 AND due <= $2 ORDER BY due LIMIT $3";
+        let mut of_hook = HashMap::<HookId, Vec<Delivery>>::new();
+        for row in transaction.run_each(sql, &queues).await? {
+            let delivery =
+                Delivery { key: row[1].clone(), event: row[2].decode()?, attempts: row[3].number() as u32 };
+            of_hook.entry(row[0].decode()?).or_default().push(delivery);
         }
-        transaction.commit().await.map(|()| rounds)
+        transaction.commit().await?;
+        let round =
+            |hook: Hook| Round { deliveries: of_hook.remove(&hook.id).unwrap_or_default(), hook, lease_us };
+        Ok(hooks
+            .iter()
+            .map(|row| row[0].decode())
+            .collect::<Result<Vec<_>>>()?
+            .into_iter()
+            .map(round)
+            .collect())
     }
 
     /// Ends the leases. A round whose lease has been taken over changes nothing.
@@ -140,39 +150,39 @@ impl Database {
         let mut transaction = self.pool.begin(Access::Write).await?;
         // Everybody locks hooks in the order of their IDs.
         rounds.sort_by_key(|(round, _)| round.hook.id);
+        let ends = Vec::from_iter(rounds.iter().map(|(round, Outcome { trouble, next_us, .. })| {
+            let text = trouble.as_ref().map_or(Value::Null, |it| it.as_bytes().into());
+            row![&round.hook.id[..], round.lease_us, *next_us, u32::from(trouble.is_some()), text]
+        }));
+        // This waits for any reader that is adding to a queue, so the last statement sees what that adds.
+        let sql =
+            "UPDATE hooks SET free = c3, failing = c4, trouble = c5 FROM {given} WHERE id = c1 AND free = c2
+            RETURNING id, free";
+        let ended = BTreeSet::from_iter(transaction.run_on(sql, &ends).await?);
+        let (mut ids, mut done, mut retries, mut old) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (round, outcome) in rounds {
-            end_round(&mut transaction, round, outcome).await?;
+            let id = &round.hook.id[..];
+            if !ended.contains(&row![id, outcome.next_us]) {
+                continue;
+            }
+            ids.push(row![id]);
+            old.extend(outcome.trouble.map(|_| row![id, Position::end_of(outcome.oldest_us).key(id)]));
+            for (Delivery { key, .. }, retry_us) in round.deliveries.into_iter().zip(outcome.retries_us) {
+                match retry_us {
+                    Some(due) => retries.push(row![key, due]),
+                    None => done.push(row![key]),
+                }
+            }
         }
+        let sql = "UPDATE deliveries SET due = c2, attempts = attempts + 1 FROM {given} WHERE key = c1";
+        transaction.run_on(sql, &retries).await?;
+        transaction.delete("deliveries", &done).await?;
+        transaction.run_each("DELETE FROM deliveries WHERE key > $1 AND key <= $2", &old).await?;
+        let sql = "UPDATE hooks SET due = (SELECT CASE WHEN deliveries.due > free THEN deliveries.due ELSE free END
+            FROM deliveries WHERE deliveries.hook = id ORDER BY deliveries.due LIMIT 1) FROM {given} WHERE id = c1";
+        transaction.run_on(sql, &ids).await?;
         transaction.commit().await
     }
-}
-
-async fn end_round(transaction: &mut Transaction<'_>, round: Round, outcome: Outcome) -> Result<()> {
-    let (id, failing) = (&round.hook.id[..], u32::from(outcome.trouble.is_some()));
-    let trouble = outcome.trouble.map_or(Value::Null, |it| it.into_bytes().into());
-    // This waits for any reader that is adding to the queue, so the last statement sees what that adds.
-    let sql =
-        "UPDATE hooks SET free = $3, failing = $4, trouble = $5 WHERE id = $1 AND free = $2 RETURNING id";
-    if transaction.run(sql, row![id, round.lease_us, outcome.next_us, failing, trouble]).await?.is_empty() {
-        return Ok(());
-    }
-    let mut done = Vec::new();
-    for (delivery, retry_us) in round.deliveries.into_iter().zip(outcome.retries_us) {
-        let sql = "UPDATE deliveries SET due = $2, attempts = attempts + 1 WHERE key = $1";
-        match retry_us {
-            Some(due) => _ = transaction.run(sql, row![delivery.key, due]).await?,
-            None => done.push(row![delivery.key]),
-        }
-    }
-    transaction.delete("deliveries", &done).await?;
-    if failing == 1 {
-        let old = row![id, Position::end_of(outcome.oldest_us).key(id)];
-        transaction.run("DELETE FROM deliveries WHERE key > $1 AND key <= $2", old).await?;
-    }
-    let sql =
-        "UPDATE hooks SET due = (SELECT CASE WHEN deliveries.due > free THEN deliveries.due ELSE free END
-        FROM deliveries WHERE deliveries.hook = $1 ORDER BY deliveries.due LIMIT 1) WHERE id = $1";
-    transaction.run(sql, row![id]).await.map(drop)
 }
 
 pub(crate) async fn enqueue(

@@ -127,12 +127,17 @@ impl Transaction<'_> {
     }
 
     pub async fn run(&mut self, sql: &str, parameters: Row) -> Result<Vec<Row>> {
-        either!(self, it => it.run(sql, &parameters))
+        self.run_each(sql, &[parameters]).await
     }
 
     /// Runs a statement in which `{given}` is a table of these rows, with the columns `c1`, `c2` and so on.
     pub async fn run_on(&mut self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
         if given.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.run_on(sql, given)) }
+    }
+
+    /// Runs a statement once for each row of parameters, without waiting in between. The rows that it finds stay in order.
+    pub async fn run_each(&mut self, sql: &str, parameters: &[Row]) -> Result<Vec<Row>> {
+        if parameters.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.run_each(sql, parameters)) }
     }
 
     /// The quickest way to add rows, which must be new.

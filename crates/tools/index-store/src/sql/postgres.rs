@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
@@ -115,12 +116,11 @@ impl Transaction<'_> {
         Ok(self.connection.client.batch_execute(&translate(sql, WORDS)).await?)
     }
 
-    pub async fn run(&mut self, sql: &str, parameters: &Row) -> Result<Vec<Row>> {
-        let typed = parameters.iter().map(|value| match value {
-            Value::Number(number) => (Box::new(number) as Parameter, Type::INT8),
-            _ => (Box::new(bytes_or_null(value)) as Parameter, Type::BYTEA),
-        });
-        self.query(sql, typed.collect()).await
+    pub async fn run_each(&mut self, sql: &str, parameters: &[Row]) -> Result<Vec<Row>> {
+        let statement = self.prepare(sql, &Vec::from_iter(parameters[0].iter().map(type_of))).await?;
+        let queries =
+            parameters.iter().map(|row| self.query(&statement, row.iter().map(parameter).collect()));
+        Ok(try_join_all(Vec::from_iter(queries)).await?.into_iter().flatten().collect())
     }
 
     pub async fn run_on(&mut self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
@@ -137,20 +137,17 @@ impl Transaction<'_> {
         };
         let (arrays, names) = (list(count, |n| format!("${n}")), list(count, |n| format!("c{n}")));
         let sql = sql.replace("{given}", &format!("unnest({arrays}) AS given({names})"));
-        self.query(&sql, (0..count).map(column).collect()).await
+        let (arrays, types): (Vec<_>, Vec<_>) = (0..count).map(column).unzip();
+        let statement = self.prepare(&sql, &types).await?;
+        self.query(&statement, arrays.iter().map(|it| &**it as &(dyn ToSql + Sync)).collect()).await
     }
 
     pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
-        let kind = |value: &Value| if let Value::Number(_) = value { Type::INT8 } else { Type::BYTEA };
-        let types = Vec::from_iter(rows[0].iter().map(kind));
+        let types = Vec::from_iter(rows[0].iter().map(type_of));
         let copy = self.prepare(&format!("COPY {table} FROM STDIN BINARY"), &[]).await?;
         let mut writer = pin!(BinaryCopyInWriter::new(self.connection.client.copy_in(&copy).await?, &types));
         for row in rows {
-            let values = Vec::from_iter(row.iter().map(|value| match value {
-                Value::Null => &None::<&[u8]> as &(dyn ToSql + Sync),
-                Value::Number(number) => number,
-                Value::Bytes(bytes) => bytes,
-            }));
+            let values = Vec::from_iter(row.iter().map(parameter));
             writer.as_mut().write(&values).await?;
         }
         Ok(writer.finish().await.map(drop)?)
@@ -180,10 +177,7 @@ impl Transaction<'_> {
         Ok(statements[sql].clone())
     }
 
-    async fn query(&mut self, sql: &str, parameters: Vec<(Parameter<'_>, Type)>) -> Result<Vec<Row>> {
-        let (values, types): (Vec<_>, Vec<_>) = parameters.into_iter().unzip();
-        let statement = self.prepare(sql, &types).await?;
-        let values = Vec::from_iter(values.iter().map(|it| &**it as &(dyn ToSql + Sync)));
+    async fn query(&self, statement: &Statement, values: Vec<&(dyn ToSql + Sync)>) -> Result<Vec<Row>> {
         let read = |row: &tokio_postgres::Row, n: usize| {
             let value = match *row.columns()[n].type_() {
                 Type::INT8 => row.try_get::<_, Option<i64>>(n)?.map(Value::Number),
@@ -191,8 +185,20 @@ impl Transaction<'_> {
             };
             Ok(value.unwrap_or(Value::Null))
         };
-        let rows = self.connection.client.query(&statement, &values).await?;
+        let rows = self.connection.client.query(statement, &values).await?;
         rows.iter().map(|row| (0..row.len()).map(|n| read(row, n)).collect()).collect()
+    }
+}
+
+fn type_of(value: &Value) -> Type {
+    if let Value::Number(_) = value { Type::INT8 } else { Type::BYTEA }
+}
+
+fn parameter(value: &Value) -> &(dyn ToSql + Sync) {
+    match value {
+        Value::Null => &None::<&[u8]>,
+        Value::Number(number) => number,
+        Value::Bytes(bytes) => bytes,
     }
 }
 

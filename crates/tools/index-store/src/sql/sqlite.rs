@@ -85,18 +85,16 @@ impl Transaction<'_> {
         Ok(self.connection().execute_batch(&translate(sql, WORDS))?)
     }
 
-    pub fn run(&self, sql: &str, parameters: &Row) -> Result<Vec<Row>> {
-        let mut found = Vec::new();
-        query(&mut *self.connection().prepare_cached(&translate(sql, WORDS))?, parameters, &mut found)?;
+    pub fn run_each(&self, sql: &str, parameters: &[Row]) -> Result<Vec<Row>> {
+        let (mut statement, mut found) =
+            (self.connection().prepare_cached(&translate(sql, WORDS))?, Vec::new());
+        parameters.iter().try_for_each(|row| query(&mut statement, row, &mut found))?;
         Ok(found)
     }
 
     pub fn run_on(&self, sql: &str, given: &[Row]) -> Result<Vec<Row>> {
         let one_row = format!("(SELECT {}) AS given", list(given[0].len(), |n| format!("?{n} AS c{n}")));
-        let sql = translate(sql, WORDS).replace("{given}", &one_row);
-        let (mut statement, mut found) = (self.connection().prepare_cached(&sql)?, Vec::new());
-        given.iter().try_for_each(|row| query(&mut statement, row, &mut found))?;
-        Ok(found)
+        self.run_each(&sql.replace("{given}", &one_row), given)
     }
 
     pub fn insert(&self, table: &str, rows: &[Row]) -> Result<()> {
