@@ -31,6 +31,8 @@ pub(crate) struct Fence {
     /// The witnesses that partners or marks name are read too. This log may be of a history that has lost, and name only former ones.
     others: BTreeSet<WitnessId>,
     reading: Option<Reading>,
+    /// The answers of the last reading that a quorum has answered, once that has ended.
+    answered: Option<Canvass>,
 }
 
 struct Reading {
@@ -71,8 +73,10 @@ impl Fence {
         log: &LogView<M, D>,
     ) {
         let ended = self.reading.take_if(|it| now >= it.ends || it.hearsay < self.hearsay);
-        if ended.is_some_and(|it| now >= it.ends && !it.has_quorum) {
-            self.lacked = None;
+        match ended {
+            Some(Reading { has_quorum: true, canvass, .. }) => self.answered = Some(canvass),
+            Some(Reading { ends, .. }) if now >= ends => self.lacked = None,
+            _ => {}
         }
         let asked = || self.others.iter().copied().chain(log.witnesses()).collect();
         let reading = self.reading.get_or_insert_with(|| Reading {
@@ -86,9 +90,18 @@ impl Fence {
         }
     }
 
+    pub fn is_reading(&self) -> bool {
+        self.reading.is_some()
+    }
+
+    /// The latest answers of a quorum, with which a new leader saves two round trips.
+    pub fn take_answers(&mut self) -> Option<Canvass> {
+        self.reading.take().filter(|it| it.has_quorum).map(|it| it.canvass).or(self.answered.take())
+    }
+
     /// Call it at each tick with a leader of `term`. The fence stays until that leader has got somewhere, since its seal may fail.
     pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
-        self.reading = None;
+        (self.reading, self.answered) = (None, None);
         self.others.clear();
         if log.seems_to_have(Position { term, index: log.commit_index() }) {
             (self.lacked, self.mustered) = (None, None);

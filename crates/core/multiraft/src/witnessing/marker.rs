@@ -13,7 +13,7 @@
 
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{GroupId, Now};
-use tollgate_witness_rules::{Leader, Mark, Roster};
+use tollgate_witness_rules::{Leader, Mark, MarkNumber, Roster};
 
 use super::canvass::Canvass;
 use super::{Answer, Contacts, LogView};
@@ -90,22 +90,46 @@ impl Knowledge {
         }
     }
 
+    /// Adopts the marks that count, from the number `least` on, and returns the highest of their numbers.
+    fn learn<M: StateMachine, D: Disk>(
+        &mut self,
+        log: &LogView<M, D>,
+        canvass: &Canvass,
+        least: MarkNumber,
+    ) -> Option<MarkNumber> {
+        let marks = canvass.marks().filter(|mark| mark.number() >= least);
+        for mark in marks.clone() {
+            if self.counts(log, mark) {
+                self.adopt(mark, log.commit_index());
+            }
+        }
+        marks.filter(|mark| self.counts(log, mark)).map(Mark::number).max()
+    }
+
     fn mark<M: StateMachine, D: Disk>(&self, log: &LogView<M, D>, count: u64, index: u64) -> Mark {
         log.mark(index.max(self.floor), (self.roster.clone(), count), self.rank, self.leader)
     }
 }
 
 impl Marker {
-    /// For a leader whose log ends in the first entry of its term.
+    /// For a leader whose log ends in the first entry of its term. What it has `read` before it won is as good as a late reply.
     pub fn begin<M: StateMachine, D: Disk>(
         link: (&mut Contacts, Now),
         group: GroupId,
         log: &LogView<M, D>,
+        read: Option<Canvass>,
     ) -> Self {
         let hash = log.hash_at(log.last().index).expect("a leader's first entry is stamped");
         let leader = Leader { term: log.last().term, hash };
-        let known = Knowledge { leader, roster: log.committed_roster(), rank: 0, floor: log.commit_index() };
-        let (mark, waits_since) = (known.mark(log, 1, 0), Some(link.1));
+        let mut known =
+            Knowledge { leader, roster: log.committed_roster(), rank: 0, floor: log.commit_index() };
+        let count = read.and_then(|read| {
+            let highest = known.learn(log, &read, MarkNumber { roster: known.roster.number, count: 1 })?;
+            let has_it =
+                |mark: Option<&Mark>| mark.is_some_and(|it| it.number() == highest && known.counts(log, it));
+            Some(highest.count + u64::from(read.has_quorum(link.0, &known.roster, has_it)))
+        });
+        let (mark, waits_since) = (known.mark(log, count.unwrap_or(1), 0), Some(link.1));
         let canvass = Canvass::begin(link, group, log.witnesses(), Some(&mark));
         Self {
             group,
@@ -181,14 +205,9 @@ impl Marker {
             return None;
         }
         let Self { known, canvass, mark: sent, .. } = self;
-        let marks = canvass.marks().filter(|mark| mark.number() >= sent.number());
-        for mark in marks.clone() {
-            if known.counts(log, mark) {
-                known.adopt(mark, log.commit_index());
-            }
-        }
-        let highest = marks.filter(|mark| known.counts(log, mark)).map(Mark::number).max();
-        if let Some(number) = highest.filter(|&number| number > sent.number()) {
+        if let Some(number) =
+            known.learn(log, canvass, sent.number()).filter(|&number| number > sent.number())
+        {
             self.send(link, log, number.count, 0);
         } else if canvass.has_quorum(link.0, &sent.roster, |mark| mark == Some(sent)) {
             return self.choose(link, log);

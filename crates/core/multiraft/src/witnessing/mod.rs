@@ -115,8 +115,11 @@ impl Witnessing {
             }
             self.note_abandonment(link.0, &log);
             if self.unmustered(raft, state).is_empty() || planted(Bug::SealUnmustered) {
-                self.marker = Some(Marker::begin(link, self.group, &log));
+                self.marker = Some(Marker::begin(link, self.group, &log, self.fence.take_answers()));
             }
+        } else if raft.role() == StateRole::Candidate && !self.fence.is_reading() {
+            // After a handover there is no tick before the votes are in.
+            self.fence.read(link, self.group, &log);
         }
     }
 
