@@ -256,3 +256,18 @@ fn a_leader_proposes_no_entry_that_its_followers_could_not_decode() {
     leader.shard.begin_turn();
     leader.shard.take_proposal();
 }
+
+#[test]
+fn a_stalled_leader_refuses_all_but_the_statuses_of_applied_payments() {
+    let mut leader = TestLeader::new();
+    leader.mint(1);
+    let waiting = leader.send(commit(&mint(2), 2), true);
+    leader.shard.set_stalled(true);
+    let refused = Some(ShardReply::Busy(RetryReason::NoMajority));
+    let status = |nonce| Op::Read(Read::Status(mint(nonce).id()));
+    let calls = [commit(&mint(3), 3), status(2), status(1)].map(|op| leader.send(op, true));
+    assert_eq!(calls.map(|call| leader.reply(call)), [refused, refused, Some(ShardReply::Accepted)]);
+
+    leader.shard.lead(Duration::ZERO, false);
+    assert_eq!(leader.reply(waiting), Some(ShardReply::Elsewhere));
+}

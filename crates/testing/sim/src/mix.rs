@@ -35,6 +35,8 @@ pub struct Mix {
     pub witnesses: usize,
     /// The longest that a witness takes to sync.
     pub witness_delay: Duration,
+    /// Neither their syncs nor their messages take any time.
+    pub are_marks_instant: bool,
     pub forgetful: Forgetful,
     /// How often a witness's copy in the archive is lost together with its disk.
     pub lost_marks_share: f64,
@@ -80,6 +82,7 @@ impl Mix {
             zones: rng.pick(&[1, replication.into()]),
             witnesses: Roster::size_for(replication),
             witness_delay: Duration::ZERO,
+            are_marks_instant: false,
             forgetful: Forgetful::Minority,
             lost_marks_share: 0.0,
             has_snapshots: false,

@@ -1,7 +1,6 @@
 //! Runs the simulator on a few hundred seeds, and every attack on a few. The `tollgate-sim` command runs more.
 
-use tollgate_known_bug::known_bug;
-use tollgate_sim::{Attack, Scenario, run_all};
+use tollgate_sim::{Scenario, run_all};
 
 /// Rare branches that the seeds must reach, since passing says nothing about a branch that never ran.
 const MUST_BE_REACHED: &[&str] = &[
@@ -126,18 +125,9 @@ fn hostile_clients_get_right_answers() {
 
 #[test]
 fn every_attack_is_withstood() {
-    let has_own_test = |it| matches!(it, Scenario::Attack(Attack::RivalsAmidHandovers));
-    for (name, attack) in Scenario::attacks().filter(|it| !has_own_test(it.1)) {
+    for (name, attack) in Scenario::attacks() {
         assert_eq!(run_all(0..8, 1, |seed| attack.run(seed)).failures, [], "{}", name.get_name());
     }
-}
-
-#[test]
-fn rivals_are_decided_quickly_amid_handovers() {
-    let failures =
-        run_all(0..200, 1, |seed| Scenario::Attack(Attack::RivalsAmidHandovers).run(seed)).failures;
-    assert!(failures.iter().all(|it| it.what.contains("took longer than")), "{failures:?}");
-    known_bug("rivals-amid-handovers", "took longer than", || assert_eq!(failures, []));
 }
 
 #[test]

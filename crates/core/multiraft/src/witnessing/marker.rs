@@ -127,7 +127,13 @@ impl Marker {
             let highest = known.learn(log, &read, MarkNumber { roster: known.roster.number, count: 1 })?;
             let has_it =
                 |mark: Option<&Mark>| mark.is_some_and(|it| it.number() == highest && known.counts(log, it));
-            Some(highest.count + u64::from(read.has_quorum(link.0, &known.roster, has_it)))
+            let may_go_on = read.has_quorum(link.0, &known.roster, has_it);
+            reached(if may_go_on {
+                "witnesses: a leader sealed at once"
+            } else {
+                "witnesses: a leader had read its number"
+            });
+            Some(highest.count + u64::from(may_go_on))
         });
         let (mark, waits_since) = (known.mark(log, count.unwrap_or(1), 0), Some(link.1));
         let canvass = Canvass::begin(link, group, log.witnesses(), Some(&mark));

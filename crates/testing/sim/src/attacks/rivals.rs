@@ -185,3 +185,21 @@ fn coins(script: &mut AttackScript) -> Vec<Input> {
     script.world.rng.shuffle(&mut coins);
     coins
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_known_bug::known_bug;
+
+    use crate::report::{judge, run_all};
+    use crate::{Attack, mix::Mix, world::World};
+
+    #[test]
+    fn rivals_are_decided_as_quickly_when_marks_take_as_long_as_appends() {
+        for attack in [Attack::Rivals, Attack::RivalsAmidHandovers] {
+            let world = |seed| World::new(seed, |rng| Mix { are_marks_instant: false, ..attack.mix(rng) });
+            let failures = run_all(0..200, 1, |seed| judge(seed, world(seed), |it| attack.play(it))).failures;
+            assert!(failures.iter().all(|it| it.what.contains("took longer than")), "{failures:?}");
+            known_bug("rivals-amid-handovers", "took longer than", || assert_eq!(failures, []));
+        }
+    }
+}

@@ -159,6 +159,9 @@ impl World {
     }
 
     fn carry_for(&mut self, witness: usize, event: WitnessEvent) {
+        if self.mix.are_marks_instant {
+            return self.plan_for(witness, Duration::ZERO, event);
+        }
         for delay in self.mix.conditions.draw_arrivals(&mut self.rng) {
             self.plan_for(witness, delay, event.clone());
         }
@@ -212,7 +215,11 @@ impl World {
             Some(Work::Sync) => {
                 let stall = it.disk_busy_until.saturating_sub(self.event_queue.now());
                 let delay = stall + it.sync_delay + self.rng.up_to(self.mix.witness_delay);
-                self.plan_for(witness, delay, WitnessEvent::Synced(name));
+                self.plan_for(
+                    witness,
+                    delay * u32::from(!self.mix.are_marks_instant),
+                    WitnessEvent::Synced(name),
+                );
             }
             None => {}
         }

@@ -40,6 +40,8 @@ pub struct Cluster {
     pub stopped: Vec<(Name, Name, Packet)>,
     /// The most that any replica has applied.
     pub history: BTreeMap<GroupId, Vec<String>>,
+    /// A process that may have applied another history.
+    pub unchecked: Option<Name>,
     pub exited: Vec<(Name, DiskImage)>,
     layout: Layout,
     last_start: u64,
@@ -67,6 +69,7 @@ impl Cluster {
             in_flight: Vec::new(),
             stopped: Vec::new(),
             history: BTreeMap::new(),
+            unchecked: None,
             exited: Vec::new(),
             layout,
             last_start: seed << 32,
@@ -161,7 +164,7 @@ impl Cluster {
                 };
                 self.in_flight.extend(names.iter().filter(is_for).map(|&to| (name, to, packet.clone())));
             }
-            for (group, tape) in process.host.machines_mut() {
+            for (group, tape) in process.host.machines_mut().filter(|_| self.unchecked != Some(name)) {
                 let history = self.history.entry(group).or_default();
                 history.extend(tape.words.iter().skip(history.len()).cloned());
                 assert!(

@@ -117,8 +117,9 @@ impl BusyDisks {
     }
 }
 
-fn slow_down_witnesses(script: &mut AttackScript, sync_ms: u64) {
-    script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::from_millis(sync_ms));
+/// A busy witness is always in a sync, so a mark takes two of them.
+fn slow_down_witnesses(script: &mut AttackScript, mark_ms: u64) {
+    script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::from_millis(mark_ms / 2));
 }
 
 fn coins(script: &mut AttackScript, count: usize) -> Vec<Input> {

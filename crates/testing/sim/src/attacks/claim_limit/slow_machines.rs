@@ -44,11 +44,11 @@ enum Case {
     SlowSurvivor(u64),
     /// An upload takes up to this long.
     SlowArchive(u64),
-    /// Every sync of a witness takes this long.
+    /// Every mark takes this long.
     SlowWitnesses(u64),
     /// The same, and no node dies.
     SlowWitnessesAlone(u64),
-    /// No node dies. A sync takes the first time at a node, and the second at a witness.
+    /// No node dies. A node's sync takes the first time, and a mark the second.
     SharedDisk(u64, u64),
 }
 
@@ -240,8 +240,8 @@ fn claims_end_when_a_node_dies_beside_a_very_slow_archive() {
 
 #[test]
 fn claims_end_and_rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up() {
-    for sync_ms in [150, 400, 480, 700] {
-        expect_within_limit(Case::SlowWitnessesAlone(sync_ms), 3, "a claim or a contest", |it| {
+    for mark_ms in [150, 400, 480, 700] {
+        expect_within_limit(Case::SlowWitnessesAlone(mark_ms), 3, "a claim or a contest", |it| {
             it.longest_claim.max(it.longest_contest)
         });
     }

@@ -16,7 +16,7 @@ const ORDER_EVERY: Duration = Duration::from_secs(3);
 enum Trouble {
     /// Every sync takes so many milliseconds.
     SlowDisks(u64),
-    /// Every sync of a witness does.
+    /// Every mark does.
     SlowWitnesses(u64),
     /// An upload takes up to so long.
     SlowArchive(u64),

@@ -97,7 +97,7 @@ fn queries_for_a_dead_shard_do_not_pile_up() {
     });
 }
 
-/// The leader is dead, and a follower that has restarted waits for it. So two of three are connected, and none leads. The
+/// The leader is dead, and so are two witnesses when a follower restarts. So two of three are connected, and none leads. The
 /// other follower lacks the last payment, and a node is asked for that in a burst, and then at this rate. Returns whether
 /// it refuses the status of an earlier payment.
 fn is_refused_among_futile_queries(script: &mut AttackScript, per_turn: usize) -> bool {
@@ -111,6 +111,7 @@ fn is_refused_among_futile_queries(script: &mut AttackScript, per_turn: usize) -
     let before = script.world.clients.told_to_retry;
     (0..2000).for_each(|_| script.ask(asked, ClientRequest::Status(unknown)));
     script.wait_for("the refusals", |script| script.world.clients.calls.is_empty());
+    (0..2).for_each(|witness| script.world.crash_witness(witness));
     script.world.start(script.server(other));
     for _ in 0..1200 {
         script.wait(TURN);

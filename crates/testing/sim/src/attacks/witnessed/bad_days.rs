@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tollgate_payment::ClientRequest;
+use tollgate_topology::{ChangeKind, NodeId};
 
-use crate::attacks::script::{AttackScript, MOMENT};
+use crate::attacks::script::{AttackScript, MOMENT, SHARD};
 
-fn shuffled_members(script: &mut AttackScript) -> [tollgate_topology::NodeId; 3] {
+fn shuffled_members(script: &mut AttackScript) -> [NodeId; 3] {
     let mut nodes = script.members();
     script.world.rng.shuffle(&mut nodes);
     nodes
@@ -76,4 +77,18 @@ pub fn empty_disk_and_restart(script: &mut AttackScript) {
     script.world.join(server);
     script.restart(restarted);
     script.expect_service(other);
+}
+
+pub fn changes_in_outage(script: &mut AttackScript) {
+    let ([leaving, second, third], [newcomer, ..]) = (script.members(), script.outsiders::<3>());
+    script.stop_archive();
+    for successor in [second, third] {
+        script.world.order(SHARD, ChangeKind::Lead(successor));
+        script.expect_service(newcomer);
+    }
+    let new_shard = script.split();
+    script.expect_service_of(new_shard, newcomer);
+    script.move_replicas(leaving, newcomer);
+    script.crash(third);
+    [SHARD, new_shard].into_iter().for_each(|shard| script.expect_service_of(shard, second));
 }

@@ -3,6 +3,7 @@
 mod bad_days;
 mod changes;
 mod forgetting;
+mod old_directory;
 mod reverted_clients;
 mod rival_leaders;
 mod steps;
@@ -34,6 +35,8 @@ pub enum WitnessedAttack {
     UnmarkedFork,
     /// A member of the directory is cloned, and each of the two is given a command beside one other member
     ForkedDirectory,
+    /// Every member of the directory forgets a revocation, which one other node remembers
+    ForgottenDirectory,
     /// A hung process wakes where it long hears only of a new shard, and must not take its stand-in with it
     TwinInNewShard,
     /// A voter elects two leaders in one term, and the loser hears of a commit at the position of its own entry
@@ -54,6 +57,8 @@ pub enum WitnessedAttack {
     RestartsInOutage,
     /// A new leader overwrites a follower's entry while the archive is down
     OverwrittenInOutage,
+    /// A shard changes leaders, splits, moves and loses a voter while the archive is down
+    ChangesInOutage,
     /// All nodes and witnesses lose power
     PowerCut,
     /// A node, a witness and the archive are down, and then another node restarts
@@ -78,6 +83,7 @@ impl WitnessedAttack {
             founders: match self {
                 Self::RevivedMembers | Self::RemovedAlone | Self::TwinInNewShard => 6,
                 Self::RevertedValidator | Self::RevertedCommand => 6,
+                Self::ForgottenDirectory | Self::ChangesInOutage => 6,
                 _ => 3,
             },
             witnesses: if matches!(self, Self::SplitAndNewTrio | Self::GoneTrio | Self::HalfKnownTrio) {
@@ -110,6 +116,8 @@ impl WitnessedAttack {
             Self::TwinInNewShard => changes::twin_in_new_shard,
             Self::UnmarkedFork => rival_leaders::unmarked_fork,
             Self::ForkedDirectory => rival_leaders::forked_directory,
+            Self::ForgottenDirectory => old_directory::forgotten,
+            Self::ChangesInOutage => bad_days::changes_in_outage,
             Self::TwiceElected => rival_leaders::twice_elected,
             Self::TiedSeal => rival_leaders::tied_seal,
             Self::RebootsInOutage => bad_days::reboots_in_outage,

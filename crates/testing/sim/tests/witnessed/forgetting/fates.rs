@@ -78,7 +78,8 @@ impl Case {
         cluster.tempt(&format!("{awake}{at_first}"), self.lure, 1);
         cluster.tempt(&format!("{awake}{later}"), self.lure, 3);
         if self.witnesses == Witnesses::OldDisk && self.fates[0] == Fate::Reverted && is_tied(&cluster) {
-            return cluster.tempt("abc123", self.lure, 5);
+            cluster.tempt("abc123", self.lure, 5);
+            return;
         }
         if !is_held {
             cluster.heal();

@@ -7,11 +7,11 @@ use crate::cluster::{Cluster, Name, node};
 use crate::process::{Input, SHARD};
 
 impl Cluster {
-    fn disks_of_witnesses(&self) -> Vec<(Name, Vec<Record>)> {
+    pub(super) fn disks_of_witnesses(&self) -> Vec<(Name, Vec<Record>)> {
         self.witnesses.keys().map(|&name| (name, self.disk_of_witness(name))).collect()
     }
 
-    fn lose_marks(&mut self, old: Vec<(Name, Vec<Record>)>, restarted: &str) {
+    pub(super) fn lose_marks(&mut self, old: Vec<(Name, Vec<Record>)>, restarted: &str) {
         self.in_flight.clear();
         old.into_iter().for_each(|(name, stored)| self.start_witness(name, stored));
         restarted.chars().for_each(|name| self.restart(name));

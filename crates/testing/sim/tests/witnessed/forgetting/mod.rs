@@ -3,6 +3,7 @@
 //! Each script stages a fault. The survivors are then [tempted](Cluster::tempt) to commit a rival or to answer a read, which the
 //! cluster's checks would notice. At last every fault ends, and the groups must recover with no operator.
 
+mod contradicted;
 mod fates;
 mod former_members;
 mod limits;
