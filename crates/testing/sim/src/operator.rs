@@ -126,8 +126,8 @@ impl World {
 
     /// Every run must include a split and a move. Returns an action that leads to one that is still missing.
     pub fn missing_change(&self) -> Option<OperatorAction> {
-        let lacks_room =
-            self.servers.iter().filter(|it| it.destroyed.is_none()).count() == self.mix.replication.into();
+        let lacks_room = self.servers.iter().filter(|it| it.destroyed.is_none()).count()
+            == usize::from(self.mix.replication);
         let wanted = [
             (OperatorAction::Split, "split: applied"),
             (if lacks_room { OperatorAction::Grow } else { OperatorAction::Move }, "move: a learner added"),

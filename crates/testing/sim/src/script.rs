@@ -221,7 +221,7 @@ impl World {
                 })
             };
             let members = &group.membership;
-            if members.is_moving() || members.voters().count() != self.mix.replication.into() {
+            if members.is_moving() || members.voters().count() != usize::from(self.mix.replication) {
                 return Err(format!("{id} has {members:?}"));
             } else if let Some(node) = members.nodes().find(|&node| !is_current(node)) {
                 return Err(format!("{node} has not caught up with {id}"));

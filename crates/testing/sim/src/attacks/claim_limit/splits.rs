@@ -1,4 +1,4 @@
-//! A leader holds back its writes before a split, while payments keep coming.
+//! A shard splits while payments keep coming.
 
 use std::time::Duration;
 
