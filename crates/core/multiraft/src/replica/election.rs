@@ -129,7 +129,6 @@ impl Election {
         may_campaign: bool,
     ) {
         let timeout = io.tuning.tick * io.tuning.election_ticks as u32;
-        let timeout = self.silences.longest.0.clamp(timeout, timeout * 3 / 2);
         let is_silent = |leader: ReplicaId| !self.silences.has_heard(leader.node, io.now, timeout);
         if !raft.leader().is_some_and(is_silent) || rival.term <= raft.term() {
             return;

@@ -27,7 +27,7 @@ pub(super) struct Silences {
     /// When each member that has lately spoken last did.
     heard: BTreeMap<NodeId, Now>,
     /// The longest recent silence that a member has ended, and when to forget it.
-    pub longest: (Duration, Now),
+    longest: (Duration, Now),
 }
 
 impl Silences {
