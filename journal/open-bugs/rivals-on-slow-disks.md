@@ -1,7 +1,7 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Tried and failed.
-- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_holds_the_archive_too` in the simulator, both expected to fail.
+- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks`, `rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share` in the simulator, all expected to fail.
 - **Cost:** None.
 - **Still open:** If every node's disk takes 400 ms or more to sync (250 ms if the witnesses' disks are as slow), or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
@@ -31,6 +31,8 @@ A commit is now two syncs in a row, so slow witnesses make this worse than at 65
 | --- | --- | --- | --- |
 | 250 ms | under 10 s | 16.3 s | not run |
 | 400 ms | 12.0 s | 20.4 s | 10.5 s |
+
+In the simulator, witnesses whose syncs take 240 ms are enough by themselves. The longest contest then had a median of 8.3 s over 14 seeds, and 5 passed 10 s.
 
 ## The cause
 
