@@ -100,8 +100,9 @@ impl Fence {
     }
 
     /// Call it at each tick with a leader of `term`. The fence stays until that leader has got somewhere, since its seal may fail.
-    pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64) {
-        (self.reading, self.answered) = (None, None);
+    pub fn follow<M: StateMachine, D: Disk>(&mut self, log: &LogView<M, D>, term: u64, has_won: bool) {
+        // A tick may come between a win and the first mark.
+        self.answered = self.take_answers().filter(|_| has_won);
         self.others.clear();
         if log.seems_to_have(Position { term, index: log.commit_index() }) {
             (self.lacked, self.mustered) = (None, None);

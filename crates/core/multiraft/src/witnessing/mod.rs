@@ -182,7 +182,7 @@ impl Witnessing {
             self.reaches_quorum |= contacts.reach(now, &roster);
         }
         match has_leader {
-            true => self.fence.follow(&log, raft.term()),
+            true => self.fence.follow(&log, raft.term(), raft.role() == StateRole::Leader),
             false => self.fence.read((contacts, now), self.group, &log),
         }
         // A later roster that is in reach lets it campaign, but every leader may be stopped by this one.
