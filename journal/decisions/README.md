@@ -89,6 +89,7 @@
 - [Salvage and the follower](salvage.md)
 - [When a replica may say that it is current](saying-current.md)
 - [Scattered expiries](scattered-expiries.md)
+- [A new leader seals from what it read as a candidate](sealing-from-a-reading.md)
 - [Attacking the security fixes](security-review.md)
 - [The simulator](simulator.md)
 - [A contested coin on a slow log](slow-contests.md)
@@ -103,6 +104,7 @@
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
 - [After its witnesses restart, a shard compares itself with its stream](stream-as-second-line.md)
+- [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)

@@ -20,14 +20,18 @@ The leader judges the marks by its own log and term, with the code that judges r
 | --- | --- | --- |
 | `rivals-amid-handovers`, seeds over the limit | 4 of 100 | 6 of 100 |
 | `rivals`, which has no elections | 21 of 100 | 24 of 100 |
-| Elections among starved voters | 9.1 to 11.6 s | {A} |
-| The same on disks that sync in 2 s | 10.0 to 13.1 s | {B} |
+| Elections among starved voters | 9.1 to 11.6 s | 7.5 to 10.0 s |
+| The same on disks that sync in 2 s | 10.0 to 13.1 s | 8.3 to 11.6 s |
+| The longest claim after a death, if every node stands still for up to 0.8 s | median 7.2 s; 1 of 96 seeds over 10 s | 7.0 s; 0 of 96 |
 
-We had expected the first row to improve, since its entry blamed the four round trips. It did not. With every node standing still for up to 0.8 s, the longest claim after a death now has a median of 7.1 s, and passed 10 s in 1 seed of 300. Without witnesses that was 7.5 s, and 4 of 400.
+We had expected the first row to improve, since its entry blamed the four round trips. It did not.
+
+Our first version gained nothing among starved nodes, since a tick between the win and the first mark threw the reading away. We saw that only because the times of the elections had not changed by a millisecond.
+The last row's "before", and the trial below, are of that version. Without witnesses that row had 7.5 s, and 4 of 400.
 
 ## Patience, which lost
 
-In that one seed a live leader stood still for 0.8 s, and was deposed. So a follower withheld its vote for as long as the longest silence that it had lately seen end, up to 1.5 election timeouts.
+In the seed that passed 10 s, a live leader stood still for 0.8 s, and was deposed. So a follower withheld its vote for as long as the longest silence that it had lately seen end, up to 1.5 election timeouts.
 That is the commit "Keep a starved leader that is no quieter than it has lately been". But a slow follower takes its own stalls for such silences.
 
 | claims over 10 s | without | with |

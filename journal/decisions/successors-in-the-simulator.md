@@ -28,7 +28,7 @@ After a fault, whoever leads is offered writes and reads. Then every fault ends,
   Lineages used to keep it. The tests that began with every mark lost, or with an accepted loss, have successors only for one witness's old disk.
 - **A reverted leader beside a witness on an old disk can leave tied marks,** in 82 of the 4,000 cases. Fates then demands only right answers.
 - **Slow witnesses cost more than a slow archive did,** since the next write of a contest waits for the mark of the last. If a mark takes 480 ms, rivals had no winner for over 10 s in 5 seeds of 14. The old test passed its three seeds with rounds that slow. [That bug is open](../open-bugs/rivals-on-slow-disks.md).
-- **Starved voters take longer to serve.** They still elect a leader within 10 s, but its seals and first mark take three more turns. So `two_voters_that_hear_each_other_elect_a_leader_whatever_the_third_hears` has lost its starved rows to `so_do_starved_ones`, where the first commit is expected to be late.
+- **Starved voters take longer to serve.** They still elect a leader within 10 s, but its seals and first mark take three more turns. With one choice of links in 37, the first commit comes after 10.0 s, or 11.6 s on slow disks. So `two_voters_that_hear_each_other_elect_a_leader_whatever_the_third_hears` has lost its starved rows to `so_do_starved_ones`, where the first commit is expected to be late.
 - The attacks `rivals` and `rivals-amid-handovers` ran with rounds that took no time, and now run with marks that take none. With real marks, 21 and 4 seeds of 100 miss their limits.
 - The simulated archive has no outage of one store any more, since that touched only marks. The scenario `zone-and-store` has it.
 
@@ -371,7 +371,7 @@ Three are limits of the fault model, and are still expected to fail, in `forgett
 
 | removed | successor |
 | --- | --- |
-| `a_leader_whose_disk_hangs_in_the_pause_before_a_split_gives_way` | `a_leader_whose_disk_hangs_with_a_payment_before_a_split_gives_way` |
+| `a_leader_whose_disk_hangs_in_the_pause_before_a_split_gives_way` | `a_leader_whose_disk_hangs_just_before_a_split_gives_way` |
 
 ### `sim/src/attacks/claim_limit/slow_machines`
 
