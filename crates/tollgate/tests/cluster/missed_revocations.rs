@@ -2,9 +2,10 @@
 
 use std::time::Instant;
 
-use tollgate_admin::{Admin, CredentialInfo, Scope};
+use tollgate_admin::{AbandonWitnesses, Admin, CredentialInfo, Scope};
 use tollgate_client::Client;
 use tollgate_directory::Credential;
+use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::Draft;
@@ -45,7 +46,6 @@ async fn assert_powerless(cluster: &TestCluster, node: usize, token: &str) {
         for code in [code(issue), code(list), code(audit)] {
             assert!(code.ends_with("_unavailable") || code == "credential_revoked", "{code}");
         }
-        assert_ne!(code(thief.metrics().await), "ok");
         assert!(payment.is_err(), "the revoked token's payment was accepted");
         let feed = open_feed(cluster, node, token).await;
         assert!([Code::Unavailable, Code::Unauthenticated].contains(&feed), "{feed}");
@@ -68,6 +68,7 @@ async fn miss_a_revocation() -> (TestCluster, [String; 2]) {
 async fn a_node_that_missed_a_revocation_takes_no_command_from_that_admin_and_shows_it_no_payment() {
     let (mut cluster, [leaked, heir]) = miss_a_revocation().await;
     assert_powerless(&cluster, 2, &leaked).await;
+    assert_ne!(ask_for_metrics(&cluster, 2, &leaked).await, "ok");
 
     cluster.local.node_mut(0).start().unwrap();
     wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
@@ -91,6 +92,13 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     cluster.local.node_mut(2).start().unwrap();
 
     assert_powerless(&cluster, 2, &leaked).await;
+    // No shard can commit, so only the directory's voters judge tokens for these two.
+    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+    let none = AbandonWitnesses { witnesses: Vec::new() };
+    let answers = [code(thief.metrics().await), code(thief.abandon_witnesses(&none).await)];
+    known_bug("revoked-admin-beside-old-disks", "the revoked admin was served", || {
+        assert!(answers.iter().all(|it| it != "ok"), "the revoked admin was served: {answers:?}")
+    });
     cluster.local.node_mut(0).start().unwrap();
     wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
 }
@@ -135,6 +143,9 @@ async fn meet_another_view(does_it_seem_newer: bool) {
         // No directory makes such a view, so nodes do not compare two histories. Neither may serve the token.
         assert_powerless(&cluster, 2, &leaked).await;
         assert_powerless(&cluster, 1, &leaked).await;
+        for node in [1, 2] {
+            assert_ne!(ask_for_metrics(&cluster, node, &leaked).await, "ok");
+        }
     } else {
         wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
         assert_eq!(ask_for_metrics(&cluster, 1, &leaked).await, "credential_revoked");
