@@ -2,7 +2,7 @@
 
 - **Decision:** Each fault that a test made without witnesses is made again with them, or through a restore. The test asserts the promise, and not the mechanism.
 - **Status:** In use. The table has yet to be checked by somebody who did not write it.
-- **Key figure:** 118 tests of 064f1c65 are gone or have moved. 9 of them have no successor here, and the table says why.
+- **Key figure:** 122 tests of 064f1c65 are gone or have moved. 9 of them have no successor here, and the table says why.
 - **What lost:** Deleting the tests with their mechanisms, and running the old ones unchanged with witnesses.
 
 ## The problem
@@ -22,7 +22,7 @@ The restores in these tests salvage no disk, since the old tests gave theirs up 
 
 ## What the new tests found
 
-- Voters on old disks let a revoked admin list the credentials and run the audit, if the archive lacked the revocation. The old tests had always left it there.
+- Voters on old disks let a revoked admin list the credentials and run the audit, if the archive lacked the revocation. Those now need a shard's lease. Metrics and `witness abandon` do not, which is [an open bug](../open-bugs/revoked-admin-beside-old-disks.md), and a step back from the old test.
 - Nothing else gave a wrong answer.
 
 ## Tests that kept their names and changed
@@ -35,14 +35,15 @@ The restores in these tests salvage no disk, since the old tests gave theirs up 
 | The tests of `feed` that read from the present | They no longer wait for releases, since an applied entry is final. |
 | `archive_mirrors::two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores` | It has witnesses, so the alarm is now that no store is an original. |
 | `archive_mirrors::remounted_stores_are_used_while_a_node_of_the_panel_is_dead` | It has witnesses, so it must run `move-archive` first. It is still expected to fail. |
+| Those that call `init` | They give it witnesses. |
 | Those of `old_disks` and `missing_marks` | They have witnesses. The archive is contradicted only if those go back too. |
-| `storage::log_damage` | A start that may lack its last write warns once. It used to remember that, so as to refuse a vouch. |
 | The scenario `zone-loss` | The restarted node gets no vouch. |
 | The scenario `store-and-node` | Shards that lack a voter and a store must pay, where they had to refuse. |
 
 ## The removed tests
 
 Successors are in `crates/tollgate/tests/cluster`, unless their path begins with a crate of `crates/server`. [The simulator's](successors-in-the-simulator.md) have a table of their own.
+Tests that went with the old log's format belong to [the stamped log](stamped-log.md), and are not counted here.
 
 ### server/archive/tests/archive/marks.rs
 
@@ -75,6 +76,8 @@ Successors are in `crates/tollgate/tests/cluster`, unless their path begins with
 
 | removed | successors | note |
 | --- | --- | --- |
+| `revocations_outlast_the_loss_of_each_store_in_turn` | `revoked_tokens::nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one` | The archive keeps no revocations. |
+| `a_new_store_has_the_revocations_before_it_is_believed` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` | The same. |
 | `marks_never_fall_and_are_the_highest_of_the_stores_that_answer` | `witness::copies::a_running_witness_raises_a_copy_that_another_write_has_lowered`, `witness::copies::each_store_in_turn_may_lose_or_damage_its_copy_or_get_an_earlier_one` |  |
 | `a_replay_does_not_take_a_lost_segment_for_the_end_of_its_stream` | `disasters::losses::a_gap_or_damage_retires_nothing_and_a_drill_changes_nothing` |  |
 
@@ -165,6 +168,12 @@ Successors are in `crates/tollgate/tests/cluster`, unless their path begins with
 | --- | --- | --- |
 | `a_restored_cluster_feeds_what_the_cut_keeps_and_refuses_a_cursor_beyond_it` | The same name, in `disasters::going_back` |  |
 
+### tollgate/tests/cluster/giving_up.rs
+
+| removed | successors | note |
+| --- | --- | --- |
+| `a_node_that_a_shard_needs_is_removed_only_with_the_shards_that_the_refusal_names` | `giving_up::a_node_that_a_shard_needs_is_not_removed_and_the_refusal_names_the_shards` | No flag accepts the loss now. |
+
 ### tollgate/tests/cluster/held_answers.rs
 
 | removed | successors | note |
@@ -204,7 +213,7 @@ Successors are in `crates/tollgate/tests/cluster`, unless their path begins with
 | `a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment` | `missed_revocations::a_node_that_missed_a_revocation_takes_no_command_from_that_admin_and_shows_it_no_payment` |  |
 | `nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive` | `revoked_tokens::nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one` | It needs no archive. |
 | `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token` | `revoked_tokens::nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one` | It was expected to fail. |
-| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | The same name, in `missed_revocations` | The archive no longer helps. |
+| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | The same name, in `missed_revocations` | **Weaker:** its check of `witness abandon` is [expected to fail](../open-bugs/revoked-admin-beside-old-disks.md). |
 | `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` | It was expected to fail. |
 | `a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_revoked_admin` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` |  |
 | `a_replaced_store_does_not_stand_in_for_the_one_that_has_a_revocation` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` | The archive keeps no revocations. |
@@ -212,7 +221,7 @@ Successors are in `crates/tollgate/tests/cluster`, unless their path begins with
 | `a_voter_that_stops_before_the_archive_has_a_revocation_does_not_count_as_having_saved_it` | `missed_revocations::a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_saved_it` |  |
 | `a_revocation_that_is_tried_again_after_its_node_has_died_reaches_the_archive` | `missed_revocations::a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_saved_it` |  |
 | `a_revocation_reaches_the_archive_though_nobody_tries_it_again` | `missed_revocations::a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_saved_it`, `missed_revocations::a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | The archive keeps no revocations. |
-| `a_node_that_takes_a_lost_view_keeps_its_revocations` | `missed_revocations::a_view_with_a_higher_version_undoes_no_revocation` |  |
+| `a_node_that_takes_a_lost_view_keeps_its_revocations` | `missed_revocations::a_view_with_a_higher_version_undoes_no_revocation` | The token must get nothing, but is called revoked only once a shard is back. |
 | `a_node_with_a_lost_view_learns_of_revocations_from_a_peer_whose_view_it_does_not_take` | `missed_revocations::a_node_learns_of_a_revocation_from_a_peer_while_the_directory_is_down` |  |
 | `a_voter_does_not_confirm_a_token_that_only_its_hashes_show_to_be_revoked` | `missed_revocations::a_voter_on_an_old_disk_does_not_confirm_a_revoked_token`, `missed_revocations::a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revives_no_token` |  |
 | `a_confirmed_voter_disputes_a_token_that_was_lost_with_a_move_and_64_leaders` | `missed_revocations::a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revives_no_token`, `disasters::given_up::a_disk_of_the_old_cluster_brings_no_token_and_no_view_into_the_new_one` | The test wrote a provenance into a view by hand. These make the faults that it stood for. |
@@ -226,6 +235,12 @@ Successors are in `crates/tollgate/tests/cluster`, unless their path begins with
 | `a_shard_can_be_vouched_for_and_read_after_the_directory_is_lost` | `missed_revocations::a_shard_restarts_pays_and_can_be_read_after_the_directory_is_lost` |  |
 | `a_node_with_a_view_of_another_history_finds_a_directory_whose_members_it_does_not_know` | `old_views::a_node_finds_a_directory_whose_leader_joined_while_it_was_down`, `missed_revocations::a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revives_no_token` |  |
 | `a_node_finds_a_restored_directory_whose_members_its_given_up_view_has_retired` | `missed_revocations::a_directory_that_goes_back_to_before_its_moves_changes_nothing_and_revives_no_token`, `disasters::given_up::a_disk_of_the_old_cluster_brings_no_token_and_no_view_into_the_new_one` |  |
+
+### tollgate/tests/cluster/released.rs
+
+| removed | successors | note |
+| --- | --- | --- |
+| `what_657d967a_has_stored_opens_whole` | `released::what_657d967a_has_stored_comes_whole_through_the_upgrade` |  |
 
 ### tollgate/tests/cluster/reports.rs
 
