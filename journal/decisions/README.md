@@ -99,6 +99,7 @@
 - [Small files and power cuts](small-files.md)
 - [A split that waits only for the local disk](splits.md)
 - [Holding payments until they are archived](spool.md)
+- [Writing the log once](stamped-log.md)
 - [Keeping doomed payments from starving a valid one](starvation.md)
 - [A retry that was refused for a minute](starved-retries.md)
 - [Spreading uploads over time](steady-uploads.md)
