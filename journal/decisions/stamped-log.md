@@ -25,7 +25,7 @@ Most of that was the log, three times over: as zeros, as the record, and as the 
 ## Why not keep raft-engine
 
 It can reuse files, but it takes any unreadable end for a tear. Telling that from damage needs stamps in the log's own sectors, and it has no place for them.
-We had already put 2,360 lines around it, which parsed its private format, corrected its bits and rebuilt it. The new log has about half as many, and one way of recovery, which is the old rebuild:
+We had already put 2,200 lines around it, which parsed its private format, corrected its bits and rebuilt it. The new log has 1,250 in all, and one way of recovery, which is the old rebuild:
 read the latest outline, and look for the entries that it names.
 
 ## The figures
