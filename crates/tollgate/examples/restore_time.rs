@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use tollgate_admin::Admin;
 use tollgate_archive::Store;
-use tollgate_bench::{LoadPart, ProgressBar, Stock, Workload, endpoints_of, mint_stock};
+use tollgate_bench::{LoadPart, ProgressBar, Stock, Workload, endpoints_of, mint_idle_coins, mint_stock};
 use tollgate_export::Source;
 use tollgate_local::{LocalCluster, Spec};
 
@@ -20,6 +20,9 @@ use tollgate_local::{LocalCluster, Spec};
 struct Args {
     #[arg(long, default_value_t = 10_000_000)]
     coins: u64,
+    /// How many of them come from mints of four, and not from wide ones. No mint has expired, so a restore reads them all
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..=100))]
+    narrow_percent: u64,
     /// Of each cluster
     #[arg(long, default_value_t = 6)]
     nodes: usize,
@@ -35,7 +38,7 @@ async fn main() -> Result<()> {
     let spec = || Spec { binary: examples.with_file_name("tollgate"), ..Spec::new(args.nodes) };
     let mut old = LocalCluster::temporary(spec())?;
     old.start().await?;
-    let unspent = fill(&old, args.coins).await?;
+    let unspent = fill(&old, args.coins, args.coins * args.narrow_percent / 100).await?;
     old.kill_all();
     old.nodes().iter().try_for_each(|node| std::fs::remove_dir_all(node.data_dir()))?;
     if !args.without_export {
@@ -65,10 +68,12 @@ async fn main() -> Result<()> {
 }
 
 /// Returns the sum of the coins, once they are archived.
-async fn fill(cluster: &LocalCluster, coins: u64) -> Result<u128> {
+async fn fill(cluster: &LocalCluster, coins: u64, narrow: u64) -> Result<u128> {
     let mut endpoints = endpoints_of(cluster)?;
-    let stock = Arc::new(Stock::new(cluster.ledger()?, &Workload::find("retail")?, coins, 1)?);
-    mint_stock(&endpoints, &cluster.issuer()?, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
+    let stock = Arc::new(Stock::new(cluster.ledger()?, &Workload::find("retail")?, narrow, 1)?);
+    let (issuer, progress) = (cluster.issuer()?, ProgressBar::hidden());
+    mint_stock(&endpoints, &issuer, &stock, LoadPart::WHOLE, &progress).await?;
+    mint_idle_coins(&endpoints, &issuer, &stock, LoadPart::WHOLE, coins - narrow, &progress).await?;
     let minted = UNIX_EPOCH.elapsed()?.as_micros() as u64;
     for store in cluster.archive_dirs() {
         let source = Source::open(vec![Store::directory(&store)?], None).await?;

@@ -33,6 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
     let old = OldEpoch::open(open_all(&args.stores.locations()?)?, None).await;
     let old = old.context("every store must answer; if one is lost, name the others with --archive")?;
     let data_dir = args.data_dir.map_or_else(|| args.stores.config().map(|it| it.data_dir), Ok)?;
+    let data_dir = std::path::absolute(data_dir)?;
     let salvage = async {
         let own = DataDir(data_dir.clone()).load()?.context("it holds no node's data")?;
         old.check_own(&own.genesis)?;

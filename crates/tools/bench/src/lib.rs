@@ -32,7 +32,7 @@ pub use load::{
     Conduct, Exchange, Latencies, Load, NEVER_MS, Observer, Plan, Progress, RunningLoad, SampledPayment,
     Second, SentMix, Tally, is_premature,
 };
-pub use minting::mint_stock;
+pub use minting::{mint_idle_coins, mint_stock};
 pub use part::LoadPart;
 pub use stock::Stock;
 pub use target::{audit_when_quiet, endpoints_of, ensure_worthless};

@@ -25,7 +25,7 @@ pub async fn mint_stock(
 
 /// Creates `part` of `idle_coins` coins that only fill the ledger. The mints follow from the stock, so doing it again
 /// adds none.
-pub(crate) async fn mint_idle_coins(
+pub async fn mint_idle_coins(
     endpoints: &[Endpoint],
     issuer: &SecretKey,
     stock: &Arc<Stock>,

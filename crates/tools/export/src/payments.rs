@@ -11,7 +11,8 @@ use crate::manifest::{Frontier, Place};
 use crate::walk::Walk;
 use crate::{Error, Result, Source};
 
-const STREAMS_AT_ONCE: usize = 8;
+/// Checking a segment takes a core, and holds up to 64 MiB.
+const STREAMS_AT_ONCE: RangeInclusive<usize> = 8..=32;
 
 /// Where the reading of a stream has stopped.
 #[derive(Debug, Clone, Copy)]
@@ -39,6 +40,8 @@ impl Source {
         visit: impl FnMut(Accepted),
     ) -> Result<Vec<StreamEnd>> {
         let (visit, mut ends) = (&Mutex::new(visit), Vec::new());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let at_once = cores.clamp(*STREAMS_AT_ONCE.start(), *STREAMS_AT_ONCE.end());
         for (epoch, cut) in self.lineage.iter().filter(|(_, cut)| cut.is_none_or(|it| it >= *times.start())) {
             let times = *times.start()..=cut.unwrap_or(u64::MAX).min(*times.end());
             let reader = Reader { source: self, roots: self.roots(epoch), range, times, visit };
@@ -46,7 +49,7 @@ impl Source {
             ends.clear();
             loop {
                 waiting.retain(|place| place.cursor.range.overlaps(&range));
-                let first = waiting.len().saturating_sub(STREAMS_AT_ONCE - running.len());
+                let first = waiting.len().saturating_sub(at_once - running.len());
                 running.extend(waiting.drain(first..).map(|place| reader.read(place)));
                 let Some((end, new_streams)) = running.try_next().await? else { break };
                 ends.push(end);

@@ -139,8 +139,13 @@ impl Plan {
             is_covered: false,
             dropped: BTreeSet::new(),
         };
-        let mut lost = closure::suspects(&survivors, |parent| plan.stream_of(parent).watermark);
-        plan.visit_unsealed_ids(old, |id| _ = lost.remove(&id)).await?;
+        let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
+            Stream { missing: Some(0), .. } => u64::MAX,
+            stream => stream.watermark,
+        });
+        if !lost.is_empty() {
+            plan.visit_unsealed_ids(old, |id| _ = lost.remove(&id)).await?;
+        }
         plan.unbacked = closure::unbacked(&survivors, &lost);
         plan.is_covered = choice.covers && !lost.is_empty();
         if !plan.is_covered {

@@ -4,9 +4,10 @@ use std::fs;
 
 use futures::future::join_all;
 use tollgate_client::PaymentState;
-use tollgate_payment::Input;
+use tollgate_payment::{Draft, Input};
 
 use super::*;
+use crate::support::{to, with_home};
 
 pub async fn unarchived(nodes: usize) -> TestCluster {
     let settings = vec![("archive_interval_s".into(), "600".into())];
@@ -157,4 +158,50 @@ async fn without_witnesses_a_disk_gives_what_it_knows_to_be_committed() {
     let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
     let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     assert_eq!(states(&new, &coins).await, [PaymentState::Accepted; 8]);
+}
+
+/// A store is down for long, so spools lie in checkpoints and pages. One page is rotten, which shows only when it is read.
+#[tokio::test]
+async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard() {
+    let settings = [("archive_interval_s", "600"), ("checkpoint_after", "64KiB")];
+    let settings = settings.map(|(key, value)| (key.into(), value.into())).into();
+    let mut old = TestCluster::start_as(Spec { settings, ..spec(1) }).await;
+    let (shards, disk) = (old.shards().await, old.local.node(0).data_dir());
+    let mint = |number: usize| {
+        let mut outputs = vec![to(&old.alice, 1); 256];
+        outputs[0] = to(&old.alice, 1 + number as u64);
+        old.sign(&with_home(&shards[number % 2], Draft::mint(0, outputs)))
+    };
+    let mints = Vec::from_iter((0..300).map(mint));
+    for some in mints.chunks(20) {
+        old.accept_all(some).await;
+    }
+    let first_page = |shard: usize| {
+        let find = ["-type", "f", "-path", &format!("*/spool/{}*", shards[shard].group)];
+        let found = Command::new("find").arg(&disk).args(find).output().unwrap().stdout;
+        String::from_utf8(found).unwrap().lines().min().map(PathBuf::from)
+    };
+    // A page counts only once a checkpoint names it.
+    let is_named = |shard: usize| {
+        let written = |path: PathBuf| fs::metadata(path).ok()?.modified().ok();
+        let page = first_page(shard)?;
+        let checkpoint = disk.join("checkpoints").join(page.parent()?.file_name()?);
+        (written(checkpoint)? >= written(page)?).then_some(())
+    };
+    eventually("checkpoints with pages", async || is_named(0).and(is_named(1))).await;
+    old.local.kill_all();
+    let page = first_page(1).unwrap();
+    let mut bytes = fs::read(&page).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(page, bytes).unwrap();
+
+    let folder = old.local.dir();
+    Plan::make(folder, "--retire");
+    let printed = try_salvage(folder, &disk, "").unwrap();
+    assert_says(&printed, &format!("{}  150 payments, up to its last", shards[0].group));
+    assert_says(&printed, &format!("{}  damaged", shards[1].group));
+    let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    let coins = Vec::from_iter(mints.iter().map(|it| it.payment().spend(0)));
+    let expected = [PaymentState::Accepted, PaymentState::MaybeLost { for_good: false }].repeat(150);
+    assert_eq!(states(&new, &coins).await, expected);
 }
