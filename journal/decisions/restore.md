@@ -41,5 +41,5 @@ An independent trial on real processes found these in the first build.
 
 ## Not built
 
-Salvage of surviving disks, the follower, the online rebuild of one shard, and an upgrade that keeps tokens and cursors. So a restore loses all that was not archived.
+[Salvage and the follower](salvage.md) came later, as did the rebuild of one shard and the upgrade.
 One machine counts every coin, so that nothing is begun on an archive that cannot be loaded. At billions of coins that step needs workers.
