@@ -94,8 +94,12 @@ fn read_copy(genesis: &Genesis, node: NodeId, marks: &LastMarks, copy: &Path) ->
     // Some damage shows only when it is read. The next opening then checks everything, and drops the replicas that it has hit.
     for _ in 0..2 {
         let (report, failure) = mpsc::channel();
-        let storage = Storage::open(copy, StorageOptions::default(), move |it| _ = report.send(it))?;
+        // A replay must not wait for pages to be written, since the thread that writes them may have failed.
+        let options = StorageOptions { page_backlog_bytes: usize::MAX, ..StorageOptions::default() };
+        let storage = Storage::open(copy, options, move |it| _ = report.send(it))?;
         let read = std::thread::scope(|it| it.spawn(|| read_shards(genesis, node, marks, &storage)).join());
+        // This waits for its threads, one of which may have yet to report why a read has failed.
+        drop(storage);
         match (failure.try_recv(), read) {
             (Ok(failure), _) => eprintln!("{failure}"),
             (_, Ok(read)) => return read,
