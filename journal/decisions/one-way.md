@@ -27,7 +27,7 @@ The two ways also cost the new one. A roster was an `Option` in the genesis, the
 | --- | --- | --- | --- |
 | Refuse to form or run without witnesses; `vouch`, `--accept-loss` and `--witnesses 0` | 2ea9852d | 45 | 237 |
 | Rounds, the shortcut, files of marks, vouches, doubts, lineages, provenance, eras, replay, undo, fence tokens, provisional shards | feebdbfd | 878 | 10,260 |
-| Archived revocations and `trust_saved_credentials` | "Delete archived revocations and trust_saved_credentials" | 50 | 586 |
+| Archived revocations and `trust_saved_credentials` | 3693d652 | 50 | 586 |
 
 The refusal landed first, by itself, so that the tests could drop the old paths while the code still compiled. Those tests are not in these counts.
 
@@ -50,6 +50,12 @@ No speed was measured: with witnesses, the deleted code was already skipped.
 - **Asking the directory's voters about a token,** for metrics, alarms, status and an abandonment alone. These must work while no shard can give a lease.
   A majority of voters on old disks can miss a revocation, so the audit log, the credentials and the spans take a lease only.
 
+## The replica's parts
+
+`Replica` then got parts with private fields, in bb882097: elections, starts, pending writes, checkpoints, fetches, moves, leadership, the disk's watch,
+slow members, splits and forks. It has 20 fields now. Seeds 0 to 99 give the same fingerprint before and after, 4107397029, over 13.8 million events.
+Files that join several parts, such as `messages.rs` and `copying.rs`, are still methods of `Replica`.
+
 ## What changed besides
 
 - A parent no longer pauses while its child is founded. The pause let a round cover the split, and the child's first mark now does.
@@ -60,4 +66,8 @@ No speed was measured: with witnesses, the deleted code was already skipped.
 - Archived revocations were to be replaced by a lease from the directory. That makes every payment depend on one group. A lease from any shard, which was
   built at the same time, does not.
 - Deleting the archived revocations first failed three tests of old disks: the voters' word let a revoked admin read the audit log. Hence the two levels above.
+- With the archive's copy gone, a voter on an old disk and one that missed a revocation let that admin abandon witnesses. A review found it. An abandonment now takes
+  every voter, or a majority that the directory has answered since their start. It costs an abandonment while one voter is lost and another has restarted
+  in the outage. Metrics, alarms and the status keep the plain majority, since that is when they are needed. A signature by `ca.key` would cost neither, and was not built.
+- With witnesses, no test catches the planted bugs in `forget_support` and in keeping a removed member's start. Those rules may be needless. They stay until a model says so.
 - The panel, the probes and the inodes that detect two processes on one directory are as they were. A simpler rule was proposed, and was not tried.

@@ -30,7 +30,7 @@ pub enum Certainty {
     Leased,
     /// That, or a majority of the directory's voters have had no newer credentials.
     Confirmed,
-    /// They had none when asked at or after this time.
+    /// They had none when asked at or after this time, and either all answered or the majority's disks cannot be old.
     ConfirmedSince(Instant),
 }
 

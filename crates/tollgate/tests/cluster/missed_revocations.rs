@@ -240,6 +240,9 @@ async fn a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_
     cluster.swap_disk_of(1);
     cluster.local.node_mut(2).start().unwrap();
     assert_powerless(&cluster, 2, &leaked).await;
+    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+    let none = tollgate_admin::AbandonWitnesses { witnesses: Vec::new() };
+    assert_eq!(code(thief.abandon_witnesses(&none).await), "directory_unavailable");
 }
 
 #[tokio::test]
