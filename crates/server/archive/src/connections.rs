@@ -151,7 +151,7 @@ mod tests {
         }
     }
 
-    /// Fills a client's pool, and then makes three requests in a row, as an exchange of marks does. The paused clock does not move by
+    /// Fills a client's pool, and then makes three requests in a row. The paused clock does not move by
     /// itself while a blocking task runs, and so not until the sender that is returned is dropped. Load thus cannot make a request late.
     async fn exchange_in_time(server: &Arc<Server>) -> (Store, std::sync::mpsc::Sender<()>) {
         let (holds_the_clock, released) = std::sync::mpsc::channel();

@@ -29,8 +29,7 @@ const DOUBLINGS_BYTES: usize = 512 << 10;
 const DIRECTORY_CALLS_AT_ONCE: usize = 48;
 /// As many names as S3 gives in one response.
 const LISTING_PAGE: usize = 1000;
-/// An exchange of marks takes three requests in a row, and counts as an outage after half a second. So this leaves time for a
-/// second request, and a store that always needs this long is too slow anyway.
+/// Well above what a healthy store needs, and short enough that a dead connection costs little.
 pub(crate) const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Clone)]

@@ -29,7 +29,7 @@ pub fn wall_clock() -> Timestamp {
 pub fn exit_superseded(evidence: impl Display) -> ! {
     tracing::error!(
         "this node is out of service: another process has started as this node, from a copy of its data, and has \
-         superseded this one ({evidence}). This disk is now out of date: never vouch for it, and start it again \
+         superseded this one ({evidence}). This disk is now out of date: start it again \
          only if the other process is gone"
     );
     logging::exit(SUPERSEDED)
