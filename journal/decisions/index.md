@@ -1,6 +1,62 @@
 # The index
 
-- **Decision:** readers of the feed only append to an inbox. It is settled in the order of time once every reader has passed, into entries with running totals.
-- **Status:** current.
-- **Key figure:** a balance at any time is one seek in one B-tree, however many coins or payments the owner has.
-- **What lost:** applying payments as they come; a reader of the feed for each database; a cache of tokens.
+- **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
+- **Status:** Built. Its speed has been measured only on a machine that was overloaded four to ten times.
+- **Key figure:** A `retail` payment costs 82 µs of PostgreSQL's CPU, over eight partitions, and 27 µs of the index's.
+- **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens. These lost on paper, and were not built.
+
+## The problem
+
+To learn its balance, a shop had to read everybody's payments. The index must do that once for 30 million owners, survive kills, follow a restore, and answer in 5 ms for a merchant with a million coins.
+
+The feed makes three things hard. Shards come in no order, so a child can come before its parent. Readers divide the IDs while databases divide the owners, so every reader writes to every database, and no transaction spans two.
+And a restore takes back payments that were already read.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Apply each payment as it comes, to a table of balances. | A balance can be negative for a moment, and is the ledger at no time. Spends need tombstones. Readers fight over a busy merchant's row. A past balance is a sum over the owner's history, and a late payment lands in a page that was already read. |
+| A reader of the feed for each database, with `owner_range`. | Each cursor is then simple, but the nodes read every record once for each database. |
+| Exact cursors, so that nothing is written twice. | After a crash between two databases their cursors may be incomparable. It needs a merge of watermarks for each range, and any mistake counts money twice. |
+| **An inbox that may hold duplicates.** | Chosen. It costs one more write, but in rows of up to 2,000 postings. One transaction moves the settled time, and takes only later postings, so reading again is always safe. |
+
+Settling in order gives the rest for free: entries are only appended, each carries its owner's totals, and a balance at any time is one seek. A coin that is made and spent within one window is never written.
+
+The price is freshness. An answer is only as new as the slowest shard's watermark. So webhooks are queued by the reader, and not by settling, and idle shards are hurried.
+
+**Going back** is one operation, for a restore and for a change in the number of readers. A coin's making and spending cancel in either order, so undoing a payment is applying it with inputs and outputs swapped, in any order.
+The same rule handles covered coins, which are spent and never made. Any reader that sees an epoch begin rewinds a database that is still in the old one. The feed's refusal of a cursor would not be enough, since a session may have started from another database's earlier cursor.
+
+**Tokens** are judged by a node for every request, by their hash. A cache of one second would save a round trip, but would let a revoked token read after `revoke` had returned. The hash also lets a webhook stop with its token, without the index keeping a secret that can pay.
+
+**Webhooks** are leased by hook, and not by delivery. In one queue by due time, a dead receiver's backlog would have to be stepped over by everybody.
+
+**Libraries.** `rusqlite` and `tokio-postgres` under a thin layer, and not `sqlx`, whose `Any` driver has neither arrays nor `COPY`. A statement is written once, and takes a table of rows: `unnest` in PostgreSQL, and a loop in SQLite.
+
+## Measurements
+
+All are from the `quick` profile on 32 cores with a load average of 100 to 310, so wall times say little. The runs had a million owners, a million coins and 300,000 payments.
+
+| run | payments a second | CPU for each |
+| --- | --- | --- |
+| One PostgreSQL, fd24dee4 | 18,157 | not measured |
+| One PostgreSQL, d0819d28 | 16,419 | 82 µs in the server, 27 µs in the index |
+| SQLite, fd24dee4 | 3,028 | not measured |
+
+- At 82 µs, eight partitions bound one server to 97,000 a second, less the skew of the busiest merchant and the waits for the disk.
+- Balances asked one at a time, on a small SQLite index, took 0.68 ms at the median and 5.9 ms at p99.
+- At 1,000 balances a second beside the workload, PostgreSQL's run fell behind, with a median of 17 s, and webhooks had a p99 of 13 s. A balance makes five round trips to the server on one of 16 connections, and each waited for a core. Pipelining them is the next step if a quiet machine agrees.
+- SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
+
+## Wrong guesses
+
+- **One question hurries a shard.** It was asked once, as the second ended, and `wait_for` still took 2.9, 5.0, 5.2, 0.8 and 4.9 s on an idle ledger. The leader reads its clocks only now and then, and did not yet know that the second was over. It is now asked until its watermark has passed.
+- **A later ack has a later timestamp.** A test assumed so of two mints on different shards. Only a parent and its child are ordered.
+- **A round trip for each hook is cheap enough.** It would bound a sender to a few thousand rounds a second, so d0819d28 leases and ends all of them in one statement each. That gain was not measured.
+
+## Left out
+
+- Entries are never pruned, and the number of databases cannot change in place.
+- A database that comes back holds up the others while it catches up, since they share a reader.
+- Webhooks' settings are in one database each, and only its backups protect them.

@@ -21,6 +21,11 @@ impl Present {
         })
     }
 
+    /// The lowest watermark of any shard.
+    pub fn earliest(&self) -> u64 {
+        self.0.iter().map(|(_, it)| it.timestamp_us).min().unwrap_or_default()
+    }
+
     /// The latest epoch and watermark of any shard.
     pub fn latest(&self) -> (u32, u64) {
         self.0.iter().map(|(_, it)| (it.epoch, it.timestamp_us)).max().unwrap_or_default()

@@ -15,6 +15,8 @@ use crate::now_us;
 pub(crate) type Moment = (u32, u64);
 
 const SECOND_US: u64 = 1_000_000;
+const TRY_EVERY: Duration = Duration::from_millis(100);
+const MOST_TRIES: usize = 10;
 
 pub(crate) struct Clock {
     client: Client,
@@ -45,16 +47,23 @@ impl Clock {
         self.wanted.send_if_modified(|wanted| std::mem::replace(wanted, second.max(*wanted)) < second);
     }
 
-    /// Asks each shard twice a second at most.
+    /// A shard logs its time when asked about a second that its leader knows to be over. The leader learns that a little
+    /// late, so it is asked until it has.
     pub async fn run(&self) {
         let mut wanted = self.wanted.subscribe();
         wanted.mark_changed();
         while wanted.changed().await.is_ok() {
             let second = *wanted.borrow_and_update();
-            let Ok(present) = self.client.present().await else { continue };
-            sleep(Duration::from_micros(((second + 1) * SECOND_US).saturating_sub(now_us()).min(SECOND_US)))
-                .await;
-            present.hurry_past(&self.client, Expiry(second as u32)).await;
+            let end_us = (second + 1) * SECOND_US;
+            sleep(Duration::from_micros(end_us.saturating_sub(now_us()).min(SECOND_US))).await;
+            for _ in 0..MOST_TRIES {
+                sleep(TRY_EVERY).await;
+                let Some(present) = self.client.present().await.ok().filter(|it| it.earliest() < end_us)
+                else {
+                    break;
+                };
+                present.hurry_past(&self.client, Expiry(second as u32)).await;
+            }
         }
     }
 }
