@@ -7,7 +7,7 @@ the options that lost. The rest gives the problem, the measurements and our wron
 It has four folders, each with a full index: [decisions](decisions/README.md), [open bugs](open-bugs/README.md), [fixed bugs](fixed-bugs/README.md), and
 [what was retired](retired/README.md). This page sorts the decisions by subject.
 
-If you are new, start with [fabric-x.md](decisions/fabric-x.md), [claim-protocol.md](decisions/claim-protocol.md) and [rejoining.md](decisions/rejoining.md). Then read
+If you are new, start with [fabric-x.md](decisions/fabric-x.md), [claim-protocol.md](decisions/claim-protocol.md) and [witnesses.md](decisions/witnesses.md). Then read
 [twins.md](decisions/twins.md) and [damaged-logs.md](decisions/damaged-logs.md), on the two double spends that our tests missed.
 
 A figure holds only for the commit and the machine that are named beside it. Entries use today's names, so an old commit may call a thing
@@ -34,6 +34,25 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 | IFMA | An AVX-512 extension that makes signatures several times faster to verify. |
 | reference check | The CPU time of one unbatched signature verification, used to compare machines. |
 
+## Witnesses and disasters
+
+- [witnesses.md](decisions/witnesses.md): holding the commit until a quorum of witnesses has its mark.
+- [witness-model.md](decisions/witness-model.md): four models and the simulator, and what no protocol can do.
+- [witness-process.md](decisions/witness-process.md): the witness as a process, and the nodes' client of it.
+- [operating-witnesses.md](decisions/operating-witnesses.md): forming, watching and changing witnesses.
+- [sealing-from-a-reading.md](decisions/sealing-from-a-reading.md): a new leader seals from what it read as a candidate.
+- [stream-as-second-line.md](decisions/stream-as-second-line.md): comparing a shard with its archive after its witnesses restart.
+- [breaking-witnesses.md](decisions/breaking-witnesses.md): attempts to break the witnessed commit.
+- [one-way.md](decisions/one-way.md): deleting rounds, vouches, eras and replay. Entries below that describe those are history.
+- [revocations-in-shards.md](decisions/revocations-in-shards.md): a revocation as an entry in every shard's log.
+- [lease-from-any-shard.md](decisions/lease-from-any-shard.md): serving tokens only while some shard answers.
+- [exports.md](decisions/exports.md): a list of the unspent coins, and audits under load.
+- [restore.md](decisions/restore.md): founding a new cluster from the archive.
+- [salvage.md](decisions/salvage.md): surviving disks and the follower.
+- [rebuilding-a-shard.md](decisions/rebuilding-a-shard.md): a survivor answers for its lost partners.
+- [breaking-the-restore.md](decisions/breaking-the-restore.md): attempts to break the restore.
+- [released-data.md](decisions/released-data.md): testing that a release's data opens.
+
 ## Correctness
 
 - [outcomes.md](retired/outcomes.md): every bug that was found at or after f27bd9e, with one entry each, and whether it is fixed.
@@ -52,6 +71,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [naming-starts.md](decisions/naming-starts.md): three more twin bugs, a model of rejoining, splits that name who may skip it, and data bound to its machine.
 - [saying-current.md](decisions/saying-current.md): a stand-in that said it was current after it had been outranked, and how much such a line can promise.
 - [held-answers.md](decisions/held-answers.md): a model of holding each answer until every voter or the archive knows, what that would close, and how to build it.
+- [held-answers-review.md](decisions/held-answers-review.md): a review of held answers.
 - [held-answers-tests.md](decisions/held-answers-tests.md): a verdict on each test that held answers changed.
 - [twins.md](decisions/twins.md): a hung node that wakes after its stand-in, a vouch that outlived its start, and status without a directory.
 - [damaged-logs.md](decisions/damaged-logs.md): telling a damaged log from a torn write, and why our tests had accepted the bug.
@@ -64,9 +84,14 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [overdue-children.md](retired/overdue-children.md): how those four rules came about. Superseded.
 - [expiry-in-clients.md](decisions/expiry-in-clients.md): never paying or minting twice once a payment has an expiry: imports, sweeps and wrong clocks.
 - [being-paid.md](decisions/being-paid.md): what proves a payment to a shop, addresses, weak keys, and clients that must not mislead.
+- [invoices.md](decisions/invoices.md): an invoice as a reference, so that a key alone recovers the takings.
+- [index.md](decisions/index.md): balances, statements and webhooks from the feed.
 
 ## Testing
 
+- [tests-changed-for-witnesses.md](decisions/tests-changed-for-witnesses.md): a verdict on each test that witnesses changed.
+- [successors-in-the-simulator.md](decisions/successors-in-the-simulator.md): what succeeds each removed test of the core.
+- [successors-on-real-processes.md](decisions/successors-on-real-processes.md): the same for real processes.
 - [simulator.md](decisions/simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](decisions/checker.md): judging what the clients of real processes saw.
 - [fuzzing.md](decisions/fuzzing.md): four coverage-guided targets, what they reach and what they found.
@@ -96,6 +121,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [thousand-nodes.md](decisions/thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [rounds.md](decisions/rounds.md): one pacing rule in place of six timers, how little that gained, and why leaders change in a healthy cluster.
 - [fewer-turns.md](decisions/fewer-turns.md): replication that does not wait for the round, each change taken out of the whole, and what limits 63 small machines now.
+- [batches.md](decisions/batches.md): a model of batches, the first savings, and what remains.
 - [threads.md](decisions/threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](decisions/fallback-verifier.md): checking signatures on a processor without IFMA.
 - [public-api.md](decisions/public-api.md): what a batch and a payment cost in the API server.
@@ -122,6 +148,9 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [log-entries.md](decisions/log-entries.md): packing the log, against compressing it.
 - [disk-io.md](decisions/disk-io.md): keeping the log's syncs quick beside large files.
 - [overwritten-log.md](decisions/overwritten-log.md): syncs that skip the file system's journal, without reusing old files.
+- [stamped-log.md](decisions/stamped-log.md): writing the log once, in place of raft-engine.
+- [steady-uploads.md](decisions/steady-uploads.md): spreading uploads over time.
+- [store-limits.md](decisions/store-limits.md): our use of object stores, against their limits.
 - [history-store.md](decisions/history-store.md): why sorted runs of our own replaced a library.
 - [independent-checks.md](decisions/independent-checks.md): what an outside client, hostile readers and long simulator runs found in the second version.
 - [archive-format.md](decisions/archive-format.md): the format of the archive of accepted payments.
@@ -145,4 +174,5 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [restartable.md](decisions/restartable.md): why the lack of an alarm does not make a restart safe, and what does.
 - [console-charts.md](decisions/console-charts.md): why the node draws the console's charts.
 - [reorganisation.md](decisions/reorganisation.md): moving and renaming code, and the evidence that behaviour and speed did not change.
+- [node-parts.md](decisions/node-parts.md): splitting the node into crates.
 - [libraries.md](decisions/libraries.md): what we took from others, and how we chose it.
