@@ -60,10 +60,7 @@ impl World {
                         .rfind(|(range, _)| is_needed(range))
                         .expect("the storm counts as an outage of every range");
                     self.event_queue.now() >= *since + CLAIMS_END_WITHIN
-                        && !self.shards().any(|(id, it)| {
-                            is_needed(&it.range)
-                                && (self.has_lost_its_majority(id) || self.excuse_of(id).is_some())
-                        })
+                        && !self.shards().any(|(id, it)| is_needed(&it.range) && self.may_wait_for_good(id))
                 });
             if let Some((coin, holder)) = overdue.min() {
                 self.fail(&format!(
@@ -71,6 +68,16 @@ impl World {
                 ));
             }
         }
+    }
+
+    /// A new shard that no replica has may also wait with its source, which has lost the split.
+    fn may_wait_for_good(&self, id: GroupId) -> bool {
+        let routes = || self.replicas().filter_map(|(_, it)| it.status.route);
+        let mut sources =
+            routes().filter(|it| it.group != GroupId::DIRECTORY && it.range.contains_prefix(id.first()));
+        self.has_lost_its_majority(id)
+            || self.excuse_of(id).is_some()
+            || (routes().all(|it| it.group != id) && sources.any(|it| self.excuse_of(it.group).is_some()))
     }
 
     pub fn shards(&self) -> impl Iterator<Item = (GroupId, &GroupRecord)> {

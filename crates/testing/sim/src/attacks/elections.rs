@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_lane::Phase;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, GroupId, NodeId};
 
@@ -92,7 +93,12 @@ pub fn lost_hellos(script: &mut AttackScript) {
     let servers = script.members::<3>().map(|node| script.server(node));
     servers.into_iter().for_each(|server| script.world.crash(server));
     servers.into_iter().for_each(|server| script.world.start(server));
-    script.expect_within(ELECTION_LIMIT, "the directory's election", |script| {
+    // After a second they would start without their partners.
+    script.expect_within(5 * MOMENT, "hearing the partners", |script| {
+        let mut replicas = script.world.replicas().filter(|(_, it)| it.status.group == GroupId::DIRECTORY);
+        replicas.all(|(_, it)| !matches!(it.status.phase, Phase::Starting))
+    });
+    script.expect_within(ELECTION_LIMIT - 5 * MOMENT, "the directory's election", |script| {
         script.has_leader(GroupId::DIRECTORY)
     });
 }

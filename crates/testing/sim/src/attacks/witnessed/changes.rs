@@ -120,7 +120,7 @@ pub fn half_known_trio(script: &mut AttackScript) {
     let was_reported = script.world.is_loss_reported(SHARD);
     script.world.cuts.retain(|cut| cut.only.is_some());
     nodes.into_iter().for_each(|node| script.restart(node));
-    script.expect_service(leader);
+    script.expect_service_after_a_read_of_the_archive(leader);
     assert!(was_reported, "no replica said what the shard was waiting for");
 }
 

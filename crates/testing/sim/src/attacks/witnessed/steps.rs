@@ -56,6 +56,15 @@ impl AttackScript<'_> {
         assert!(took <= SLOWEST_PAYMENT, "a payment took {took:?}");
     }
 
+    /// After all its witnesses have restarted, a shard compares itself with its archived stream. Only that may take longer.
+    pub fn expect_service_after_a_read_of_the_archive(&mut self, node: NodeId) {
+        let (mint, began) = (self.new_mint(), self.world.event_queue.now());
+        self.expect_within(SLOWEST_PAYMENT, "the election", |script| script.has_leader(SHARD));
+        self.get_ack(node, &mint);
+        let took = self.world.event_queue.now() - began;
+        assert!(took <= SLOWEST_PAYMENT + 2 * self.world.mix.archive_delay, "a payment took {took:?}");
+    }
+
     pub fn stop_archive(&mut self) {
         self.world.archive.down_until = Duration::MAX;
     }
