@@ -23,16 +23,22 @@ mod witness;
 mod witness_addresses;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
+use tollgate_process::Build;
+use tollgate_topology::FORMAT;
+
+const BUILD: Build = Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TOLLGATE_COMMIT") };
+static VERSION: LazyLock<String> = LazyLock::new(|| format!("{BUILD} (format {FORMAT})"));
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A sharded cluster that validates payments and never lets a coin be spent twice.
 #[derive(Parser)]
-#[command(name = "tollgate", version)]
+#[command(name = "tollgate", version = &**VERSION)]
 enum Command {
     Demo(tollgate_bench::demo::Args),
     Up(up::Args),
@@ -68,6 +74,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    BUILD.declare();
     end_quietly_when_the_reader_does();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

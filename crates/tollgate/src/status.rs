@@ -172,6 +172,7 @@ fn print_summary(status: &ClusterStatus) {
         0 => println!("witness  none, so every answer waits for the archive"),
         all => println!("witness  {witnesses_up} of {all} up"),
     }
+    println!("build    {}", builds(status));
     let is_up = |id: &&NodeId| status.nodes.iter().any(|node| node.id == **id && node.up);
     let wanted = usize::from(status.replication);
     let copies =
@@ -186,6 +187,20 @@ fn print_summary(status: &ClusterStatus) {
     println!("payments {accepted}/s accepted, {rejected}/s rejected, {deferred}/s told to retry{p99}");
     let work = if status.settled { "settled".into() } else { format!("{} moves to go", status.moves_left) };
     println!("balance  the busiest node has {:.2} times the mean load; {work}", status.balance);
+}
+
+/// During a rolling upgrade it names who runs each.
+fn builds(status: &ClusterStatus) -> String {
+    let nodes = status.nodes.iter().filter_map(|it| Some((it.build.as_ref().filter(|_| it.up)?, &*it.name)));
+    let witnesses =
+        status.witnesses.iter().filter_map(|it| Some((&it.process.as_ref()?.build, &*it.profile.name)));
+    let mut builds = std::collections::BTreeMap::<_, Vec<_>>::new();
+    nodes.chain(witnesses).for_each(|(build, name)| builds.entry(build).or_default().push(name));
+    let describe = |(build, names): (&&String, &Vec<&str>)| match builds.len() {
+        1 => build.to_string(),
+        _ => format!("{build} on {}", names.join(", ")),
+    };
+    Vec::from_iter(builds.iter().map(describe)).join("; ")
 }
 
 fn node_row(node: &NodeStatus) -> [String; 11] {

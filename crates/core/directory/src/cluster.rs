@@ -230,6 +230,10 @@ impl ShardHost<'_> {
         self.is_up() && !self.node.lifecycle.is_retired()
     }
 
+    pub fn build(&self) -> Option<String> {
+        self.heard.map(|heard| heard.build.clone())
+    }
+
     pub fn memory(&self) -> MemoryUsage {
         self.heard.map(|heard| heard.memory).unwrap_or_default()
     }

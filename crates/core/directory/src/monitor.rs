@@ -44,6 +44,7 @@ pub(crate) struct LastReport {
     stopping: bool,
     pub saved_view_version: u64,
     wall_clock: Timestamp,
+    pub build: String,
     pub memory: MemoryUsage,
     pub alarms: Vec<Alarm>,
     pub traffic: Traffic,
@@ -115,7 +116,7 @@ impl ClusterMonitor {
             .map_or((now, Vec::new()), |heard| (heard.up_since, heard.lanes));
         replicas.resize(lanes.into(), LaneReplicas::default());
         replicas[usize::from(lane)] = LaneReplicas { replicas: lane_report.replicas, made_after };
-        let LaneReport { memory, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
+        let LaneReport { build, memory, traffic, stopping, alarms, wall_clock, saved_view_version, .. } =
             lane_report;
         let heard = LastReport {
             incarnation,
@@ -124,6 +125,7 @@ impl ClusterMonitor {
             stopping,
             saved_view_version,
             wall_clock,
+            build,
             memory,
             alarms,
             traffic: *traffic,

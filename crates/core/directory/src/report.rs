@@ -19,6 +19,8 @@ pub struct Origin {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneReport {
+    /// The version and commit that the node runs.
+    pub build: String,
     /// The memory of the whole node, not only of this lane.
     pub memory: MemoryUsage,
     /// The traffic of the whole node. It is boxed, since it is large beside the other messages.

@@ -60,6 +60,8 @@ pub struct WitnessStatus {
 /// Counts run from the start of the process.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct WitnessProcess {
+    /// Its version and commit.
+    pub build: String,
     /// A random number in hex, which it draws at each start.
     pub incarnation: String,
     pub uptime_s: u64,
@@ -94,6 +96,8 @@ pub struct NodeStatus {
     pub coins: u64,
     /// Its shards' requests a second, counted twice where it leads.
     pub load: u64,
+    /// The version and commit that it last reported.
+    pub build: Option<String>,
     pub memory: MemoryUsage,
     pub traffic: TrafficStatus,
 }

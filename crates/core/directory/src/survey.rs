@@ -93,6 +93,7 @@ fn nodes(
             partners: held.partners.len() as u32,
             coins: held.coins,
             load: if host.is_up() { loads[host.id] } else { 0 },
+            build: host.build(),
             memory: host.memory(),
             traffic: host.traffic().status(),
         })

@@ -73,6 +73,11 @@ impl UpgradeFiles {
         self.store.delete(NOTES, &[note.name().into()]).await
     }
 
+    /// Whether a node of the release has ever run on this store.
+    pub async fn has_marks(&self) -> Result<bool> {
+        Ok(!self.store.folders(MARKS).await?.is_empty())
+    }
+
     /// The hashes of the tokens that the release has revoked.
     pub async fn revocations(&self) -> Result<BTreeSet<[u8; 32]>> {
         let hash = |name: &String| hex::FromHex::from_hex(name.rsplit('/').next()?).ok();

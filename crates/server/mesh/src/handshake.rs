@@ -1,7 +1,7 @@
 //! How a connection to the peer port begins.
 //!
 //! After TLS, in which both sides prove a node certificate, the dialler sends a [`HandshakeRequest`] and gets a
-//! [`HandshakeReply`]. Each is the wire version (2 bytes), a length (4 bytes) and that much borsh. Every version
+//! [`HandshakeReply`]. Each is the [`FORMAT`] (2 bytes), a length (4 bytes) and that much borsh. Every format
 //! must begin so, for a mismatch to be reported as one.
 
 use std::{
@@ -20,12 +20,10 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Certificate, Identity, Role};
-use tollgate_topology::NodeId;
+use tollgate_topology::{FORMAT, NodeId};
 
 use crate::handshake_thread;
 
-/// Covers the messages inside frames too: raise it whenever any of them changes.
-pub const WIRE_VERSION: u16 = 24;
 const MAX_OPENING_BYTES: u32 = 1 << 20;
 const MAX_REPLY_BYTES: u32 = 64 << 20;
 /// Long enough for a resolver to give up on one server and ask the next.
@@ -196,14 +194,14 @@ async fn connect(from: IpAddr, address: &str) -> io::Result<TcpStream> {
 }
 
 async fn write(stream: &mut TlsStream<TcpStream>, body: &impl BorshSerialize) -> io::Result<()> {
-    stream.write_all(&borsh::to_vec(&(WIRE_VERSION, borsh::to_vec(body)?))?).await?;
+    stream.write_all(&borsh::to_vec(&(FORMAT, borsh::to_vec(body)?))?).await?;
     stream.flush().await
 }
 
 async fn read<T: BorshDeserialize>(stream: &mut TlsStream<TcpStream>, max_bytes: u32) -> io::Result<T> {
     let (version, length) = (stream.read_u16_le().await?, stream.read_u32_le().await?);
-    if version != WIRE_VERSION {
-        return Err(invalid(format!("the peer speaks wire version {version}, and this node {WIRE_VERSION}")));
+    if version != FORMAT {
+        return Err(invalid(format!("the peer speaks format {version}, and this node {FORMAT}")));
     }
     if length > max_bytes {
         return Err(invalid(format!("{length} bytes are too many for a handshake")));

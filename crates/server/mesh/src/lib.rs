@@ -46,7 +46,7 @@ pub use channel::{Channel, ChannelReader, Messages};
 pub use config::{MeshConfig, MeshRouting, MeshTuning};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grid::Grid;
-pub use handshake::{CallSession, WIRE_VERSION, call};
+pub use handshake::{CallSession, call};
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use pacer::MAX_ROUND_WAIT;

@@ -15,7 +15,7 @@ use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place};
 
-pub(crate) const VERSION: u32 = 13;
+pub(crate) const VERSION: u32 = tollgate_topology::FORMAT as u32;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";

@@ -6,7 +6,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet, text};
-use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::metrics::{MetricType, counter::ConstCounter, gauge::ConstGauge, info::Info};
 use prometheus_client::{collector::Collector, registry::Registry};
 use tollgate_admin_api::{NodeStats, OldClaimReport};
 use tollgate_admission::RequestLabel;
@@ -109,6 +109,8 @@ impl Snapshot {
         let stats = self.stats();
         let expires = self.node.identity.expires().duration_since(SystemTime::UNIX_EPOCH);
         page.gauge("ready", "Whether the node is ready", stats.ready.into())?;
+        let build = Info::new(Vec::from(tollgate_process::Build::of_process().labels()));
+        page.one("build", "The build that the process runs", build)?;
         page.seconds("uptime_seconds", "Time since the node started", stats.uptime_s)?;
         page.gauge("clock_seconds", "Unix time by the node's wall clock", process::wall_clock().seconds())?;
         page.one("cpu_seconds", "CPU time of the process", ConstCounter::new(stats.cpu_s))?;

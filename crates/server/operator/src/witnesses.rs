@@ -64,6 +64,7 @@ fn describe(status: tollgate_witness::WitnessStatus) -> Result<WitnessProcess, S
         return Err("a restore has retired it".into());
     }
     Ok(WitnessProcess {
+        build: status.build,
         incarnation: status.incarnation.to_string(),
         uptime_s: status.uptime_s,
         has_read_archive: status.standing == Standing::Checked,

@@ -1,5 +1,6 @@
 //! The process and its machine: what it uses, what it may use, and how it ends when it must.
 
+mod build;
 pub mod limits;
 mod log_queue;
 mod logging;
@@ -13,6 +14,7 @@ use procfs::process::Process;
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_topology::Timestamp;
 
+pub use self::build::Build;
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 pub use self::parent::end_with_parent;

@@ -111,6 +111,7 @@ impl Desk {
         let (start, expires) = (self.witness.identity(), self.identity.expires());
         WitnessStatus {
             name: self.identity.certificate().name,
+            build: tollgate_process::Build::of_process().to_string(),
             disk: start.disk,
             incarnation: start.incarnation,
             standing: self.witness.standing(),

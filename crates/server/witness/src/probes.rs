@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use axum::{Router, extract::State, response::IntoResponse, routing::get};
+use prometheus_client::metrics::info::Info;
 use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::sync::Mutex;
@@ -113,6 +114,8 @@ async fn metrics(State(probes): State<Arc<Probes>>) -> Result<impl IntoResponse,
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+    let build = Info::new(Vec::from(tollgate_process::Build::of_process().labels()));
+    registry.register("build", "The build that the process runs", build);
     text::encode(&mut page, &registry).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], page))
 }

@@ -25,7 +25,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_durable::Readers;
 
 const MAGIC: [u8; 16] = *b"tollgate witness";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = tollgate_topology::FORMAT as u32;
 const SECTOR_BYTES: usize = 512;
 const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;

@@ -41,6 +41,8 @@ pub(crate) enum Reply {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct WitnessStatus {
     pub name: String,
+    /// Its version and commit.
+    pub build: String,
     pub disk: DiskId,
     pub incarnation: Incarnation,
     pub standing: Standing,

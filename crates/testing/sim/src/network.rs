@@ -149,6 +149,7 @@ impl World {
         if !self.has_address(from, to) {
             return tollgate_probe::reached("network: dropped for want of an address");
         }
+        crate::samples::offer("LaneMessage", &message);
         if self.rng.chance(ENCODED_SHARE) {
             let bytes = borsh::to_vec(&message).expect("writing to memory cannot fail");
             let decoded: LaneMessage = borsh::from_slice(&bytes).expect("a message can be read back");

@@ -19,7 +19,7 @@ use tollgate_node::upgraded::encode_genesis;
 use tollgate_payment::Ledger;
 use tollgate_process::LogFormat;
 use tollgate_restore::{Founding, OldEpoch, Plan};
-use tollgate_topology::Timestamp;
+use tollgate_topology::{FORMAT, Timestamp};
 
 use crate::{audit::saved_issuer, restore::open_all, stores::StoreArgs};
 use old_cluster::{OldCluster, views_in};
@@ -108,6 +108,12 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Upgrade {
     async fn go_on(&self) -> Result<()> {
+        if self.old.view().is_err() && !self.files[0].has_marks().await? {
+            println!(
+                "This cluster has the newest format, {FORMAT}. For another build of it, restart one zone at a time."
+            );
+            return Ok(());
+        }
         let genesis = match self.read(UpgradeNote::Genesis).await? {
             Some(genesis) => genesis,
             None => self.found(self.prove().await?).await?,

@@ -19,6 +19,7 @@ use tollgate_local::{Addresses, LocalCluster, Spec};
 use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, Expiry, Input, RejectReason, SecretKey, Verdict,
 };
+use tollgate_topology::FORMAT;
 
 use crate::support::{PATIENCE, eventually, to};
 
@@ -201,21 +202,49 @@ async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
     // This reader was running until the fence, so it has watermarks beyond the archive's.
     check_cursor(&old, "live.cursor", "feed.jsonl", &last).await;
 
-    old.local.kill_all();
-    old.local.start().await.unwrap();
-    let audit = old.audit().await;
-    assert!(says_all_of(&audit, &json!({ "minted": "1690", "unspent": "1690", "coins": 7 })), "{audit}");
+    check_after_crash(&mut old, "1690", 7).await;
     old.run("audit --offline --archive archive");
-    let nodes = old.run("status")["nodes"].clone();
-    assert!(
-        says_all_of(&nodes, &json!([{ "id": 1 }, { "id": 2 }, { "id": 3 }])),
-        "a node has joined anew: {nodes}"
-    );
     for node in old.local.nodes() {
         let kept = ["set-aside/log", "set-aside-2"].map(|it| node.data_dir().join(it).exists());
         assert_eq!(kept, [true, false], "{} must set aside its old data, and nothing else", node.name);
     }
     spend_again(&mut old).await;
+}
+
+/// These are the golden bytes of all that is stored. `scripts/record-format` records them.
+#[tokio::test]
+async fn what_this_format_has_stored_opens_in_place() {
+    let mut old = Released::unpack(&format!("format-{FORMAT}")).await;
+    for number in 1..=3 {
+        succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
+    }
+    old.local.start().await.unwrap();
+    check_history(&old).await;
+    check_tokens(&old);
+    let last = spend_everything(&old);
+    check_cursor(&old, "feed.cursor", "before-cursor.jsonl", &last).await;
+    check_after_crash(&mut old, "1657", 5).await;
+    for node in old.local.nodes() {
+        let names =
+            fs::read_dir(node.data_dir()).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+        assert_eq!(
+            names.filter(|it| it.starts_with("set-aside")).count(),
+            0,
+            "{} took data for damaged",
+            node.name
+        );
+    }
+    spend_again(&mut old).await;
+}
+
+async fn check_after_crash(old: &mut Released, minted: &str, coins: u64) {
+    old.local.kill_all();
+    old.local.start().await.unwrap();
+    let audit = old.audit().await;
+    assert!(says_all_of(&audit, &json!({ "minted": minted, "unspent": minted, "coins": coins })), "{audit}");
+    let nodes = old.run("status")["nodes"].clone();
+    let founders = json!([{ "id": 1 }, { "id": 2 }, { "id": 3 }]);
+    assert!(says_all_of(&nodes, &founders), "a node has joined anew: {nodes}");
 }
 
 /// No wallet would send these. This process has the true time, so it reaches the node without a certificate.

@@ -16,10 +16,11 @@ use tokio::{
     time::timeout,
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
-use tollgate_mesh::{MeshRouting, WIRE_VERSION, call};
+use tollgate_mesh::{MeshRouting, call};
 use tollgate_pki::{
     ANY_NODE, API_FILE, API_KEY_FILE, Authority, Credentials, Identity, NODE_FILE, NODE_KEY_FILE,
 };
+use tollgate_topology::FORMAT;
 
 use crate::cluster::{LEDGER, MeshTestNode, PATIENCE, REPLICATION, cluster, credentials, until};
 
@@ -91,7 +92,7 @@ async fn only_a_valid_node_certificate_opens_the_port() {
         (Some(&numbered), "is revoked"),
         (Some(&valid), "LET ME IN"),
     ] {
-        let reply = reply_to(&call_opening(WIRE_VERSION), &node, &authority, shown).await;
+        let reply = reply_to(&call_opening(FORMAT), &node, &authority, shown).await;
         assert!(reply.contains(expected), "{shown:?}: {reply}");
     }
 }
@@ -136,11 +137,11 @@ async fn replacing_a_certificate_leaves_links_open() {
 }
 
 #[tokio::test]
-async fn another_wire_version_is_told_so() {
+async fn another_format_is_told_so() {
     let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "newer");
-    let reply = reply_to(&call_opening(WIRE_VERSION + 1), &node, &authority, Some(&shown)).await;
-    assert!(reply.contains(&format!("wire version {}", WIRE_VERSION + 1)), "{reply}");
+    let reply = reply_to(&call_opening(FORMAT + 1), &node, &authority, Some(&shown)).await;
+    assert!(reply.contains(&format!("format {}", FORMAT + 1)), "{reply}");
 }
 
 #[tokio::test]
@@ -152,9 +153,9 @@ async fn slow_and_oversized_handshakes_are_closed() {
     dripping.write_all(&[22, 3, 1, 0x40, 0]).await.unwrap();
     until("a dripping TLS record is cut off", || dripping.try_write(&[1]).is_err()).await;
 
-    let huge = borsh::to_vec(&(WIRE_VERSION, u32::MAX)).unwrap();
+    let huge = borsh::to_vec(&(FORMAT, u32::MAX)).unwrap();
     assert!(reply_to(&huge, &node, &authority, Some(&shown)).await.contains("too many"));
-    let half = &call_opening(WIRE_VERSION)[..8];
+    let half = &call_opening(FORMAT)[..8];
     assert!(reply_to(half, &node, &authority, Some(&shown)).await.contains("timed out"));
 }
 
@@ -176,7 +177,7 @@ async fn idle_connections_do_not_lock_a_node_out() {
 async fn an_oversized_or_unknown_frame_closes_the_link() {
     let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "broken");
-    let hello = opening(WIRE_VERSION, (0u8, LEDGER, 2u32, node.id, "nowhere:1"));
+    let hello = opening(FORMAT, (0u8, LEDGER, 2u32, node.id, "nowhere:1"));
     for (length, kind) in [(u32::MAX, 0u8), (0, 99)] {
         let good = (1u32, 0u8, 0u8, 2u32, node.id, 42u8);
         let mut stream = connect(&node, &authority, Some(&shown)).await;
@@ -198,7 +199,7 @@ async fn the_key_of_the_public_api_does_not_open_the_port() {
         std::fs::copy(folder.path().join(api), folder.path().join(peer)).unwrap();
     }
     let stolen = Credentials::load(folder.path()).unwrap();
-    let reply = reply_to(&call_opening(WIRE_VERSION), &node, &authority, Some(&stolen)).await;
+    let reply = reply_to(&call_opening(FORMAT), &node, &authority, Some(&stolen)).await;
     assert!(reply.contains("UnsupportedCertificate"), "{reply}");
 }
 
@@ -233,7 +234,7 @@ async fn a_stranger_loses_its_link_once_its_id_proves_to_be_anothers() {
 async fn a_frame_that_names_another_sender_counts_as_relayed() {
     let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let mut stream = connect(&node, &authority, Some(&credentials(&authority, "n2"))).await;
-    stream.write_all(&opening(WIRE_VERSION, (0u8, LEDGER, 2u32, node.id, "nowhere:1"))).await.unwrap();
+    stream.write_all(&opening(FORMAT, (0u8, LEDGER, 2u32, node.id, "nowhere:1"))).await.unwrap();
     for (from, relayed) in [(2u32, false), (3, true)] {
         stream.write_all(&borsh::to_vec(&(1u32, 0u8, 0u8, from, node.id, 42u8)).unwrap()).await.unwrap();
         assert_eq!(node.receive(1).await[0].relayed, relayed);

@@ -53,6 +53,8 @@ pub struct Harness {
     pub hot_rate: u64,
     /// The build under test, which the nodes run unless they have yet to be upgraded.
     pub binary: PathBuf,
+    /// The build that a rolling upgrade brings.
+    pub next_binary: PathBuf,
     /// The archive's epoch, which an upgrade raises.
     pub epoch: u32,
     /// How long the scenario is meant to last.
@@ -147,6 +149,7 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         report: ScenarioReport { rate, ..report },
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
         hot_rate: args.heat.hot_rate,
+        next_binary: args.next_binary.clone().unwrap_or(binary.clone()),
         binary,
         epoch: 0,
         seconds,

@@ -28,6 +28,7 @@ mod relays;
 mod reshard_faults;
 mod restore;
 mod rolling_restart;
+mod rolling_upgrade;
 mod scale_in;
 mod scale_out;
 mod thousand;
@@ -75,6 +76,7 @@ pub const ALL: &[Scenario] = &[
     old_ledger::SCENARIO,
     mixed::SCENARIO,
     rolling_restart::SCENARIO,
+    rolling_upgrade::SCENARIO,
     upgrade::SCENARIO,
     relays::SCENARIO,
     http::SCENARIO,

@@ -1,4 +1,4 @@
-//! An upgrade: each node in turn is asked to stop, and started again. No payment may fail.
+//! Each node in turn is asked to stop, and started again. No payment may fail.
 
 use std::time::Duration;
 

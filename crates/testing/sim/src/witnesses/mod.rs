@@ -136,6 +136,7 @@ impl World {
             return tollgate_probe::reached("witness: a request dropped for want of an address");
         };
         self.steps.push("ask a witness");
+        crate::samples::offer("MarkRequest", &request);
         if self.pass_cuts(node, witness, false, &mut request.slots) {
             self.carry_for(witness, WitnessEvent::Request(node, place, request));
         }
@@ -143,6 +144,7 @@ impl World {
 
     fn reply(&mut self, witness: usize, replies: Vec<Reply>) {
         for (place, mut reply) in replies {
+            crate::samples::offer("MarkReply", &reply);
             if self.pass_cuts(reply.asker.node, witness, true, &mut reply.slots) {
                 self.carry_for(witness, WitnessEvent::Reply(place, reply));
             }

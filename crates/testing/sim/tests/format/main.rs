@@ -1,0 +1,51 @@
+//! The golden bytes of the messages of the present format. Each must still be read as what it meant, and be written the same.
+//! `scripts/record-format` records them.
+
+use std::fmt::Debug;
+use std::fs;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_lane::LaneMessage;
+use tollgate_sim::{Scenario, sample_messages};
+use tollgate_topology::FORMAT;
+use tollgate_witness_rules::{MarkReply, MarkRequest};
+
+fn path() -> String {
+    format!("{}/tests/format/{FORMAT}.txt", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn meaning(kind: &str, bytes: &[u8]) -> String {
+    fn read<T: BorshDeserialize + BorshSerialize + Debug>(bytes: &[u8]) -> String {
+        match borsh::from_slice::<T>(bytes) {
+            Ok(message) if borsh::to_vec(&message).unwrap() == bytes => format!("{message:?}"),
+            other => format!("something else: {other:?}"),
+        }
+    }
+    match kind {
+        "LaneMessage" => read::<LaneMessage>(bytes),
+        "MarkRequest" => read::<MarkRequest>(bytes),
+        "MarkReply" => read::<MarkReply>(bytes),
+        _ => panic!("no message is a {kind}"),
+    }
+}
+
+#[test]
+fn the_messages_of_this_format_keep_their_bytes() {
+    let golden = fs::read_to_string(path()).expect("a new format needs scripts/record-format");
+    assert!(golden.lines().count() > 50);
+    for line in golden.lines() {
+        let [kind, bytes, meant] = Vec::from_iter(line.splitn(3, ' '))[..] else { panic!("{line}") };
+        let means = meaning(kind, &hex::decode(bytes).unwrap());
+        assert_eq!(means, meant, "a message has changed: see \"Formats\" in CONTRIBUTING.md");
+    }
+}
+
+#[test]
+#[ignore = "it rewrites the golden bytes"]
+fn record() {
+    let samples = sample_messages(|| (0..12).for_each(|seed| _ = Scenario::Storm.run(seed)));
+    let line = |it: &tollgate_sim::Sample| {
+        format!("{} {} {}\n", it.kind, hex::encode(&it.bytes), meaning(it.kind, &it.bytes))
+    };
+    fs::write(path(), String::from_iter(samples.iter().map(line))).unwrap();
+}
