@@ -113,6 +113,7 @@
 - [A node's threads](threads.md)
 - [Making a slow payment explain itself](traces.md)
 - [Two starts of one node](twins.md)
+- [The upgrade from 657d967a, and one format number](upgrade.md)
 - [A shard that waits for a snapshot gets it at full speed](urgent-snapshots.md)
 - [Rivals that never finished on slow disks](withdrawn-claims.md)
 - [Checking witnesses: four models, and the simulator](witness-model.md)
