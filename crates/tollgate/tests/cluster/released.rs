@@ -215,6 +215,7 @@ async fn what_657d967a_has_stored_comes_whole_through_the_upgrade() {
 #[tokio::test]
 async fn what_this_format_has_stored_opens_in_place() {
     let mut old = Released::unpack(&format!("format-{FORMAT}")).await;
+    succeed(&mut old.command("move-archive --archive archive --archive archive-mirror"));
     for number in 1..=3 {
         succeed(&mut old.command(&format!("node move-disk node-{number}/data")));
     }
