@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token`, in the cluster tests, one of whose assertions is expected to fail.
 - **Cost:** None.
-- **Still open:** If a majority of the directory's running voters have missed a revocation or forgotten it with their disks, and no shard answers, that token still gets metrics, alarms and the status. An admin's can also run `witness abandon`. It gets no payment, record or credential.
+- **Still open:** If a majority of the directory's running voters have missed a revocation or forgotten it with their disks, and no shard answers, that token still gets metrics, alarms and the status. An admin's can also run `witness abandon`, if all voters answer and every one that saved the revocation has an old disk. It gets no payment, record or credential.
 
 ## How it showed
 
