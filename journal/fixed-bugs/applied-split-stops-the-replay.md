@@ -1,7 +1,7 @@
 # A replay stops at a split that was applied, and that the lost history never had
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A split that is applied is final.
-- **Test:** On real processes, `a_restore_keeps_payments_and_splits_through_crashes_and_archives_on`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, `a_restore_keeps_payments_and_splits_through_crashes_and_archives_on`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_split_that_was_never_marked_makes_no_shard`; attack `forgotten-split`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # A hung process that reaches only a new shard can still take its stand-in with it
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md).
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `a_hung_process_does_not_take_its_stand_in_with_it`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # Claims outlast 10 s when a voter is down and the archive is slow
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). Claims do not wait for the archive.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `claims_end_when_a_node_dies_beside_a_very_slow_archive`; attack `dead-validator`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # A machine that is paused with its clock can call an old replica current
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No vouch relies on that line of the log.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `stopped-clock`; `late_answers_to_a_paused_start_lose_no_ack`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

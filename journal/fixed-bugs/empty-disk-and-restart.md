@@ -1,7 +1,7 @@
 # One empty disk and one restart stall a shard, with every node running
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A replica that starts waits for nobody.
-- **Test:** On real processes, the scenario `loss-and-restart`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, the scenario `loss-and-restart`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `empty-disk-and-restart`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # After one voter's reboot while every store is down, a shard answers nothing
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). A replica's start does not touch the archive.
-- **Test:** On real processes, the scenario `store-and-node`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, the scenario `store-and-node`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `reboots-in-outage`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # Voters that forget together are not noticed while the archive is out
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). No answer is given without a mark.
-- **Test:** On real processes, the scenario `last-second`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, the scenario `last-second`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forgotten-in-outage`; Fates with witnesses `Away`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

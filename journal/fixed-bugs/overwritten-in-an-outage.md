@@ -1,7 +1,7 @@
 # An election that overwrites a follower's entry stops a shard while the archive is down
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). There is no shortcut to inherit.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `overwritten-in-outage`; `a_shard_goes_on_with_two_witnesses`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # After a power cut, nothing is served while one store is down
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). One store is enough for a witness.
-- **Test:** On real processes, `a_cluster_that_has_rebooted_goes_on_although_a_store_is_lost`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, `a_cluster_that_has_rebooted_goes_on_although_a_store_is_lost`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_shard_goes_on_with_two_witnesses`; attack `power-cut`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # A restart in an outage does not stop two machines that have gone back in time
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). It needed the shortcut.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `restart-beside-reverted`; `a_twin_beside_a_forgetful_leader_loses_no_ack`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm
 
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). Newer nodes are not of the new cluster.
-- **Test:** On real processes, `a_restore_keeps_a_new_shard_that_had_moved_to_a_lost_node`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, `a_restore_keeps_a_new_shard_that_had_moved_to_a_lost_node`. In [the simulator](../decisions/successors-in-the-simulator.md): `a_new_shard_that_all_its_members_have_forgotten_is_not_made_again`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # Machines that are all reverted to a moment in an outage take the shortcut at first
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). There is no verdict of an outage to revert into.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `reverted-into-outage`; Fates with witnesses `Away`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

@@ -1,7 +1,7 @@
 # Twins that each reach one store stop their shards for good
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). The third witness decides.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `the_third_witness_decides_between_twins_that_each_reached_one`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

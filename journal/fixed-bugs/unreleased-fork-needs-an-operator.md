@@ -1,7 +1,7 @@
 # After a false vouch, a replica stops for entries of which no client was told
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). An entry without a mark was never applied, and Raft overwrites it.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): `a_word_that_was_never_marked_may_be_forgotten`; attack `unmarked-fork`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

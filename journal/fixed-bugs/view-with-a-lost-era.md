@@ -1,7 +1,7 @@
 # A view of an era that the directory has lost unnoticed can spread
 
 - **Outcome:** Fixed by [the restore](../decisions/restore.md). There are no eras, and views do not cross clusters.
-- **Test:** On real processes, `a_disk_of_the_old_cluster_brings_no_token_and_no_view_into_the_new_one`. Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** On real processes, `a_disk_of_the_old_cluster_brings_no_token_and_no_view_into_the_new_one`. In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forgotten-directory`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 

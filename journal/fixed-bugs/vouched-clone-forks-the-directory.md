@@ -1,7 +1,7 @@
 # A vouched clone forks the directory, and both sides confirm changes
 
 - **Outcome:** Fixed by [witnesses](../../docs/replication.md). The directory commits through them too.
-- **Test:** Its successor in the simulator is in [that table](../decisions/successors-in-the-simulator.md).
+- **Test:** In [the simulator](../decisions/successors-in-the-simulator.md): the attack `forked-directory`.
 
 The rest of this entry describes clusters without witnesses, which 064f1c65 was the last to have.
 
