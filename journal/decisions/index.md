@@ -1,7 +1,7 @@
 # The index
 
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
-- **Status:** Built. Its speed has been measured only on a machine that was overloaded four to ten times.
+- **Status:** Built. Its speed has been measured only on a machine that was overloaded three to twelve times.
 - **Key figure:** A `retail` payment costs 82 µs of PostgreSQL's CPU, over eight partitions, and 27 µs of the index's.
 - **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens. These lost on paper, and were not built.
 
@@ -36,24 +36,28 @@ The same rule handles covered coins, which are spent and never made. Any reader 
 
 ## Measurements
 
-All are from the `quick` profile on 32 cores with a load average of 100 to 310, so wall times say little. The runs had a million owners, a million coins and 300,000 payments.
+All are from the `quick` profile on 32 cores with a load average of 100 to 380, so wall times say little. The runs had a million owners, a million coins and 300,000 payments.
 
 | run | payments a second | CPU for each |
 | --- | --- | --- |
 | One PostgreSQL, fd24dee4 | 18,157 | not measured |
 | One PostgreSQL, d0819d28 | 16,419 | 82 µs in the server, 27 µs in the index |
 | SQLite, fd24dee4 | 3,028 | not measured |
+| SQLite, d0819d28 | 941 | 143 µs |
 
 - At 82 µs, eight partitions bound one server to 97,000 a second, less the skew of the busiest merchant and the waits for the disk.
 - Balances asked one at a time, on a small SQLite index, took 0.68 ms at the median and 5.9 ms at p99.
 - At 1,000 balances a second beside the workload, PostgreSQL's run fell behind, with a median of 17 s, and webhooks had a p99 of 13 s. A balance makes five round trips to the server on one of 16 connections, and each waited for a core. Pipelining them is the next step if a quiet machine agrees.
 - SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
+  At 143 µs, nearly all on one thread, it would take about 7,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine it fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s.
+- Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB. One tree for an owner's coins and entries should halve the pages, and has not been tried.
 
 ## Wrong guesses
 
-- **One question hurries a shard.** It was asked once, as the second ended, and `wait_for` still took 2.9, 5.0, 5.2, 0.8 and 4.9 s on an idle ledger. The leader reads its clocks only now and then, and did not yet know that the second was over. It is now asked until its watermark has passed.
+- **One question hurries a shard.** It was asked once, as the second ended, and `wait_for` still took 2.9, 5.0, 5.2, 0.8 and 4.9 s on an idle ledger. The leader reads its clocks only now and then, and did not yet know that the second was over. It is now asked until its watermark has passed, and eight waits took from 0.4 to 2.6 s, with a median of 0.8 s.
 - **A later ack has a later timestamp.** A test assumed so of two mints on different shards. Only a parent and its child are ordered.
 - **A round trip for each hook is cheap enough.** It would bound a sender to a few thousand rounds a second, so d0819d28 leases and ends all of them in one statement each. That gain was not measured.
+- **A dead receiver costs only sockets.** One whose name server is silent would also hold a thread of the shared pool for each delivery. Each name now has one look-up at a time, on its own thread. This was found by reading, and has no test.
 
 ## Left out
 

@@ -2,11 +2,14 @@
 //!
 //! A name is judged by the very addresses that are then connected to. No proxy is used, and no redirect is followed.
 
-use std::net::{IpAddr, SocketAddr};
+use std::collections::{HashMap, hash_map::Entry};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, LazyLock};
 
 use anyhow::{Result, ensure};
+use futures::{FutureExt, channel::oneshot, future::Shared};
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Client, Url, redirect::Policy};
 
@@ -22,14 +25,17 @@ static SPECIAL: LazyLock<Vec<IpNet>> = LazyLock::new(|| {
     networks.split_whitespace().map(|it| it.parse().expect("it is a network")).collect()
 });
 
+type Lookup = Shared<oneshot::Receiver<Result<Vec<SocketAddr>, String>>>;
+
 #[derive(Clone)]
 pub(crate) struct Guard {
     allowed: Arc<[IpNet]>,
+    lookups: Arc<Mutex<HashMap<String, Lookup>>>,
 }
 
 impl Guard {
     pub fn new(allowed: Vec<IpNet>) -> Self {
-        Self { allowed: allowed.into() }
+        Self { allowed: allowed.into(), lookups: Arc::default() }
     }
 
     /// Its requests must go only to URLs that have passed [`Self::check`].
@@ -54,8 +60,29 @@ impl Guard {
         self.look_up(name).await.is_ok_and(|it| it.is_empty())
     }
 
-    async fn look_up(&self, name: &str) -> std::io::Result<Vec<SocketAddr>> {
-        Ok(tokio::net::lookup_host((name, 0)).await?.filter(|it| self.permits(it.ip())).collect())
+    /// Each name that is being resolved has one thread of its own. In Tokio's pool, a few names whose servers are silent
+    /// would take every thread.
+    async fn look_up(&self, name: &str) -> Result<Vec<SocketAddr>> {
+        let answer = match self.lookups.lock().entry(name.into()) {
+            Entry::Occupied(lookup) => lookup.get().clone(),
+            Entry::Vacant(place) => {
+                let (lookups, name, (sender, answer)) =
+                    (self.lookups.clone(), name.to_owned(), oneshot::channel());
+                std::thread::Builder::new().spawn(move || {
+                    let found =
+                        (name.as_str(), 0).to_socket_addrs().map(Vec::from_iter).map_err(|it| it.to_string());
+                    lookups.lock().remove(&name);
+                    _ = sender.send(found);
+                })?;
+                place.insert(answer.shared()).clone()
+            }
+        };
+        Ok(answer
+            .await?
+            .map_err(anyhow::Error::msg)?
+            .into_iter()
+            .filter(|it| self.permits(it.ip()))
+            .collect())
     }
 
     fn permits(&self, address: IpAddr) -> bool {

@@ -21,6 +21,7 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
     let (index, alice) = (index_on(&new, 0, &both, &flags), new.alice.public());
     assert_eq!(balance(&index, alice).await, 20);
+    assert!(!index.log().contains("back to timestamp 0,"), "it has undone only what lay beyond the cut");
     let coins = index.api.pages(alice, "coins?limit=1", "coins").await.unwrap();
     let kept = [disaster.early, disaster.late].map(|it| it.coin.to_string());
     assert!(coins.len() == 2 && kept.iter().all(|id| coins.iter().any(|it| it["coin"] == *id)), "{coins:?}");
