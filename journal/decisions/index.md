@@ -36,7 +36,7 @@ The same rule handles covered coins, which are spent and never made. Any reader 
 
 ## Measurements
 
-All are from the `quick` profile on 32 cores with a load average of 100 to 380, so wall times say little. The runs had a million owners, a million coins and 300,000 payments.
+All are from the `quick` profile on 32 cores with a load average of 100 to 390, so wall times say little. The runs had a million owners, a million coins and 300,000 payments.
 
 | run | payments a second | CPU for each |
 | --- | --- | --- |
@@ -44,12 +44,13 @@ All are from the `quick` profile on 32 cores with a load average of 100 to 380, 
 | One PostgreSQL, d0819d28 | 16,419 | 82 µs in the server, 27 µs in the index |
 | SQLite, fd24dee4 | 3,028 | not measured |
 | SQLite, d0819d28 | 941 | 143 µs |
+| SQLite, settling 100,000 postings at once instead of 20,000 (kept) | 1,856 | 114 µs |
 
 - At 82 µs, eight partitions bound one server to 97,000 a second, less the skew of the busiest merchant and the waits for the disk.
 - Balances asked one at a time, on a small SQLite index, took 0.68 ms at the median and 5.9 ms at p99.
 - At 1,000 balances a second beside the workload, PostgreSQL's run fell behind, with a median of 17 s, and webhooks had a p99 of 13 s. A balance makes five round trips to the server on one of 16 connections, and each waited for a core. Pipelining them is the next step if a quiet machine agrees.
 - SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
-  At 143 µs, nearly all on one thread, it would take about 7,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine it fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s.
+  At 114 µs, nearly all on one thread, it would take about 9,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine, d0819d28 fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s.
 - Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB. One tree for an owner's coins and entries should halve the pages, and has not been tried.
 
 ## Wrong guesses

@@ -11,9 +11,6 @@ use crate::posting::label_head;
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Position, Posting, Totals};
 
-/// About how many postings a transaction settles. More would write fewer pages twice, but keep SQLite's readers of the
-/// feed waiting for longer, and with them the webhooks.
-const POSTINGS_AT_ONCE: u64 = 20_000;
 const ROWS_AT_ONCE: u32 = 4_096;
 
 impl Database {
@@ -26,7 +23,8 @@ impl Database {
         if complete <= settled {
             return transaction.commit().await.map(|()| false);
         }
-        let until = choose_time(&mut transaction, partition, settled, complete).await?;
+        let until =
+            choose_time(&mut transaction, partition, (settled, complete), self.pool.batch_rows()).await?;
         let window = || row![partition, until];
         let mut postings = Vec::new();
         for row in
@@ -51,12 +49,12 @@ pub(crate) async fn settled(transaction: &mut Transaction<'_>, partition: u32) -
     Ok(rows.first().context("there is no such partition")?[0].number())
 }
 
-/// A time above `settled`, up to which there is no more than a transaction's worth.
+/// A time above `settled`, up to which there are not many more than `most_postings`.
 async fn choose_time(
     transaction: &mut Transaction<'_>,
     partition: u32,
-    settled: u64,
-    complete: u64,
+    (settled, complete): (u64, u64),
+    most_postings: u64,
 ) -> Result<u64> {
     let sql = "SELECT earliest, size FROM inbox WHERE part = $1 AND earliest > $2 AND earliest <= $3
         ORDER BY earliest LIMIT $4";
@@ -65,7 +63,7 @@ async fn choose_time(
         transaction.run(sql, row![partition, settled, complete, ROWS_AT_ONCE]).await?.iter().zip(1..)
     {
         postings += row[1].number();
-        if postings > POSTINGS_AT_ONCE || count == ROWS_AT_ONCE {
+        if postings > most_postings || count == ROWS_AT_ONCE {
             return Ok(row[0].number());
         }
     }

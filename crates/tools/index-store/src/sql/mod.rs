@@ -112,6 +112,12 @@ impl Pool {
         if let Self::Sqlite(_) = self { 1 } else { 8 }
     }
 
+    /// About how many rows a transaction should take from a backlog. SQLite writes every page that a commit has touched, so
+    /// it gains from more, though its other writers wait meanwhile. See `journal/decisions/index.md`.
+    pub fn batch_rows(&self) -> u64 {
+        if let Self::Sqlite(_) = self { 100_000 } else { 20_000 }
+    }
+
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
         Ok(match self {
             Self::Sqlite(pool) => Transaction::Sqlite(pool.begin(access).await?),
