@@ -50,7 +50,7 @@ pub struct Split {
 }
 
 /// A place between two records of a stream. A spool keeps the cursor of its first record.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct StreamCursor {
     pub epoch: u32,
     /// The shard's range at this place.

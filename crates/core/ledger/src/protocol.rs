@@ -22,7 +22,7 @@ pub struct Ticket {
 }
 
 /// A change to a shard. A log entry is a list of these.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Write {
     /// Sent to the coin's shard: hold the coin for this payment, unless another payment holds it.
     Claim { payment: PaymentId, ticket: Ticket, input: Input },
@@ -85,7 +85,7 @@ impl Tally {
     }
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Op {
     Write(Write),
     /// Screens a Claim or a Commit without logging it. `Granted` means that at most another payment's claim

@@ -83,7 +83,7 @@ impl World {
         let is_lost = |members: &Membership| {
             !members.nodes().all(exists)
                 && !members.has_quorum(remembers)
-                && !self.had_a_majority_of_true_disks(id, members)
+                && (self.raft_checker.has_overstepped(id) || !self.had_a_majority_of_true_disks(id, members))
         };
         self.memberships_in_force(id).any(is_lost)
     }

@@ -83,7 +83,7 @@ impl SpoolFront {
 
 /// Where the next upload ends. The log fixes this beforehand, so that a deposed leader's upload cannot differ from its
 /// successor's.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SpoolCut {
     pub end: SpoolPlace,
     /// The watermark at `end`.

@@ -12,7 +12,7 @@ use tollgate_payment::{Expiry, PaymentId};
 const RECORD_HEADER_BYTES: usize = 4 + 8 + 32;
 
 /// A place between two records of a stream.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SpoolPlace {
     /// How many records come before.
     pub position: u64,

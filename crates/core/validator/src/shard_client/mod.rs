@@ -8,8 +8,10 @@ mod outbox;
 mod recall;
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use slab::Slab;
 use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write, prefetch};
 use tollgate_payment::{PaymentId, RetryReason};
@@ -29,7 +31,7 @@ const LATE_GRANT_WITHIN: Duration = PARK_LIMIT.saturating_mul(3);
 /// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
 /// that reuse one index.
 const PLACE_BITS: u32 = 24;
-/// Between them lies noise from the clock and the request's ID. A machine that is reverted or cloned with its memory repeats
+/// Between them lies a hash of the clock and the whole request. A machine that is reverted or cloned with its memory repeats
 /// its counter, and would otherwise take the replies to requests that it has forgotten for those to its new ones.
 const NOISE_BITS: u32 = 20;
 
@@ -162,9 +164,9 @@ impl<T: Copy> ShardClient<T> {
     pub fn next_call(&self, now: Now, op: &Op) -> u64 {
         let place = self.calls.vacant_key() as u64;
         assert!(place < 1 << PLACE_BITS, "too many calls are outstanding");
-        let noise =
-            if planted(Bug::CountCalls) { 0 } else { (now.subsec_nanos() ^ op.prefix()) % (1 << NOISE_BITS) };
-        ((self.issued + 1) << NOISE_BITS | u64::from(noise)) << PLACE_BITS | place
+        let hash = FixedState::default().hash_one((now, op));
+        let noise = if planted(Bug::CountCalls) { 0 } else { hash % (1 << NOISE_BITS) };
+        ((self.issued + 1) << NOISE_BITS | noise) << PLACE_BITS | place
     }
 
     pub fn ask(&mut self, now: Now, Call { purpose, client, waiting, op }: Call<T>) {

@@ -287,3 +287,21 @@ fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
     }
     assert!(calls.len() == 120 && calls.is_sorted());
 }
+
+/// Clones of a machine have one counter, and may have one clock. Each would take the other's reply for its own.
+#[test]
+fn clones_number_different_requests_about_one_payment_differently() {
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let parent = Draft::mint(0, vec![output; 2]).seal().unwrap();
+    let claim = |rival, index| Write::Claim {
+        payment: PaymentId([rival; 32]),
+        ticket: Ticket::default(),
+        input: parent.spend(index),
+    };
+    let reads = [Read::Status(parent.id()), Read::Coin(parent.spend(0)), Read::Coin(parent.spend(1))];
+    let writes = [claim(1, 0), claim(1, 1), claim(2, 0)].map(Op::Write);
+    let ops = reads.map(Op::Read).into_iter().chain(writes).chain([Op::DryRun(claim(1, 0))]);
+    let numbers =
+        std::collections::BTreeSet::from_iter(ops.map(|op| to_one_shard().0.next_call(Now::ZERO, &op)));
+    assert_eq!(numbers.len(), 7);
+}
