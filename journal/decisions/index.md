@@ -50,7 +50,7 @@ All are from the `quick` profile on 32 cores with a load average of 100 to 390, 
 - Balances asked one at a time, on a small SQLite index, took 0.68 ms at the median and 5.9 ms at p99.
 - At 1,000 balances a second beside the workload, PostgreSQL's run fell behind, with a median of 17 s, and webhooks had a p99 of 13 s. A balance makes five round trips to the server on one of 16 connections, and each waited for a core. Pipelining them is the next step if a quiet machine agrees.
 - SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
-  At 114 µs, nearly all on one thread, it would take about 9,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine, d0819d28 fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s.
+  At 114 µs, nearly all on one thread, it would take about 9,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine, d0819d28 fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s. With the larger transactions, and offered 2,000, which was also more than it took there, those were 21 ms and 18 s.
 - Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB. One tree for an owner's coins and entries should halve the pages, and has not been tried.
 
 ## Wrong guesses
