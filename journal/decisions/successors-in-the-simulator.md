@@ -55,6 +55,16 @@ The narrated script `stalled_rejoin` is now `lost_witnesses`. The storms keep ev
 - The two tests of a slow disk that the witnesses share give those the nodes' sync time. With marks of 450 ms, the expected failure had become rare.
 - Seven planted bugs no longer give a wrong answer by themselves, since the witnesses do their rules' work too. `tests/planted.rs` lists them, and runs all the others.
 
+## Fresh seeds
+
+Seeds 1,000,000 to 1,003,000 had 72,578 faults and 745,774 accepted payments. Three failed, and we ran only those again after the fixes.
+
+| seed | what happened | now |
+| --- | --- | --- |
+| 1000313 | Two clones of a validator gave different requests one number, and a node stopped. | [Fixed.](../fixed-bugs/reverted-validator.md) |
+| 1000877 | A shard that had lost its entries blamed a witness that had been removed. | It says that it lacks an entry: `old_disks_that_name_former_witnesses_say_that_they_lack_an_entry`. |
+| 1000891 | A group of two lost the newcomer of a move, which only a run with any number of losses allows. | The checker counts that as a lost majority. |
+
 ## The bugs that were expected to fail
 
 | bug | the test that now passes |

@@ -362,7 +362,9 @@ impl Witnessing {
     ) -> WitnessingStatus {
         let (roster, unmustered) = (&state.roster, self.unmustered(raft, Some(state)));
         let is_unfit = self.unfit_since.is_some_and(|since| now >= since + REPORT_REFUSAL_AFTER);
-        let wait = match self.fence(raft).filter(|_| is_unfit && self.reaches_quorum) {
+        // An old log may name only former witnesses, whose marks have led its reading to a quorum of the present ones.
+        let has_read = self.reaches_quorum || self.fence.position().is_some();
+        let wait = match self.fence(raft).filter(|_| is_unfit && has_read) {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
             None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
             None => {

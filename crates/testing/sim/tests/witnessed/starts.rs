@@ -87,3 +87,17 @@ fn an_old_disk_does_not_exit_for_a_start_that_has_ended() {
     cluster.heal();
     cluster.until(|cluster| cluster.at('b').host.machine(SHARD).unwrap().words.len() == 2);
 }
+
+#[test]
+fn old_disks_that_name_former_witnesses_say_that_they_lack_an_entry() {
+    let mut cluster = Cluster::form();
+    let old = ['a', 'b', 'c'].map(|name| (name, cluster.image(name)));
+    cluster.order_witnesses('a', SHARD, "145");
+    cluster.run(1.0);
+    cluster.kill("23");
+    cluster.commit("x");
+    old.into_iter().for_each(|(name, image)| cluster.start(name, image));
+    assert!(!cluster.commits_within(10.0, SHARD, "y"));
+    let wait = cluster.status('a', SHARD).unwrap().witnessing.unwrap().wait;
+    assert!(matches!(wait, Some(WitnessWait::Lacks(_))), "{wait:?}");
+}
