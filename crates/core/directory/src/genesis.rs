@@ -33,6 +33,8 @@ pub struct Genesis {
     pub shards: Vec<Route>,
     pub directory: Route,
     pub credentials: Vec<Credential>,
+    /// The hashes of the tokens that were revoked before an upgrade, so that their holders are still told so.
+    pub revoked: BTreeSet<[u8; 32]>,
     pub settings: Settings,
     /// The epoch of the archive to which this cluster writes.
     pub epoch: u32,
@@ -116,6 +118,7 @@ impl Genesis {
             seal_period_s: 4,
             discards_payments: false,
             witnesses: Witnesses::default(),
+            revoked: BTreeSet::new(),
             witness_disks: Vec::new(),
             founding_rosters: FoundingRosters::new(),
             restored: None,
@@ -168,7 +171,7 @@ impl Genesis {
             shards: RangeMap::new(self.shards.iter().cloned()),
             directory: self.directory.clone(),
             credentials: self.credentials.clone(),
-            revoked: Default::default(),
+            revoked: self.revoked.clone(),
             settings: self.settings,
             witnesses: self.witnesses.clone(),
         }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tollgate_archive::{Store, UpgradeFiles, UpgradeNote};
 use tollgate_client::ConnectArgs;
+use tollgate_directory::Genesis;
 use tollgate_local::LocalCluster;
 use tollgate_node::upgraded::encode_genesis;
 use tollgate_payment::Ledger;
@@ -162,7 +163,7 @@ impl Upgrade {
         self.await_stop(&proof).await?;
         let revoked = self.revocations().await?;
         proof.inheritance.credentials.retain(|it| !revoked.contains(&it.token_sha256));
-        let mut genesis = self.witnesses.lay_out(self.ledger, &proof.inheritance)?;
+        let mut genesis = Genesis { revoked, ..self.witnesses.lay_out(self.ledger, &proof.inheritance)? };
 
         let (old, complete) = (self.old_epoch().await?, (&proof.contents, Timestamp(proof.time_us)));
         let plan = Plan::of_complete_archive(&old, complete, self.ledger.issuer, &self.scratch).await?;

@@ -296,9 +296,14 @@ async fn check_history(old: &Released) {
 }
 
 fn check_tokens(old: &Released) {
-    for token in ["admin/client.token", "shop.token", "late.token"] {
+    for token in ["admin/client.token", "late.token"] {
         assert_eq!(old.wallet("bob", &format!("balance --token-file {token}"))["balance"], "480");
     }
+    // With the scope `feed`, a balance would also count Carol's payment, which is in doubt.
+    let then = &old.recorded("answers.jsonl")[0];
+    let now =
+        old.wallet("bob", &format!("lookup {} --token-file shop.token", then["asked"].as_str().unwrap()));
+    assert!(says_all_of(&now, &then["answer"]), "{now} was {then}");
     assert!(old.refusal("wallet --wallet bob balance --token-file revoked.token").contains("revoked"));
 }
 
