@@ -46,6 +46,15 @@ All from a machine at three times its cores' load, with unoptimised code, so the
 | `up` with 12 shards, after a crash | 14 s from the command to its end: 8 s for the last upload and the idle time, and 5 s for the fence. |
 | Two buckets of MinIO, 300,001 coins | 6.9 s from the fence to the proof, and 4.8 s more to the new epoch. |
 | The scenario `upgrade`, at 500 payments a second | 26,909 payments, each fed once to one reader across the upgrade, and no violation. |
+| The same at 1,000 a second, at ten times the cores' load | 63,386 payments, and no violation. One payment that spanned a stop took 30 s. |
+| `rolling-upgrade`, between two builds that differ in their commit | No payment failed. The slowest took 1.8 s, which misses the aim of 1 s. |
+
+## What was wrong at first
+
+- Revoked tokens were left to the archive's list, which nodes then ceased to read. They were still refused, but as unknown. The genesis now has their hashes.
+- A test took a wallet's balance for fixed, although a payment in doubt at the crash may be accepted at the next start, or not.
+
+**Not built:** the upgrade of a ledger that an accepted loss has left with more than was minted. Its audit fails, so the command refuses it before the fence.
 
 ## One format
 
