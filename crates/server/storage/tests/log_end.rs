@@ -1,4 +1,4 @@
-//! Tells damage at the end of the log from a torn write, at every byte of a small log.
+//! Tells damage at the end of the log from a torn write, byte by byte in a small log.
 
 use std::{fs, ops::Range, path::Path};
 
@@ -72,11 +72,10 @@ impl Log {
         !self.stages.last().unwrap().model.groups_in(self.bytes(), part).is_empty()
     }
 
-    /// Each byte of these writes, but for most of their padding.
+    /// Each byte of these writes, but for most of their padding and of the stamps between the first and the last.
     fn bytes_of(&self, writes: Range<usize>) -> impl Iterator<Item = usize> {
-        let is_of_interest = |&at: &usize| {
-            at % BLOCK_BYTES < 180 || at % SECTOR_BYTES >= 490 && at % BLOCK_BYTES < 512 || at % 499 == 0
-        };
+        let is_of_interest =
+            |&at: &usize| matches!(at % BLOCK_BYTES, ..180 | 490..SECTOR_BYTES | 4_074..) || at % 499 == 0;
         (self.place(writes.start).start..self.place(writes.end - 1).end).filter(is_of_interest)
     }
 
@@ -122,6 +121,11 @@ fn open(dir: &Path) -> Result<TestStorage, tollgate_storage::Failure> {
     TestStorage::open_with(dir, StorageOptions { log_file_bytes: 48 << 10, ..TINY })
 }
 
+/// The size of the outline that begins here, with its length and its CRC.
+fn outline_bytes(bytes: &[u8]) -> usize {
+    8 + u32::from_le_bytes(*bytes.first_chunk().unwrap()) as usize
+}
+
 /// That covers the outlines and the stamps, in which a higher number must not pass for the trace of a later write.
 #[test]
 fn after_a_crash_a_flip_costs_the_replica_whose_entry_it_hits_and_otherwise_nothing() {
@@ -147,12 +151,13 @@ fn damage_to_a_copy_of_the_outline_does_not_hide_a_lost_write() {
     let mut bytes = log.bytes().to_vec();
     bytes[log.place(2)].fill(0);
     for (name, sound) in OUTLINES.iter().zip(&log.stages[2].outlines) {
+        let is_newest = !log.stages[1].outlines.contains(sound);
         for at in 0..sound.len() {
             let (copy, mut outline) = (log.copy(&bytes, 2), sound.clone());
             outline[at] ^= 1;
             fs::write(copy.path().join(name), outline).unwrap();
-            let found = log.start(copy.path());
-            assert!(matches!(found, Dropped(2) | InDoubt(1)), "{found:?} at {at} of {name}");
+            let expected = if is_newest && at < outline_bytes(sound) { InDoubt(1) } else { Dropped(2) };
+            assert_eq!(log.start(copy.path()), expected, "at {at} of {name}");
         }
     }
 }
@@ -174,6 +179,21 @@ fn a_used_directory_does_not_pass_for_new_but_a_half_made_one_does() {
     open(half_made.path()).unwrap();
 }
 
+/// The next start once made a second log beside the torn one, and the one after it gave up the disk.
+#[test]
+fn a_power_cut_in_the_very_first_write_leaves_nothing_behind() {
+    let dir = tempdir().unwrap();
+    drop(open(dir.path()).unwrap());
+    fs::remove_file(dir.path().join("format-spare")).unwrap();
+    fs::rename(dir.path().join("format"), dir.path().join("format-pending")).unwrap();
+    let mut bytes = fs::read(dir.path().join(FIRST_FILE)).unwrap();
+    bytes.copy_within(BLOCK_BYTES..BLOCK_BYTES + SECTOR_BYTES, SECTOR_BYTES);
+    fs::write(dir.path().join(FIRST_FILE), bytes).unwrap();
+
+    open(dir.path()).unwrap().host(shard(0));
+    assert_eq!(open(dir.path()).map(|node| node.disk.stored().unwrap().len()), Ok(1));
+}
+
 #[test]
 fn a_log_of_which_nothing_is_left_does_not_pass_for_an_empty_one() {
     let log = Log::write(&[10]);
@@ -191,10 +211,16 @@ fn after_a_power_cut_no_damage_to_the_log_loses_an_acknowledged_write_unreported
         zeroed[at..].fill(0);
         emptied[at..log.place(2).end].fill(0);
         let lost_ends = [zeroed, emptied, log.bytes()[..at].to_vec()].into_iter().filter(|_| at % 16 == 0);
-        for bytes in lost_ends.chain([log.flipped(at)]) {
+        for bytes in lost_ends {
             let found = log.start_on(&bytes, 0);
             assert!(matches!(found, Entries(2) | Dropped(2) | InDoubt(_)), "{found:?} at {at}");
         }
+        let expected = match at.checked_sub(log.place(2).start) {
+            Some(at) if at < outline_bytes(&log.bytes()[log.place(2)]) => InDoubt(1),
+            _ if log.hits(at..at + 1) => Dropped(2),
+            _ => Entries(2),
+        };
+        assert_eq!(log.start_on(&log.flipped(at), 0), expected, "at {at}");
     }
 }
 

@@ -6,50 +6,16 @@ use std::{
     collections::{BTreeSet, HashSet},
     env, fs,
     path::{Path, PathBuf},
-    process::Command,
     thread,
 };
 
-use parking_lot::{Mutex, MutexGuard};
-use tempfile::{TempDir, tempdir};
+use tempfile::tempdir;
 use tollgate_multiraft::disk::{Disk, LogWrite};
 use tollgate_storage::{FailureKind, StorageOptions, check_unmarked, set_aside};
 
-use crate::harness::{marked::MarkedLog, sample::SampleData, *};
+use crate::harness::{marked::MarkedLog, sample::SampleData, shim::Shim, *};
 
 mod harness;
-
-/// The compiled library. Tests take turns, since a child that is being started holds the file locks of every other test.
-struct Shim {
-    dir: TempDir,
-    _turn: MutexGuard<'static, ()>,
-}
-
-impl Shim {
-    fn build() -> Self {
-        static TURN: Mutex<()> = Mutex::new(());
-        let (_turn, dir) = (TURN.lock(), tempdir().unwrap());
-        fs::write(dir.path().join("calls.c"), include_str!("harness/calls.c")).unwrap();
-        let arguments = ["-shared", "-fPIC", "-o", "calls.so", "calls.c"];
-        assert!(Command::new("cc").current_dir(&dir).args(arguments).status().unwrap().success());
-        Self { dir, _turn }
-    }
-
-    /// Runs one of the child's tasks on `data`, and returns what it printed. It may be killed, but must not fail.
-    fn run(&self, task: &str, data: &Path, (setting, value): (&str, usize)) -> String {
-        let child = Command::new(env::current_exe().unwrap())
-            .args(["--ignored", "--nocapture", "child"])
-            .env("LD_PRELOAD", self.dir.path().join("calls.so"))
-            .env("DATA", data.canonicalize().unwrap())
-            .env("TASK", task)
-            .env(setting, value.to_string())
-            .output()
-            .unwrap();
-        let printed = String::from_utf8_lossy(&[child.stdout, child.stderr].concat()).into_owned();
-        assert!(matches!(child.status.code(), Some(0) | None), "{printed}");
-        printed
-    }
-}
 
 #[test]
 #[ignore = "the child process of the other tests"]

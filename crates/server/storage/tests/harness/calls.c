@@ -1,9 +1,10 @@
-// Preloaded into a child process by `system_calls.rs`. It interferes with the calls on files under $DATA.
+// Preloaded into a child process by `shim.rs`. It interferes with the calls on files under $DATA.
 //
 // $FAIL_READ=N   the Nth read or stat fails with EIO
 // $DIE_AT=N      the process is killed before its Nth rename, unlink, mkdir or sync
 // $HOLD_READS    the Nth read by the thread named "reader" removes the file `before-N`, and waits while `hold-N` exists
 // $TRACE         each write and sync is printed, with the name of its file
+// $RECORD        each write, sync and unlink is printed, a write with its bytes
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -61,6 +62,17 @@ static void trace(const char *call, int file, long offset) {
     if (getenv("TRACE") && is_ours(path_of(file))) dprintf(1, "\n%s %ld %s\n", call, offset, path_of(file));
 }
 
+static void record(const char *call, const char *path, long offset, const unsigned char *bytes, size_t length) {
+    if (!getenv("RECORD") || !is_ours(path)) return;
+    char *hex = calloc(2 * length + 1, 1);
+    for (size_t at = 0; at < 2 * length; at++) hex[at] = "0123456789abcdef"[bytes[at / 2] >> (at % 2 ? 0 : 4) & 15];
+    flockfile(stdout);
+    printf("\ncall %s .%s %ld %s\n", call, path + strlen(getenv("DATA")), offset, hex);
+    fflush(stdout);
+    funlockfile(stdout);
+    free(hex);
+}
+
 ssize_t read(int file, void *bytes, size_t length) {
     return read_fails(path_of(file)) ? -1 : syscall(SYS_read, file, bytes, length);
 }
@@ -80,6 +92,7 @@ int failing_statx(int folder, const char *path, int flags, unsigned mask, void *
 ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
     // A write of the log begins with the length of its outline, and a blank sector with zeros.
     trace(length < 4 || memcmp(bytes, "\0\0\0", 4) ? "write" : "stamps", file, offset);
+    record("write", path_of(file), offset, bytes, length);
     return syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 
@@ -88,12 +101,12 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off_t offset) { ret
 static int sync_by(long call, int file) {
     change(path_of(file));
     int result = syscall(call, file);
-    if (!result) trace("sync", file, 0);
+    if (!result) trace("sync", file, 0), record("sync", path_of(file), 0, 0, 0);
     return result;
 }
 
 int fsync(int file) { return sync_by(SYS_fsync, file); }
 int fdatasync(int file) { return sync_by(SYS_fdatasync, file); }
 int rename(const char *from, const char *to) { return change(from), syscall(SYS_renameat2, AT_FDCWD, from, AT_FDCWD, to, 0); }
-int unlink(const char *path) { return change(path), syscall(SYS_unlinkat, AT_FDCWD, path, 0); }
+int unlink(const char *path) { return change(path), record("unlink", path, 0, 0, 0), syscall(SYS_unlinkat, AT_FDCWD, path, 0); }
 int mkdir(const char *path, mode_t mode) { return change(path), syscall(SYS_mkdirat, AT_FDCWD, path, mode); }
