@@ -4,6 +4,8 @@ use crossbeam_channel::unbounded;
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use tempfile::tempdir;
 use tollgate_multiraft::disk::{Disk, DiskDone, DiskJob, LogWrite};
+use tollgate_storage::StorageOptions;
+use tollgate_topology::GroupId;
 
 use crate::harness::*;
 
@@ -92,6 +94,27 @@ fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
     assert!(stats.log_rewritten_bytes < stats.log_written_bytes / 100, "{stats:?}");
     assert!(stats.log_copied_bytes > 0, "the copies of the outline are not counted: {stats:?}");
     assert_eq!(node.disk.entries(idle, 1, 2, 0), [entry(1, 1, 50)]);
+}
+
+/// Each write is then mostly its outline, so copying must outpace that, or every small entry pins a part of one.
+#[test]
+fn many_quiet_groups_pin_few_files() {
+    const FILE_BYTES: u64 = 1 << 20;
+    let dir = tempdir().unwrap();
+    let options = StorageOptions { log_file_bytes: FILE_BYTES, ..TINY };
+    let node = TestStorage::open_with(dir.path(), options).unwrap();
+    let groups = Vec::from_iter((0..1_000).map(|number| GroupId::shard(number << 16, 0)));
+    node.log(groups.iter().map(|&group| LogWrite::State(group, vec![1; 100])).collect()).unwrap();
+    for index in 1..=10 {
+        for some in groups.chunks(20) {
+            node.log(some.iter().map(|&it| LogWrite::Append(it, vec![entry(index, 1, 10)])).collect())
+                .unwrap();
+        }
+    }
+    // The entries take half a file. Four files may be in use, and as many free.
+    let files = node.storage.stats().log_disk_bytes.div_ceil(FILE_BYTES);
+    assert!(files <= 9, "the log has {files} files");
+    assert!(groups.iter().all(|&it| node.disk.entries(it, 1, 11, usize::MAX).len() == 10));
 }
 
 #[test]
