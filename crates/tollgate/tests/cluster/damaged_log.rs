@@ -13,11 +13,10 @@ const BEHIND: usize = 2;
 const BLOCK_BYTES: usize = 4096;
 const STAMP_BYTES: usize = 20;
 
-/// The byte is in a write's outline. The payment is in that write or a later one, and this disk is the only one up that has them.
+/// The byte is in the outline of the last write, which a start needs. This disk is the only one up that has the payment.
 #[tokio::test]
 async fn a_changed_byte_in_the_newest_log_file_loses_no_write() {
-    let (mut cluster, coins) =
-        spend_and_damage(false, |log, before_payment| log[before_payment + 10] ^= 0xff).await;
+    let (mut cluster, coins) = spend_and_damage(false, |log, _| log[last_write(log) + 10] ^= 0xff).await;
     cluster.clients.remove(ABSENT);
     cluster.assert_spent(&coins).await;
 }
@@ -47,8 +46,8 @@ async fn two_nodes_with_damaged_logs_keep_their_votes_and_the_ledger_goes_on() {
         cluster.local.node_mut(node).kill();
         let path = cluster.local.node(node).data_dir().join("log/0000000000000001.raftlog");
         let mut log = fs::read(&path).unwrap();
-        // That is the outline of the first write.
-        log[..85].fill(0);
+        // Those are the outlines of the first write and of the last.
+        [0, last_write(&log)].into_iter().for_each(|at| log[at..at + 85].fill(0));
         fs::write(path, log).unwrap();
     }
     [HARMED, BEHIND].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
@@ -137,6 +136,12 @@ async fn spend_and_damage(
 fn used_bytes(log: &[u8]) -> usize {
     let is_used = |block: &[u8]| block[BLOCK_BYTES - STAMP_BYTES..][..8] != [0; 8];
     log.chunks_exact(BLOCK_BYTES).take_while(|block| is_used(block)).count() * BLOCK_BYTES
+}
+
+/// Where the last write begins, by its stamp.
+fn last_write(log: &[u8]) -> usize {
+    let first_block = log[used_bytes(log) - STAMP_BYTES + 8..].first_chunk().unwrap();
+    u32::from_le_bytes(*first_block) as usize * BLOCK_BYTES
 }
 
 async fn await_words(cluster: &TestCluster, words: &str) {
