@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tollgate_admin::{AbandonWitnesses, Admin, CredentialInfo, Scope};
+use tollgate_admin::{AbandonWitnesses, Admin, CredentialInfo, LostNodes, Scope};
 use tollgate_client::Client;
 use tollgate_directory::Credential;
 use tollgate_known_bug::known_bug;
@@ -76,6 +76,24 @@ async fn a_node_that_missed_a_revocation_takes_no_command_from_that_admin_and_sh
     let heir = Admin::new(door(&cluster, 2, &heir)).unwrap();
     eventually("a token that the node had never heard of", async || heir.credentials().await.ok()).await;
     cluster.clients.remove(1);
+    cluster.coins(6).await;
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_revocation_takes_no_rebuild_from_that_admin_and_loses_no_member_by_it() {
+    let (mut cluster, [leaked, _]) = miss_a_revocation().await;
+    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
+    let lost = LostNodes { nodes: [0, 1].map(|node| cluster.local.node(node).name.clone()).into() };
+    let answer = first_answer(async || thief.rebuild(&lost).await).await;
+    known_bug("revoked-admin-may-rebuild", "the revoked admin was served", || {
+        assert_ne!(answer, "ok", "the revoked admin was served")
+    });
+    assert_powerless(&cluster, 2, &leaked).await;
+
+    // The other two must still be a majority of every group.
+    cluster.local.node_mut(2).kill();
+    [0, 1].into_iter().for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    cluster.clients.remove(2);
     cluster.coins(6).await;
 }
 

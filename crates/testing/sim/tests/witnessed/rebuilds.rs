@@ -92,3 +92,16 @@ fn two_survivors_of_five_go_on_together() {
     cluster.until(|cluster| "de".chars().all(|name| has_voters(cluster, name, SHARD, "cde")));
     cluster.commit("y");
 }
+
+/// A node that has missed a revocation lags in just this way, and takes the command from the revoked admin.
+#[test]
+fn a_survivor_that_lags_does_not_disturb_partners_that_are_only_cut_off() {
+    let mut cluster = Cluster::form();
+    cluster.link("ab123 c123");
+    cluster.commit("x");
+    cluster.rebuild("ab");
+    let term = cluster.term('a');
+    cluster.run(30.0);
+    assert_eq!(cluster.term('a'), term, "the majority has lost its leader");
+    assert!(cluster.commits_within(1.0, SHARD, "y"));
+}
