@@ -22,7 +22,7 @@ use crate::harness::{marked::SECTOR_BYTES, shim::Shim, *};
 
 mod harness;
 
-const LIVES: usize = 12;
+const LIVES: usize = 20;
 const WRITES_IN_A_LIFE: usize = 30;
 
 /// A file of the log, or a copy of its outline.
@@ -156,7 +156,7 @@ fn has_next_write(dir: &Path, acknowledged: &Script, when: &str) -> bool {
 #[test]
 fn power_cuts_at_any_calls_lose_no_acknowledged_write_and_never_pass_for_damage() {
     let shim = Shim::build();
-    for seed in 0..env::var("POWER_CUTS").map_or(10, |disks| disks.parse().unwrap()) {
+    for seed in 0..env::var("POWER_CUTS").map_or(20, |disks| disks.parse().unwrap()) {
         let (mut random, mut disk) = (SmallRng::seed_from_u64(seed), ModelDisk::default());
         // The writes that the log must keep, and those that the next start will find.
         let (mut bound, mut found, mut has_started) = (0, 0, false);
@@ -165,14 +165,18 @@ fn power_cuts_at_any_calls_lose_no_acknowledged_write_and_never_pass_for_damage(
             let task = format!("{seed} {found} {file_bytes}");
             let printed = shim.run(&task, disk.lay_out(has_started).path(), ("RECORD", 1));
             let lines = Vec::from_iter(printed.lines());
-            // The most is at stake just before a sync. Half of the cuts hit the start, and so do the first three of each disk.
+            // The most is at stake just before a sync. Half of the cuts hit the start, and so do the first two of each disk.
             let started = lines.iter().position(|&it| it == "started").unwrap();
-            let end = if life < 3 || random.random() { started } else { lines.len() };
+            let end = if life < 2 || random.random() { started } else { lines.len() };
             let is_sync_of_log =
                 |it: &str| it.starts_with("call sync ./log") || it.starts_with("call sync ./outline");
             let syncs = Vec::from_iter((0..end).filter(|&at| is_sync_of_log(lines[at])));
             let late = syncs.len() - 1 - random.random_range(0..3);
-            let cut = if random.random() { late } else { random.random_range(0..syncs.len()) };
+            let cut = if end == started && random.random_bool(0.8) {
+                late
+            } else {
+                random.random_range(0..syncs.len())
+            };
             for &line in &lines[..syncs[cut]] {
                 match line {
                     "started" => (has_started, bound) = (true, found),

@@ -1,8 +1,12 @@
 //! Runs the test named `child` in a process of its own, with `calls.c` preloaded.
 
-use std::{env, fs, path::Path, process::Command};
+use std::{
+    env, fs,
+    path::Path,
+    process::Command,
+    sync::{Mutex, MutexGuard, PoisonError},
+};
 
-use parking_lot::{Mutex, MutexGuard};
 use tempfile::{TempDir, tempdir};
 
 /// The compiled library. Tests take turns, since a child that is being started holds the file locks of every other test.
@@ -14,7 +18,7 @@ pub struct Shim {
 impl Shim {
     pub fn build() -> Self {
         static TURN: Mutex<()> = Mutex::new(());
-        let (_turn, dir) = (TURN.lock(), tempdir().unwrap());
+        let (_turn, dir) = (TURN.lock().unwrap_or_else(PoisonError::into_inner), tempdir().unwrap());
         fs::write(dir.path().join("calls.c"), include_str!("calls.c")).unwrap();
         let arguments = ["-shared", "-fPIC", "-o", "calls.so", "calls.c"];
         assert!(Command::new("cc").current_dir(&dir).args(arguments).status().unwrap().success());
