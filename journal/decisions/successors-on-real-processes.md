@@ -35,6 +35,7 @@ The restores in these tests salvage no disk, since the old tests gave theirs up 
 | The tests of `feed` that read from the present | They no longer wait for releases, since an applied entry is final. |
 | `archive_mirrors::two_nodes_of_three_drop_nothing_into_complete_copies_of_both_stores` | It has witnesses, so the alarm is now that no store is an original. |
 | `archive_mirrors::remounted_stores_are_used_while_a_node_of_the_panel_is_dead` | It has witnesses, so it must run `move-archive` first. It is still expected to fail. |
+| Two in `moved_archive` | They restart only the nodes. A shard whose witnesses have restarted now waits for a true store, and so would take no payment to drop. |
 | Those that call `init` | They give it witnesses. |
 | Those of `old_disks` and `missing_marks` | They have witnesses. The archive is contradicted only if those go back too. |
 | The scenario `zone-loss` | The restarted node gets no vouch. |

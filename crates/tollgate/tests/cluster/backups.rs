@@ -57,6 +57,12 @@ impl TestCluster {
             copy(&store.join(COPIES_OF_MARKS), &store.with_extension("old-marks"));
         }
         self.local.start().await.unwrap();
+        self.wait_for_new_rosters().await;
+    }
+
+    /// Once its witnesses have restarted, a shard serves nothing until it has compared itself with its stream and named them.
+    pub async fn wait_for_new_rosters(&self) {
+        eventually("new rosters", async || self.admin(0).check_node_restartable().await.ok()).await;
     }
 
     /// Waits until each witness has written its copy in each store at least once from now on.

@@ -73,7 +73,6 @@ async fn a_running_cluster_writes_its_lost_marks_again_although_a_node_and_a_wit
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     let coins = cluster.coins(24).await;
     cluster.back_up().await;
-    eventually("new rosters", async || cluster.admin(0).check_restartable().await.ok()).await;
     cluster.local.node_mut(2).kill();
     cluster.local.witness_mut(2).kill();
     cluster.clients.truncate(2);

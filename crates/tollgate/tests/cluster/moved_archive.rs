@@ -27,7 +27,8 @@ async fn wait_until_every_node_refuses(cluster: &TestCluster) {
 async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
     let mut cluster = cluster_that_knows_its_stores().await;
     let (stores, shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
-    cluster.local.stop().await;
+    // The witnesses stay up. After their restart, a shard would wait for a true store.
+    cluster.local.kill_all();
     let copies = cluster.copy_stores();
     cluster.mount(&[0, 1, 2], &copies).await;
     cluster.coin_on(&shard, &new_key()).await;
@@ -44,7 +45,7 @@ async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
 async fn the_last_original_is_replaced_only_once_the_operator_has_moved_the_archive() {
     let mut cluster = cluster_that_knows_its_stores().await;
     let ([_, mirror], shard) = (cluster.local.archive_dirs(), cluster.shards().await.remove(0));
-    cluster.local.stop().await;
+    cluster.local.kill_all();
     let copies = cluster.copy_stores();
     cluster.mount(&[0, 1, 2], &[copies[0].clone(), mirror]).await;
     let identity = cluster.open_store(&copies[0]).await.identity().await.unwrap();

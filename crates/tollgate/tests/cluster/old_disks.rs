@@ -214,11 +214,20 @@ async fn a_mismatch_raises_an_alarm_and_stops_the_trimming() {
     let segments = || Vec::from_iter(tables(&streams).iter().map(|it| fs::read(it).unwrap()));
     let archived = segments();
 
-    // The shard would refuse to start if it found its marks, and refuse the payment if it found its segment.
+    // The shard would refuse if it found its marks or its segment, or could not look for those.
     cluster.put_back_old_marks();
-    cluster.swap_streams_with_files();
+    let stream = format!("epochs/000000/streams/{}", shard.group);
+    let stores = cluster.local.archive_dirs();
+    stores.iter().for_each(|store| fs::rename(store.join(&stream), store.join("hidden")).unwrap());
     cluster.swap_disks(&ALL, &ALL);
+    cluster.wait_for_new_rosters().await;
+    cluster.swap_streams_with_files();
     cluster.coin_on(&shard, &new_key()).await;
+    for store in &stores {
+        let place = store.with_extension("hidden").join(shard.group.to_string());
+        _ = fs::remove_dir_all(&place);
+        fs::rename(store.join("hidden"), place).unwrap();
+    }
     cluster.swap_streams_with_files();
     assert_eq!(cluster.alarm(AlarmKind::ArchiveMismatch).await.group, Some(shard.group));
     let is_kept = async || (cluster.spool_records().await? == 3).then_some(());

@@ -245,7 +245,6 @@ async fn payments_that_a_deposed_leader_never_committed_do_not_outlive_their_arc
         Some((number, status.shards))
     };
     let (deposed, shards) = eventually("the leaders", leader_of_two).await;
-    eventually("new rosters", async || old.admin(0).check_restartable().await.ok()).await;
     let [restored, lost] = [1, 2].map(|offset| (deposed + offset) % 3);
     // The first rival is archived in the place of its stale payment. The second has another home, so that the stream of
     // its coin's shard contradicts nothing.
