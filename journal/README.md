@@ -51,6 +51,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [salvage.md](decisions/salvage.md): surviving disks and the follower.
 - [rebuilding-a-shard.md](decisions/rebuilding-a-shard.md): a survivor answers for its lost partners.
 - [breaking-the-restore.md](decisions/breaking-the-restore.md): attempts to break the restore.
+- [breaking-the-log-and-rebuild.md](decisions/breaking-the-log-and-rebuild.md): attempts to break the stamped log, the rebuild, the upgrade and salvage.
 - [released-data.md](decisions/released-data.md): testing that a release's data opens.
 
 ## Correctness

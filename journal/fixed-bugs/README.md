@@ -118,6 +118,7 @@
 - [The only store that answered could go back in time together with one voter](only-store-goes-back.md)
 - [A node with a view of another history never found a directory on newer nodes](other-history-has-no-address.md)
 - [Voters that forget together are not noticed while the archive is out](outage-forgotten.md)
+- [Many quiet groups make the log tens of times larger than its entries](outlines-outpace-copying.md)
 - [`import --coins-out` replaced a copy of the issuer's key](outputs-replace-other-files.md)
 - [A payment that waited for a held coin was told `overloaded`](overloaded-for-a-held-coin.md)
 - [A node that had missed 8 MiB of credentials never heard from the directory again](oversized-update.md)
@@ -206,6 +207,7 @@
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
+- [A power cut in a node's very first write later costs it every replica](torn-first-write.md)
 - [Shards dropped their records into copies of the archive](trimming-into-copies.md)
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
 - [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)
