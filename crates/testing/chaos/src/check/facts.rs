@@ -12,6 +12,8 @@ use crate::record::{
 };
 
 pub const NEVER: Micros = Micros::MAX;
+/// A client records a request as lost after 4 s. One that is younger when the cluster is destroyed may be in no record.
+const RECORDED_WITHIN: Micros = 6_000_000;
 
 pub struct Facts {
     pub parts: Vec<RecordFacts>,
@@ -20,6 +22,10 @@ pub struct Facts {
     /// The input that each of these payments lies about.
     pub misstated: HashMap<ShortId, ShortCoinId>,
     called_spent_before_expiry: HashSet<ShortId>,
+    /// A destroyed cluster cannot say which payments in doubt it had accepted.
+    is_destroyed: bool,
+    /// The inputs of those payments.
+    doubted_inputs: HashSet<ShortCoinId>,
 }
 
 /// What one record establishes, on its own clock.
@@ -38,6 +44,7 @@ pub struct RecordFacts {
     pub no_majority: BTreeSet<(Micros, u32)>,
     /// The first prefix of each shard.
     shards: BTreeSet<u32>,
+    last_answer: Micros,
     pub closing: Micros,
     pub ended: bool,
 }
@@ -69,6 +76,7 @@ impl Facts {
             first_served: HashMap::new(),
             no_majority: BTreeSet::new(),
             shards: BTreeSet::new(),
+            last_answer: 0,
             closing: NEVER,
             ended: false,
         };
@@ -77,6 +85,8 @@ impl Facts {
             spenders: HashMap::new(),
             misstated: HashMap::new(),
             called_spent_before_expiry: HashSet::new(),
+            is_destroyed: false,
+            doubted_inputs: HashSet::new(),
         }
     }
 
@@ -98,7 +108,8 @@ impl Facts {
             RecordEntry::CalledSpentBeforeExpiry(parent) => {
                 _ = self.called_spent_before_expiry.insert(*parent)
             }
-            RecordEntry::Claim { .. } | RecordEntry::Failure(..) | RecordEntry::Destroyed => {}
+            RecordEntry::Destroyed => self.is_destroyed = true,
+            RecordEntry::Claim { .. } | RecordEntry::Failure(..) => {}
             RecordEntry::Archived(_)
             | RecordEntry::ArchiveRead
             | RecordEntry::Fed(_)
@@ -116,6 +127,9 @@ impl Facts {
             return;
         };
         if self.acked(part, payment) == NEVER && !self.is_accepted(payment) {
+            if self.may_be_accepted(payment) {
+                self.doubted_inputs.extend(inputs);
+            }
             return;
         }
         for coin in inputs {
@@ -167,7 +181,7 @@ impl Facts {
                 let decided = history_of.acked.min(history_of.rejected).min(history_of.expired);
                 judgement.in_doubt += u64::from(history_of.sent < part.closing && part.closing <= decided);
                 if !accepted
-                    && !judgement.has_lasting_doubts
+                    && !self.is_destroyed
                     && decided == NEVER
                     && history_of.last_not_found < part.closing.max(history_of.sent)
                 {
@@ -180,6 +194,22 @@ impl Facts {
     /// Whether any answer in any record said that the payment was accepted.
     pub fn is_accepted(&self, payment: &ShortId) -> bool {
         (0..self.parts.len()).any(|part| self.acked(part, payment) != NEVER)
+    }
+
+    /// Whether it was accepted, or the cluster was destroyed before it gave the payment a final answer.
+    pub fn may_be_accepted(&self, payment: &ShortId) -> bool {
+        let mut histories = self.parts.iter().filter_map(|part| part.payments.get(payment));
+        self.is_accepted(payment)
+            || (self.is_destroyed && histories.all(|it| it.rejected.min(it.expired) == NEVER))
+    }
+
+    /// Whether a destroyed cluster may have had a cause to call the coin spent at that time, which no answer has shown: a
+    /// spender in doubt, a spender that was still under way, or a parent that had expired.
+    pub fn may_have_hidden_cause(&self, part: usize, coin: &ShortCoinId, at: Micros) -> bool {
+        self.is_destroyed
+            && (self.doubted_inputs.contains(coin)
+                || self.parts[part].last_answer < at.saturating_add(RECORDED_WITHIN)
+                || !self.is_accepted(&coin.parent))
     }
 
     /// The payments that some answer called accepted, once for each record in which one did.
@@ -245,6 +275,7 @@ impl RecordFacts {
     fn learn(&mut self, exchange: &RecordedExchange) {
         let RecordedExchange { asked, answered, reply, endpoint, .. } = *exchange;
         if !reply.is_open() {
+            self.last_answer = self.last_answer.max(answered);
             lower(self.first_served.entry(endpoint).or_insert(NEVER), answered);
         }
         if reply == RecordedReply::NotNow(RetryReason::NoMajority) {

@@ -92,9 +92,6 @@ pub struct Judgement {
     pub violations: u64,
     pub broken: BTreeMap<Promise, u64>,
     pub examples: Vec<String>,
-    /// A destroyed cluster cannot say which payments in doubt it had accepted, and those may explain its other answers.
-    #[serde(skip)]
-    has_lasting_doubts: bool,
 }
 
 impl Judgement {
@@ -122,10 +119,7 @@ impl fmt::Display for Judgement {
 pub fn judge(records: &[PathBuf]) -> Result<Judgement> {
     let (mut facts, mut judgement) = (Facts::new(records.len()), Judgement::default());
     for (part, path) in records.iter().enumerate() {
-        record::read(path, |entry| {
-            judgement.has_lasting_doubts |= *entry == RecordEntry::Destroyed;
-            facts.learn(part, entry)
-        })?;
+        record::read(path, |entry| facts.learn(part, entry))?;
     }
     for (part, path) in records.iter().enumerate() {
         record::read(path, |entry| facts.learn_spends(part, entry, &mut judgement))?;

@@ -11,7 +11,7 @@ const AFTER_A_FAULT: Micros = 10_000_000;
 type CheckResult = Result<(), (Promise, &'static str)>;
 
 pub fn judge(facts: &Facts, part: usize, exchange: &RecordedExchange, judgement: &mut Judgement) {
-    let case = ExchangeCheck { facts, part, exchange, knows_all: !judgement.has_lasting_doubts };
+    let case = ExchangeCheck { facts, part, exchange };
     let ruling = match &exchange.request {
         RecordedRequest::Submit { payment, inputs, forged: false } => case.submission(payment, inputs),
         RecordedRequest::Submit { payment, inputs, forged: true } => case.forgery(payment, inputs),
@@ -32,8 +32,6 @@ struct ExchangeCheck<'a> {
     facts: &'a Facts,
     part: usize,
     exchange: &'a RecordedExchange,
-    /// Every payment has had a final answer, so one that none called accepted can explain nothing.
-    knows_all: bool,
 }
 
 impl ExchangeCheck<'_> {
@@ -94,13 +92,9 @@ impl ExchangeCheck<'_> {
         let spender = blamed.and_then(|coin| self.facts.spender(coin));
         let caused = rejection.reason == RejectReason::SpentOrMissing
             && (spender.is_some_and(|spender| spender != *payment && self.was_sent(&spender))
-                || blamed.is_some_and(|coin| self.had_lapsed(&coin.parent)));
-        let may_be_caused = !self.knows_all && rejection.reason == RejectReason::SpentOrMissing;
-        forbid(
-            !caused && !may_be_caused,
-            Promise::RejectionsHaveCauses,
-            "no other accepted payment had spent that input",
-        )
+                || blamed
+                    .is_some_and(|coin| self.had_lapsed(&coin.parent) || self.may_have_hidden_cause(coin)));
+        forbid(!caused, Promise::RejectionsHaveCauses, "no other accepted payment had spent that input")
     }
 
     fn status(&self, payment: &ShortId) -> CheckResult {
@@ -136,14 +130,13 @@ impl ExchangeCheck<'_> {
                 let spent = self.facts.spender(coin).is_some_and(|spender| self.was_sent(&spender));
                 let is_missing = self.had_lapsed(&coin.parent);
                 forbid(
-                    !spent && !is_missing && self.knows_all,
+                    !spent && !is_missing && !self.may_have_hidden_cause(coin),
                     Promise::AllOrNothing,
                     "no accepted payment had spent it",
                 )
             }
             RecordedReply::Unspent => {
-                let made =
-                    (self.facts.is_accepted(&coin.parent) || !self.knows_all) && self.was_sent(&coin.parent);
+                let made = self.facts.may_be_accepted(&coin.parent) && self.was_sent(&coin.parent);
                 forbid(!made, Promise::AllOrNothing, "its parent was not accepted")?;
                 let spent = self.knew(self.facts.known_spent(self.part, coin));
                 forbid(spent, self.forgetting(), "it was known to be spent")?;
@@ -186,6 +179,10 @@ impl ExchangeCheck<'_> {
             .first_served
             .get(&self.exchange.endpoint)
             .is_some_and(|&at| self.knew(at))
+    }
+
+    fn may_have_hidden_cause(&self, coin: &ShortCoinId) -> bool {
+        self.facts.may_have_hidden_cause(self.part, coin, self.exchange.answered)
     }
 
     fn had_lapsed(&self, payment: &ShortId) -> bool {
