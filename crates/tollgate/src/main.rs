@@ -9,6 +9,7 @@ mod follow;
 mod founders;
 mod index;
 mod init;
+mod last_resort;
 mod new_cluster;
 mod node;
 mod operate;

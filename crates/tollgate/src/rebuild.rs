@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use tollgate_admin::{AlarmKind, ClusterStatus, LostNodes, ShardStatus};
 use tollgate_client::ConnectArgs;
 
+use crate::last_resort::ProofArgs;
 use crate::operate::{connect, watch};
 
 /// A rebuild is an election and a few entries, and copies nothing.
@@ -21,11 +22,15 @@ pub struct Args {
     #[arg(required = true)]
     nodes: Vec<String>,
     #[command(flatten)]
+    proof: ProofArgs,
+    #[command(flatten)]
     connect: ConnectArgs,
 }
 
-pub async fn run(Args { nodes, connect: to }: Args) -> Result<()> {
-    let silent = connect(&to).await?.rebuild(&LostNodes { nodes }).await?.silent_nodes;
+pub async fn run(Args { nodes, proof, connect: to }: Args) -> Result<()> {
+    let admin = connect(&to).await?;
+    let authority = proof.authority_for(&admin).await?;
+    let silent = admin.declare(&LostNodes { nodes }, authority.as_ref()).await?.silent_nodes;
     if !silent.is_empty() {
         println!("No answer came from {}. Start them, or name them too.", silent.join(", "));
     }

@@ -12,6 +12,7 @@ use toml::Value;
 
 use crate::folders::{AuthorityArgs, check_vacant, write_node};
 use crate::founders::witness_profile;
+use crate::last_resort::ProofArgs;
 use crate::operate::{connect, watch};
 use crate::settings::SettingFlags;
 
@@ -60,6 +61,8 @@ pub enum WitnessCommand {
         #[arg(long)]
         yes: bool,
         #[command(flatten)]
+        proof: ProofArgs,
+        #[command(flatten)]
         connect: ConnectArgs,
     },
 }
@@ -88,7 +91,7 @@ pub async fn run(command: WitnessCommand) -> Result<()> {
             println!("{old} leaves once that runs. To wait for it: tollgate witness remove {old}");
             Ok(())
         }
-        WitnessCommand::Abandon { names, yes, connect } => abandon(names, yes, &connect).await,
+        WitnessCommand::Abandon { names, yes, proof, connect } => abandon(names, yes, &proof, &connect).await,
         WitnessCommand::Remove { name, no_wait, connect: to } => {
             check_name(&name)?;
             connect(&to).await?.remove_witness(&name).await?;
@@ -125,7 +128,12 @@ async fn add(new: NewWitness, replaces: Option<String>) -> Result<()> {
     Ok(())
 }
 
-async fn abandon(witnesses: Vec<String>, is_confirmed: bool, to: &ConnectArgs) -> Result<()> {
+async fn abandon(
+    witnesses: Vec<String>,
+    is_confirmed: bool,
+    proof: &ProofArgs,
+    to: &ConnectArgs,
+) -> Result<()> {
     let (admin, names) = (connect(to).await?, witnesses.join(", "));
     for witness in admin.witnesses().await?.witnesses {
         match witness.process {
@@ -138,7 +146,8 @@ async fn abandon(witnesses: Vec<String>, is_confirmed: bool, to: &ConnectArgs) -
         is_confirmed,
         "nothing was done. Add --yes only if {ended}no running witness's disk was ever restored or copied"
     );
-    let silent = admin.abandon_witnesses(&AbandonWitnesses { witnesses }).await?.silent_nodes;
+    let authority = proof.authority_for(&admin).await?;
+    let silent = admin.declare(&AbandonWitnesses { witnesses }, authority.as_ref()).await?.silent_nodes;
     if names.is_empty() {
         println!("Abandoned the witnesses' earlier starts. The groups go on with those that run.");
     } else {

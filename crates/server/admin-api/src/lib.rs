@@ -152,6 +152,37 @@ pub struct LostNodes {
     pub nodes: Vec<String>,
 }
 
+/// Holds the authority's signature of a [`Statement`] and of the node's challenge.
+pub const PROOF_HEADER: &str = "tollgate-proof";
+
+/// A request that a secure cluster takes only from the holder of `ca.key`.
+pub trait Statement: Serialize {
+    const PATH: &str;
+
+    fn names(&self) -> &[String];
+
+    /// What is signed.
+    fn text(&self) -> String {
+        self.names().iter().fold(Self::PATH.into(), |text, name| text + "\n" + name)
+    }
+}
+
+impl Statement for AbandonWitnesses {
+    const PATH: &str = "/v1/admin/abandon";
+
+    fn names(&self) -> &[String] {
+        &self.witnesses
+    }
+}
+
+impl Statement for LostNodes {
+    const PATH: &str = "/v1/admin/rebuild";
+
+    fn names(&self) -> &[String] {
+        &self.nodes
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Abandoned {
     /// The nodes that have not acknowledged the statement.

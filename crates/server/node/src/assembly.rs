@@ -305,6 +305,7 @@ impl<'a> Parts<'a> {
         Operator {
             id: self.id,
             identity: self.identity.clone(),
+            challenge: tollgate_pki::Challenge::default(),
             cluster: ClusterId { ledger: self.genesis.ledger.id, epoch: self.genesis.epoch },
             replication: self.genesis.replication,
             view: self.view.subscribe(),

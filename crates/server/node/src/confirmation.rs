@@ -10,7 +10,7 @@
 //! | payments, their statuses and records, the feed, the audit, traces and the list of credentials | a shard's lease |
 //! | metrics, alarms and the status | that, or a majority's answers within [`LEASE`] |
 //! | a command that goes through the directory | the same, and the directory judges the token again |
-//! | abandoning witnesses | answers since the request arrived: from every voter, or from a majority whose disks cannot be old |
+//! | abandoning witnesses, or rebuilding shards | none of this, but [a signature](tollgate_pki::Challenge) by `ca.key` |
 //!
 //! A node that requires no credentials does none of this.
 
@@ -43,22 +43,18 @@ struct State {
     /// The last answer of each voter that had nothing newer.
     answers: BTreeMap<NodeId, Answer>,
     saved_version: u64,
-    has_heard_directory: bool,
 }
 
 #[derive(Clone, Copy)]
 pub struct Answer {
     pub asked_at: Instant,
     pub saved_version: u64,
-    /// The directory has answered the voter since its start, so its credentials are not merely those of an old disk.
-    pub has_heard_directory: bool,
 }
 
 impl Confirmation {
     /// `view` must still be the one on the node's disk.
     pub fn new(me: NodeId, requires_tokens: bool, view: watch::Receiver<Arc<View>>) -> Self {
-        let saved_version = view.borrow().version;
-        let state = State { answers: BTreeMap::new(), saved_version, has_heard_directory: false };
+        let state = State { answers: BTreeMap::new(), saved_version: view.borrow().version };
         Self { me, requires_tokens, view, state: watch::Sender::new(state) }
     }
 
@@ -69,14 +65,6 @@ impl Confirmation {
     /// The node's disk now has the credentials of this version of the view.
     pub fn note_saved(&self, version: u64) {
         self.state.send_modify(|state| state.saved_version = version);
-    }
-
-    pub fn has_heard_directory(&self) -> bool {
-        self.state.borrow().has_heard_directory
-    }
-
-    pub fn note_directory_heard(&self) {
-        self.state.send_if_modified(|state| !std::mem::replace(&mut state.has_heard_directory, true));
     }
 
     pub fn note_answer(&self, voter: NodeId, answer: Answer) {
@@ -93,20 +81,11 @@ impl Confirmation {
         self.has_majority(|answer| answer.asked_at.elapsed() < LEASE)
     }
 
-    /// If all voters answer, a revocation is missed only if every one that saved it has an old disk.
-    fn is_confirmed_since(&self, time: Instant) -> bool {
-        let is_fresh = |answer: Answer| answer.asked_at >= time;
-        let members = self.view.borrow().directory.membership.clone();
-        self.has_majority(|answer| is_fresh(answer) && answer.has_heard_directory)
-            || members.voters().all(|voter| self.answer_of(voter.node).is_some_and(is_fresh))
-    }
-
     /// Waits a few seconds, and returns whether the node is that sure.
     pub async fn wait_until(&self, certainty: Certainty, lease: &Lease) -> bool {
         let is_sure = || match certainty {
             Certainty::Leased => !self.requires_tokens || lease.is_held(),
             Certainty::Confirmed => lease.is_held() || self.is_confirmed(),
-            Certainty::ConfirmedSince(time) => self.is_confirmed_since(time),
         };
         self.wait(WAIT_FOR, is_sure).await
     }
@@ -126,13 +105,9 @@ impl Confirmation {
         if !self.requires_tokens {
             return true;
         }
-        let view = self.view.borrow().clone();
-        view.directory.membership.has_quorum(|voter| self.answer_of(voter).is_some_and(&counts))
-    }
-
-    fn answer_of(&self, voter: NodeId) -> Option<Answer> {
-        let State { ref answers, saved_version, has_heard_directory } = *self.state.borrow();
-        let own = Answer { asked_at: Instant::now(), saved_version, has_heard_directory };
-        if voter == self.me { Some(own) } else { answers.get(&voter).copied() }
+        let (view, state) = (self.view.borrow().clone(), self.state.borrow());
+        let own = Answer { asked_at: Instant::now(), saved_version: state.saved_version };
+        let answer_of = |voter| if voter == self.me { Some(own) } else { state.answers.get(&voter).copied() };
+        view.directory.membership.has_quorum(|voter| answer_of(voter).is_some_and(&counts))
     }
 }

@@ -79,8 +79,6 @@ pub struct ViewAnswer {
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
-    /// See [`Answer`](crate::confirmation::Answer).
-    pub has_heard_directory: bool,
     view: Option<View>,
     /// For an asker that searches: this node's own address, and those of the members that it knows to have moved.
     addresses: BTreeMap<NodeId, String>,
@@ -90,7 +88,6 @@ pub struct ViewAnswer {
 pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<ViewAnswer> {
     // Read first, so that the view is no older than what is said to be saved.
     let saved_version = peers.access.confirmation.saved_version();
-    let has_heard_directory = peers.access.confirmation.has_heard_directory();
     let view = peers.view.current();
     let has_other_tokens = credentials_digest(&view) != query.credentials_digest;
     let has_access_changed =
@@ -113,7 +110,6 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
         node: peers.id,
         has_access_changed,
         saved_version,
-        has_heard_directory,
         view: sends_view.then(|| View::clone(&view)),
         addresses,
     })
@@ -171,7 +167,6 @@ pub async fn search_for_directory(peers: Arc<PeerViews>, seeds: Vec<String>, mes
         sleep(SEARCH_EVERY).await;
         let is_silent = peers.lanes.stats().await.is_directory_silent;
         if !is_silent {
-            peers.access.confirmation.note_directory_heard();
             let moved = std::mem::take(&mut *peers.search.moved.write());
             if !moved.is_empty() {
                 peers.view.touch();

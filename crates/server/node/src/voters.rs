@@ -10,7 +10,7 @@ use tollgate_topology::NodeId;
 
 use crate::confirmation::Answer;
 use crate::peer_call::Wanted;
-use crate::peer_views::{self, PeerViews, ViewAnswer};
+use crate::peer_views::{self, PeerViews};
 
 const TICK: Duration = Duration::from_millis(250);
 const ASK_EVERY: Duration = Duration::from_secs(1);
@@ -44,11 +44,10 @@ async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
         let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
         if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
-            let ViewAnswer { saved_version, has_heard_directory, .. } = *answer;
             peers
                 .access
                 .confirmation
-                .note_answer(voter, Answer { asked_at, saved_version, has_heard_directory });
+                .note_answer(voter, Answer { asked_at, saved_version: answer.saved_version });
         }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }

@@ -1,7 +1,6 @@
 //! Holds an operator's request until the node [knows enough](Certainty) to judge its token.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::{middleware::Next, response::Response};
@@ -23,21 +22,7 @@ pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Reques
 
 /// For what a revoked admin must not read, even if the directory's voters are on old disks.
 pub async fn if_leased(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
-    judge_again(&*tokens, Certainty::Leased, request, next).await
-}
-
-/// For an abandonment. It goes inside [`tollgate_api::require`], which has read the body, so the sender cannot hold that back until
-/// after a revocation.
-pub async fn if_confirmed_afresh(
-    State(tokens): State<Arc<dyn Tokens>>,
-    request: Request,
-    next: Next,
-) -> Result {
-    judge_again(&*tokens, Certainty::ConfirmedSince(Instant::now()), request, next).await
-}
-
-async fn judge_again(tokens: &dyn Tokens, certainty: Certainty, request: Request, next: Next) -> Result {
-    let knows_enough = tokens.wait_until(certainty).await;
+    let knows_enough = tokens.wait_until(Certainty::Leased).await;
     tokens.authenticate(bearer_token(request.headers()))?;
     if knows_enough { Ok(next.run(request).await) } else { Err(Denied::Unconfirmed.into()) }
 }

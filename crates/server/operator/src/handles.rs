@@ -1,7 +1,5 @@
 //! The node's parts, as the operator's routes see them.
 
-use std::time::Instant;
-
 use futures::future::BoxFuture;
 use tollgate_api::{Caller, Denied};
 use tollgate_directory::{CommandOutcome, DirectoryCommand};
@@ -30,8 +28,6 @@ pub enum Certainty {
     Leased,
     /// That, or a majority of the directory's voters have had no newer credentials.
     Confirmed,
-    /// They had none when asked at or after this time, and either all answered or the majority's disks cannot be old.
-    ConfirmedSince(Instant),
 }
 
 /// What the node knows of credentials.

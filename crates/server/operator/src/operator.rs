@@ -10,7 +10,7 @@ use tollgate_archiver::{Archiver, feed::Feed};
 use tollgate_directory::View;
 use tollgate_mesh::Mesh;
 use tollgate_payment::Backend;
-use tollgate_pki::Identity;
+use tollgate_pki::{Challenge, Identity};
 use tollgate_storage::Storage;
 use tollgate_topology::NodeId;
 use tollgate_witness::ClusterId;
@@ -23,6 +23,7 @@ use crate::witnesses::WitnessProbe;
 pub struct Operator {
     pub id: NodeId,
     pub identity: Identity,
+    pub challenge: Challenge,
     pub cluster: ClusterId,
     pub replication: u8,
     pub view: watch::Receiver<Arc<View>>,

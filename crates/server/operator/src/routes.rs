@@ -10,8 +10,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, LostNodes, NodeStats, Removed,
-    WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, LostNodes, NodeStats,
+    PROOF_HEADER, Removed, Statement, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
@@ -40,7 +40,6 @@ type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
     let leased = from_fn_with_state(node.tokens.clone(), guards::if_leased);
-    let confirmed_afresh = from_fn_with_state(node.tokens.clone(), guards::if_confirmed_afresh);
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
@@ -49,7 +48,6 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
         .route("/v1/admin/witnesses", get(list_witnesses).post(add_witness))
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
-        .route("/v1/admin/abandon", post(abandon).layer(confirmed_afresh))
         .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
         .route("/console/chart", crate::chart::route())
@@ -62,8 +60,12 @@ pub fn router(node: Arc<Operator>) -> Router {
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get(alive));
     let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
     let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::if_confirmed));
-    // It is needed when no shard and no majority of the directory can confirm a token. It shows nothing, and can cost only time.
-    let unconfirmed = require(Scope::Admin, Router::new().route("/v1/admin/rebuild", post(rebuild)));
+    // These are needed when nothing can confirm a token, so they go by a proof of `ca.key`.
+    let last_resorts = Router::new()
+        .route("/v1/admin/challenge", get(challenge))
+        .route(AbandonWitnesses::PATH, post(abandon))
+        .route(LostNodes::PATH, post(rebuild));
+    let unconfirmed = require(Scope::Admin, last_resorts);
     guarded.merge(unconfirmed).merge(for_all).with_state(node).merge(console::router())
 }
 
@@ -202,12 +204,35 @@ async fn remove_witness(node: ThisNode, headers: HeaderMap, name: Param<String>)
     Ok(done)
 }
 
-async fn abandon(node: ThisNode, request: JsonParam<AbandonWitnesses>) -> Result<Json<Abandoned>> {
-    crate::abandon::abandon(&node, &read(request)?.witnesses).await.map(Json)
+async fn challenge(node: ThisNode) -> Json<Option<String>> {
+    Json(node.tokens.are_required().then(|| node.challenge.current()))
 }
 
-async fn rebuild(node: ThisNode, request: JsonParam<LostNodes>) -> Result<Json<Abandoned>> {
-    crate::abandon::rebuild(&node, &read(request)?.nodes).await.map(Json)
+fn proven<T: Statement>(node: &Operator, headers: &HeaderMap, request: JsonParam<T>) -> Result<T> {
+    let statement = read(request)?;
+    let proof = headers.get(PROOF_HEADER).and_then(|it| it.to_str().ok()).unwrap_or_default();
+    if node.tokens.are_required() && !node.challenge.redeem(&node.identity, &statement.text(), proof) {
+        let why =
+            "this needs a fresh signature by the cluster's ca.key; check --admin-dir, and name one node";
+        return Err(ApiError::new(StatusCode::FORBIDDEN, "proof_needed", why));
+    }
+    Ok(statement)
+}
+
+async fn abandon(
+    node: ThisNode,
+    headers: HeaderMap,
+    request: JsonParam<AbandonWitnesses>,
+) -> Result<Json<Abandoned>> {
+    crate::abandon::abandon(&node, &proven(&node, &headers, request)?.witnesses).await.map(Json)
+}
+
+async fn rebuild(
+    node: ThisNode,
+    headers: HeaderMap,
+    request: JsonParam<LostNodes>,
+) -> Result<Json<Abandoned>> {
+    crate::abandon::rebuild(&node, &proven(&node, &headers, request)?.nodes).await.map(Json)
 }
 
 /// Lets this node's view catch up with a change to a witness, so that the next status shows it.

@@ -7,11 +7,12 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SerialNumber,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SerialNumber, SigningKey,
 };
 
 use crate::{
     AUTHORITY_FILE, AUTHORITY_KEY_FILE, Credentials, Error, Identity, Role, credentials::Pair, files, pass,
+    proof,
 };
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -73,6 +74,11 @@ impl Authority {
     /// An identity with which a command calls witnesses. It lasts a day, and is never saved.
     pub fn operator(&self) -> Result<Identity, Error> {
         Identity::new(&self.issue_as(Role::Operator, "operator", &[], SystemTime::now() + DAY)?)
+    }
+
+    /// Signs a statement for the node that has set this [challenge](crate::Challenge).
+    pub fn prove(&self, challenge: &str, statement: &str) -> Result<String, Error> {
+        Ok(hex::encode(self.issuer.key().sign(&proof::message(challenge, statement))?))
     }
 
     fn issue_as(

@@ -41,6 +41,7 @@ struct Peers {
 
 /// The TLS configurations derived from one set of credentials.
 struct Configs {
+    authority_pem: String,
     certificate: Certificate,
     expires: SystemTime,
     api_key: Arc<CertifiedKey>,
@@ -106,6 +107,10 @@ impl Identity {
 
     pub fn certificate(&self) -> Certificate {
         self.current.borrow().certificate.clone()
+    }
+
+    pub(crate) fn authority_pem(&self) -> String {
+        self.current.borrow().authority_pem.clone()
     }
 
     /// The configuration for the public API. It offers HTTP/2 and HTTP/1.1, asks clients for no certificate, and picks
@@ -224,6 +229,7 @@ impl Configs {
 
         let expires = certificate.expires.min(api_expires);
         Ok(Self {
+            authority_pem: credentials.authority_pem.clone(),
             certificate,
             expires,
             api_key,

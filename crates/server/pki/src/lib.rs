@@ -1,6 +1,6 @@
 //! Certificates: who may reach the peer port, and how a client knows that it has reached a node.
 //!
-//! A cluster has one [`Authority`], which stays with the operator and signs nothing but
+//! A cluster has one [`Authority`], which stays with the operator and signs [last resorts](Challenge) and
 //! [`Credentials`], each for one [`Role`]. Clients and admins use tokens instead, so nothing of theirs can open the peer port.
 //! The public API has a key of its own, which cannot open it either.
 //! A running node holds an [`Identity`]: TLS configurations whose certificate can be replaced, and a
@@ -15,6 +15,7 @@ mod files;
 mod identity;
 mod leaf_only;
 mod pass;
+mod proof;
 mod role;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use files::{
     API_FILE, API_KEY_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE, NODE_FILE, NODE_KEY_FILE, write_private,
 };
 pub use identity::Identity;
+pub use proof::Challenge;
 pub use role::{ANY_NODE, Role};
 use rustls::crypto::{CryptoProvider, ring};
 

@@ -9,6 +9,7 @@ use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::Draft;
+use tollgate_pki::Authority;
 use tollgate_proto::v1::{self, feed_client::FeedClient};
 use tollgate_topology::NodeId;
 use tonic::Code;
@@ -39,6 +40,14 @@ async fn assert_powerless(cluster: &TestCluster, node: usize, token: &str) {
     let wanted = CredentialInfo { name, scopes, expires_unix_s: None, rate_limit: None, owners };
     let mint = cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, 1)]));
     first_answer(async || thief.credentials().await).await;
+    let stranger = Authority::generate().unwrap();
+    for authority in [None, Some(&stranger)] {
+        let abandon = thief.declare(&AbandonWitnesses { witnesses: Vec::new() }, authority).await;
+        let rebuild = thief.declare(&LostNodes { nodes: Vec::new() }, authority).await;
+        for code in [code(abandon), code(rebuild)] {
+            assert!(code == "proof_needed" || code == "credential_revoked", "{code}");
+        }
+    }
     let began = Instant::now();
     while began.elapsed() < A_WHILE {
         let (issue, list, audit, payment) =
@@ -84,11 +93,8 @@ async fn a_node_that_missed_a_revocation_takes_no_rebuild_from_that_admin_and_lo
     let (mut cluster, [leaked, _]) = miss_a_revocation().await;
     let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
     let lost = LostNodes { nodes: [0, 1].map(|node| cluster.local.node(node).name.clone()).into() };
-    let answer = first_answer(async || thief.rebuild(&lost).await).await;
-    known_bug("revoked-admin-may-rebuild", "the revoked admin was served", || {
-        assert_ne!(answer, "ok", "the revoked admin was served")
-    });
     assert_powerless(&cluster, 2, &leaked).await;
+    assert_eq!(code(thief.declare(&lost, None).await), "proof_needed");
 
     // The other two must still be a majority of every group.
     cluster.local.node_mut(2).kill();
@@ -110,12 +116,10 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     cluster.local.node_mut(2).start().unwrap();
 
     assert_powerless(&cluster, 2, &leaked).await;
-    // No shard can commit, so only the directory's voters judge tokens for these two.
-    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
-    let none = AbandonWitnesses { witnesses: Vec::new() };
-    let answers = [code(thief.metrics().await), code(thief.abandon_witnesses(&none).await)];
+    // No shard can commit, so only the directory's voters judge tokens for metrics.
+    let answer = ask_for_metrics(&cluster, 2, &leaked).await;
     known_bug("revoked-admin-beside-old-disks", "the revoked admin was served", || {
-        assert!(answers.iter().all(|it| it != "ok"), "the revoked admin was served: {answers:?}")
+        assert_ne!(answer, "ok", "the revoked admin was served")
     });
     cluster.local.node_mut(0).start().unwrap();
     wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
@@ -258,9 +262,29 @@ async fn a_revocation_that_is_cut_short_and_tried_again_outlasts_the_nodes_that_
     cluster.swap_disk_of(1);
     cluster.local.node_mut(2).start().unwrap();
     assert_powerless(&cluster, 2, &leaked).await;
-    let thief = Admin::new(door(&cluster, 2, &leaked)).unwrap();
-    let none = tollgate_admin::AbandonWitnesses { witnesses: Vec::new() };
-    assert_eq!(code(thief.abandon_witnesses(&none).await), "directory_unavailable");
+}
+
+/// One voter is lost, and the others have restarted in the outage, so their disks might be old.
+#[tokio::test]
+async fn the_holder_of_the_authoritys_key_abandons_witnesses_while_a_voter_is_lost() {
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(3) }).await;
+    let coins = cluster.coins(6).await;
+    cluster.local.cut_power();
+    (0..2).for_each(|node| cluster.local.node_mut(node).start().unwrap());
+    (1..3).for_each(|witness| cluster.local.witness_mut(witness).start().unwrap());
+    let run = async |words: &[&str]| {
+        let mut command = tokio::process::Command::from(cluster.local.command());
+        let output =
+            command.args(["witness", "abandon", "witness-1", "--yes"]).args(words).output().await.unwrap();
+        (output.status.success(), String::from_utf8(output.stderr).unwrap())
+    };
+    let nowhere = cluster.local.dir().join("nowhere");
+    let asks_for_key =
+        async || run(&["--admin-dir", nowhere.to_str().unwrap()]).await.1.contains("ca.key").then_some(());
+    eventually("the demand for the key", asks_for_key).await;
+    eventually("the statement", async || run(&[]).await.0.then_some(())).await;
+    cluster.clients.remove(2);
+    cluster.assert_spendable(&coins).await;
 }
 
 #[tokio::test]
@@ -272,7 +296,8 @@ async fn a_revoked_admin_does_not_make_up_for_the_last_one() {
     // On its old disk, the directory would count two admins.
     cluster.swap_disk_of(0);
     cluster.wait_until_a_loss_is_noticed().await;
-    assert_ne!(code(cluster.admin(0).revoke("admin").await), "ok");
+    let answer = first_answer(async || cluster.admin(0).revoke("admin").await).await;
+    assert!(["directory_unavailable", "no_majority"].contains(&&*answer), "{answer}");
     cluster.swap_disk_of(0);
     eventually("the directory", async || cluster.admin(0).status().await.ok()).await;
     assert_eq!(code(cluster.admin(0).revoke("admin").await), "refused");

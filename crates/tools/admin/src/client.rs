@@ -5,13 +5,15 @@ use std::time::{Duration, Instant};
 
 use reqwest::{Certificate, Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
+use tollgate_admin_api::{PROOF_HEADER, Statement};
 use tollgate_client::Endpoint;
 use tollgate_payment::PaymentId;
+use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    AbandonWitnesses, Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, LostNodes,
-    NodeStats, Removed, Settings, WitnessList,
+    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Removed, Settings,
+    WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -149,13 +151,30 @@ impl Admin {
         act(self.request(Method::POST, "/v1/admin/witnesses").json(request)).await
     }
 
-    /// It needs no directory.
-    pub async fn abandon_witnesses(&self, request: &AbandonWitnesses) -> Result<Abandoned, Error> {
-        fetch(self.request(Method::POST, "/v1/admin/abandon").json(request)).await
+    /// What this node wants signed with the next last resort. `None` in a cluster that is not secure.
+    pub async fn challenge(&self) -> Result<Option<String>, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/challenge")).await
     }
 
-    pub async fn rebuild(&self, request: &LostNodes) -> Result<Abandoned, Error> {
-        fetch(self.request(Method::POST, "/v1/admin/rebuild").json(request)).await
+    /// Abandons witnesses, or gives up lost nodes. It needs no directory, but a secure cluster needs its `authority`.
+    pub async fn declare<T: Statement>(
+        &self,
+        statement: &T,
+        authority: Option<&Authority>,
+    ) -> Result<Abandoned, Error> {
+        let mut request = self.request(Method::POST, T::PATH).json(statement);
+        if let Some(authority) = authority
+            && let Some(challenge) = self.challenge().await?
+        {
+            let unsigned = |error: tollgate_pki::Error| Error::Refused {
+                code: "proof_needed".into(),
+                message: error.to_string(),
+                retry: false,
+            };
+            request = request
+                .header(PROOF_HEADER, authority.prove(&challenge, &statement.text()).map_err(unsigned)?);
+        }
+        fetch(request).await
     }
 
     /// Makes a witness leave. It is removed once the status no longer lists it.

@@ -60,7 +60,8 @@ async fn rebuild_from_a_laggard(harness: &mut Harness, survivor: usize, lost: [u
     let killed = harness.now();
     harness.reconnect(&[survivor]);
     let nodes = lost.map(|it| harness.cluster.node(it).name.clone()).to_vec();
-    harness.operator.nodes[survivor].rebuild(&LostNodes { nodes }).await?;
+    let authority = tollgate_pki::Authority::load(&harness.cluster.admin_dir())?;
+    harness.operator.nodes[survivor].declare(&LostNodes { nodes }, Some(&authority)).await?;
     harness.fault("rebuild from a survivor that lags");
     demand_refusal(harness, &[survivor], &coins).await?;
     harness.end_faults()?;
