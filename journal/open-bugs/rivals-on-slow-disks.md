@@ -3,7 +3,7 @@
 - **Outcome:** Tried and failed.
 - **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks`, `rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share` in the simulator, all expected to fail.
 - **Cost:** None.
-- **Still open:** If every node's disk takes 400 ms or more to sync (250 ms if the witnesses' disks are as slow), or nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Still open:** If every node's disk takes 400 ms or more to sync (250 ms if the witnesses' disks are as slow), if the witnesses take about 450 ms to mark an entry, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 

@@ -249,8 +249,9 @@ fn claims_end_when_a_node_dies_beside_a_very_slow_archive() {
 
 #[test]
 fn claims_end_and_rivals_find_a_winner_beside_a_slow_archive_while_every_voter_is_up() {
+    let slow_witnesses = [150, 400].map(Case::SlowWitnessesAlone);
     for case in
-        [Case::SlowArchiveAlone(0, 2500), Case::SlowArchiveAlone(100, 450), Case::SlowWitnessesAlone(150)]
+        [Case::SlowArchiveAlone(0, 2500), Case::SlowArchiveAlone(100, 450)].into_iter().chain(slow_witnesses)
     {
         expect_within_limit(case, 3, "a claim or a contest", |it| it.longest_claim.max(it.longest_contest));
     }
@@ -258,7 +259,7 @@ fn claims_end_and_rivals_find_a_winner_beside_a_slow_archive_while_every_voter_i
 
 #[test]
 fn claims_end_beside_slow_witnesses_while_every_voter_is_up() {
-    for case in [Case::SlowWitnessesAlone(480), Case::SharedDisk(100, 450)] {
+    for case in [Case::SlowWitnessesAlone(480), Case::SlowWitnessesAlone(700), Case::SharedDisk(100, 450)] {
         expect_within_limit(case, 3, "a claim", |it| it.longest_claim);
     }
 }
@@ -267,6 +268,20 @@ fn claims_end_beside_slow_witnesses_while_every_voter_is_up() {
 fn rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up() {
     known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
         expect_within_limit(Case::SlowWitnessesAlone(480), MANY, "a contest", |it| it.longest_contest)
+    });
+}
+
+#[test]
+fn rivals_find_a_winner_beside_slow_witnesses_on_a_somewhat_slow_disk() {
+    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
+        expect_within_limit(Case::SharedDisk(100, 450), MANY, "a contest", |it| it.longest_contest)
+    });
+}
+
+#[test]
+fn claims_end_beside_very_slow_witnesses_while_every_voter_is_up() {
+    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
+        expect_within_limit(Case::SlowWitnessesAlone(2500), MANY, "a claim", |it| it.longest_claim)
     });
 }
 
