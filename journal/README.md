@@ -93,6 +93,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [tests-changed-for-witnesses.md](decisions/tests-changed-for-witnesses.md): a verdict on each test that witnesses changed.
 - [successors-in-the-simulator.md](decisions/successors-in-the-simulator.md): what succeeds each removed test of the core.
 - [successors-on-real-processes.md](decisions/successors-on-real-processes.md): the same for real processes.
+- [review-of-successors.md](decisions/review-of-successors.md): which of those are weaker.
 - [simulator.md](decisions/simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](decisions/checker.md): judging what the clients of real processes saw.
 - [fuzzing.md](decisions/fuzzing.md): four coverage-guided targets, what they reach and what they found.

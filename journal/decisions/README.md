@@ -86,6 +86,7 @@
 - [The restore: one way back from a disaster](restore.md)
 - [A node that recovers from retries by itself](retry-storms.md)
 - [A map that remembers a term from before a restore](reused-terms.md)
+- [An independent review of the fault tests that were removed or changed](review-of-successors.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
 - [One turn of a lane for each round of packets](rounds.md)
 - [Salvage and the follower](salvage.md)

@@ -6,8 +6,10 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tollgate_local::Spec;
+use tollgate_payment::Draft;
 
 use crate::archive::spec;
+use crate::backups::A_WHILE;
 use crate::commands::{refusal_of, tollgate};
 use crate::support::*;
 
@@ -35,6 +37,26 @@ async fn all_nodes_together_drop_nothing_into_complete_copies_of_both_stores() {
     wait_until_every_node_refuses(&cluster).await;
 
     cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.wait_until_archived().await;
+    for store in &stores {
+        assert_eq!(cluster.payments_in(store).await, Some(1));
+    }
+}
+
+/// The shards may wait for a true store, since they must compare themselves with their streams.
+#[tokio::test]
+async fn nor_do_they_after_the_witnesses_have_restarted_too() {
+    let mut cluster = cluster_that_knows_its_stores().await;
+    let stores = cluster.local.archive_dirs();
+    cluster.local.stop().await;
+    let copies = cluster.copy_stores();
+    let _may_wait = tokio::time::timeout(A_WHILE, cluster.mount(&[0, 1, 2], &copies)).await;
+    wait_until_every_node_refuses(&cluster).await;
+    let mint = cluster.sign(&Draft::mint(0, vec![to(&cluster.alice, 1)]));
+    let _may_wait = cluster.via(0).with_deadline(A_WHILE).submit(&mint).await;
+
+    cluster.mount(&[0, 1, 2], &stores).await;
+    cluster.via(0).submit(&mint).await.unwrap();
     cluster.wait_until_archived().await;
     for store in &stores {
         assert_eq!(cluster.payments_in(store).await, Some(1));

@@ -1,0 +1,68 @@
+# An independent review of the fault tests that were removed or changed
+
+- **Decision:** The successors stand, with the strictness that was restored below. Some are weaker, and are listed as such.
+- **Status:** It covers 064f1c65 to 6d530b7a, but not `crates/server/storage`.
+- **Key figure:** Of 528 names of tests that are gone, 25 were the storage's and 9 were in neither table. Every named successor exists.
+- **What lost:** Taking [the simulator's table](successors-in-the-simulator.md) and [that of real processes](successors-on-real-processes.md) on trust.
+
+## Method
+
+A script listed the tests of both commits, and looked up each removed name and each successor. The reviewer wrote none of the changes. It read both tables, the flagged commits, most of the diffs of the
+simulator's attacks and checks and of the chaos checker, and a dozen files of the cluster tests. Of the simulator's new scripts it read Fates, `former_members` and `contradicted`.
+The other rows were judged by their names and notes, and not by comparing old and new code line by line.
+
+## Strictness that was lost, and is restored
+
+| test | what was wrong | now |
+| --- | --- | --- |
+| The chaos checker, on a destroyed cluster | In the whole record, any `spent` and any unspent output of a sent payment passed. | `spent` needs a spender in doubt, a parent that was never acked, or an answer of the last 6 s, whose cause may be unrecorded. A rejected or expired parent has no outputs. Payments may still stay in doubt, since nobody is left to ask. |
+| `a_revoked_admin_does_not_make_up_for_the_last_one` (92f4866b) | A dead node passed for a refusal. | It demands `directory_unavailable` or `no_majority`. |
+| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | Its check of `witness abandon` was expected to fail. | [Fixed](../open-bugs/revoked-admin-beside-old-disks.md#the-last-resorts). Every test of a powerless token now tries both last resorts. |
+| Two tests of `moved_archive` (6d530b7a) | They stopped restarting the witnesses, since a shard then waits for a true store. | `nor_do_they_after_the_witnesses_have_restarted_too` makes that fault. It allows the wait, and no loss. |
+| `slow_machines` | Four rows of slow rounds had become rows of slow uploads, for which no answer waits. | They run with slow marks, as below. |
+
+Those four rows passed at 064f1c65. These are the longest times in their three seeds now, against a limit of 10 s. A run ends at 30 s.
+
+| a mark takes | claim | contest | now |
+| --- | --- | --- | --- |
+| 400 ms | 6.0 s | 9.4 s | Both are tested, and pass. |
+| 450 ms, and a node's sync 100 ms | 8.1 s | **15.7 s**, and over 10 s in each seed | The contest is expected to fail. |
+| 700 ms | 9.8 s | **30 s** | The claim is tested. The contest is expected to fail from 480 ms. |
+| 2.5 s | **30 s** | **30 s** | The claim is expected to fail. |
+
+The old design took a shortcut past slow rounds, and nothing passes slow witnesses. The known bugs named only slow disks of nodes, and now name this too.
+
+## Weaker, and not restored
+
+- **Slow marks,** as above. That is the system, and no longer the tests.
+- **A witness's lost disk beside a restarted one needs an operator** (65fae267). `witness-faults` and the storms used to recover by themselves. The change is right, since the old rule could spend a coin twice, and the fault model says so.
+  The simulated operator acts only after the storm, on an alarm that is true of the witnesses themselves. The added power cut without a lost disk must still need nobody.
+- **The tests of old and empty witnesses, and of tied marks,** demanded recovery and were expected to fail. They now demand a refusal, and recovery after `witness abandon`. That is as strict for answers, and weaker for progress.
+- **Fates does not demand recovery from a tie,** in 82 of 4,000 cases. One script does.
+- **`rivals` and `rivals-amid-handovers` pass only with marks that take no time.** Starved voters may serve late. Both have tests that are expected to fail.
+- **Seven planted bugs are no longer caught,** so no test guards their rules, such as `reuse-read` and `keep-twins-vote`. Each should get a script or be deleted with its rule.
+- **A copy that is contradicted beyond the fault model can be overwritten,** where lineages kept it.
+- **A revoked token gets metrics from voters on old disks,** which is expected to fail.
+- **`meet_another_view` with a forged newer view** (25dada07) no longer demands the word `credential_revoked` before a shard is back. It tries more calls than it did, on both nodes.
+- **The last admin:** the old test also counted admins in a directory that had forgotten a revocation and went on. No directory does that now.
+- **`a_store_that_was_replaced_is_believed_once_it_has_been_compared`** cannot tell a prompt comparison from the regular one.
+- **The allowance of `half-known-trio`** has grown by one exchange with the archive.
+- **Three replays of single seeds** have no successor.
+
+## As strict
+
+- **The excuse for seed 264** (795eb02b). It needs a marked entry that no voter can seal, that nobody applied, and that injected faults took from a majority. It excuses a wait and no answer, and at most one storm in six may be excused, as before with witnesses.
+- **The excuse for a new shard** (bbb9e98f) holds only while no replica has it and its source is excused.
+- **Stricter:** `zone-loss`, `store-and-node`, `damaged_log`, `revoked_tokens` and `lost-hellos`. With witnesses, the storms and the attacks run on twice the seeds.
+- **`a_mismatch_raises_an_alarm_and_stops_the_trimming`** (6d530b7a) hides the stream in another way, and asserts the same.
+
+## The tests that neither table named
+
+| removed | successor |
+| --- | --- |
+| `another_wire_version_is_told_so` | `another_format_is_told_so` |
+| `writes_that_vanish_after_a_power_cut_are_put_back_or_missed` | `writes_that_vanish_after_a_power_cut_are_missed` |
+| `only_a_store_that_takes_probes_is_waited_for_and_not_for_ever`, `an_objection_that_lasts_ends_the_wait_until_it_is_withdrawn`, `objections_that_are_not_repeated_do_not_end_the_wait`, `peers_that_object_in_turn_do_not_prolong_the_wait_beyond_the_limit_on_claims` | Mechanism only: no round waits for a store. `a_peer_that_objects_to_the_stores_for_a_moment_and_falls_silent_holds_up_no_payment` has the fault. |
+| `a_replay_ends_although_every_read_of_the_streams_meets_an_error` | Mechanism only: no shard replays. |
+| `voters_do_not_outrun_the_first_read_of_the_archive` | Mechanism only: the archive keeps no revocations. |
+| `a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does` | `a_view_with_a_higher_version_undoes_no_revocation` |
