@@ -31,6 +31,11 @@ class Cluster:
         return self.folder / "tollgate-data/admin"
 
     @property
+    def index_url(self) -> str:
+        host, _, port = self.endpoints[0].rpartition(":")
+        return f"{host}:{int(port) + 4000}"
+
+    @property
     def token(self) -> str:
         return (self.admin / "client.token").read_text().strip()
 

@@ -16,10 +16,16 @@ def examples(language: str) -> str:
     return "\n".join(blocks)
 
 
+def test_the_shop_is_short() -> None:
+    section = (ROOT / "docs/guide.md").read_text().split("## A shop\n")[1]
+    assert len(section.split("```")[1].splitlines()[1:]) < 40
+
+
 def test_the_guide() -> None:
     with up() as cluster:
         environment = {name: value for name, value in os.environ.items() if not name.startswith("TOLLGATE_")}
         environment["TOLLGATE_ENDPOINTS"] = ",".join(cluster.endpoints)
+        environment["TOLLGATE_INDEX"] = cluster.index_url
         environment["PATH"] = f"{BINARY.parent}{os.pathsep}{os.environ['PATH']}"
         for command in (
             [sys.executable, "-c", examples("python")],

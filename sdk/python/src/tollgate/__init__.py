@@ -3,8 +3,10 @@
 from .addresses import format_address, parse_address
 from .client import Absent, Client, Record, Status
 from .coins import choose_coins, pay, sweep_link
+from .entries import Entry
 from .errors import (
     BadHead,
+    BadWebhook,
     Denied,
     Expired,
     InDoubt,
@@ -18,19 +20,25 @@ from .errors import (
     TollgateError,
     Unavailable,
 )
+from .index import Index
 from .keys import Ledger, SecretKey
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
 from .request import PaymentRequest
+from .webhooks import Event, verify_webhook
 
 __all__ = [
     "Absent",
     "BadHead",
+    "BadWebhook",
     "Client",
     "Coin",
     "CoinId",
     "Denied",
+    "Entry",
+    "Event",
     "Expired",
     "InDoubt",
+    "Index",
     "InsufficientFunds",
     "InvalidPayment",
     "Kind",
@@ -55,4 +63,5 @@ __all__ = [
     "parse_address",
     "pay",
     "sweep_link",
+    "verify_webhook",
 ]

@@ -219,6 +219,6 @@ def _read(response: httpx.Response) -> Json:
             raise failure(reply)
         case 401 | 403, {"retry": False, "message": str(message)}:
             raise Denied(message)
-        case 400 | 404 | 405 | 413, {"retry": False, "message": str(message)}:
+        case 400 | 404 | 405 | 409 | 413, {"retry": False, "message": str(message)}:
             raise RequestError(message)
     raise unexpected(f"{response.status_code} {reply}")

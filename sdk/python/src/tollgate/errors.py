@@ -68,7 +68,7 @@ class Denied(TollgateError):
 
 
 class RequestError(TollgateError):
-    """A node could not understand the request, or no endpoint's settings can work.
+    """A node or the index could not understand or serve the request, or no endpoint's settings can work.
 
     An earlier try may have got through, so a payment is in doubt.
     """
@@ -82,6 +82,10 @@ class RolledBack(TollgateError):
         """The timestamp from which to read again, as `since`, if the node named one."""
         found = re.search(r"was cut at timestamp (\d+)", str(self))
         return int(found[1]) if found else None
+
+
+class BadWebhook(TollgateError):
+    """A delivery is forged or too old, or the secret is wrong. Ignore it."""
 
 
 class InsufficientFunds(TollgateError):

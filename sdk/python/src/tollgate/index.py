@@ -1,0 +1,166 @@
+"""Calls to `tollgate index`, which knows each owner's money. docs/balances.md describes its API."""
+
+import math
+import os
+import time
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from typing import Self
+from urllib.parse import urlencode
+
+from ._balancer import USUAL_LINKS, spread
+from ._settings import Settings, url_of
+from ._transport import Json, Transport
+from .addresses import parse_address
+from .coins import pay
+from .entries import Entry, read_coins
+from .errors import InsufficientFunds, RequestError, Unavailable
+from .payment import Coin, Output, Payment
+from .request import PaymentRequest
+
+LOCAL_INDEX = "http://127.0.0.1:11400"
+
+_PAGE = 1000
+# The longest that one request asks the index to wait, and how much longer its answer may take.
+_POLL_S, _ANSWER_S = 10, 4
+
+
+class Index:
+    """Retries and fails over as `Client` does. Each answer counts every payment that was acked before the call.
+
+    `urls` defaults to TOLLGATE_INDEX, or else to the index of `tollgate up`. The token needs the `feed` scope for the
+    addresses that it asks about. A time is a date in UTC, an RFC 3339 time or Unix microseconds.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        deadline_s: float = 30,
+    ) -> None:
+        settings = Settings(
+            os.environ.get("TOLLGATE_INDEX", LOCAL_INDEX) if urls is None else urls, token, ca
+        )
+        order = list(map(url_of, spread(settings.endpoints)))
+        self._transport = Transport(order, settings, deadline_s, _POLL_S + _ANSWER_S, USUAL_LINKS)
+        self._poll_s = min(_POLL_S, deadline_s / 2)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    @cached_property
+    def ledger_id(self) -> str:
+        return str(self._ask("/v1/index")["ledger"])
+
+    def balance(self, address: str, *, at: str | int | None = None) -> int:
+        """Now, or after the payments up to and including `at`."""
+        return int(self._get(address, "balance", {"at": at, "wait_for": "now"})["balance"])
+
+    def coins(self, address: str, *, amount: int | None = None) -> list[Coin]:
+        """All the unspent coins, largest first, or few that cover `amount`. Asking reserves nothing.
+
+        Coins that are made or spent during the call may be missing from a list of more than 1,000.
+        """
+        if amount is None:
+            pages = self._pages(address, "coins", {"wait_for": "now"})
+            return [coin for page in pages for coin in read_coins(address, page["coins"])]
+        few = self._get(address, "coins", {"amount": amount, "wait_for": "now"})
+        if not few["is_enough"]:
+            raise InsufficientFunds(f"{amount} is needed, and the largest coins give only {few['total']}")
+        return read_coins(address, few["coins"])
+
+    def history(
+        self,
+        address: str,
+        *,
+        since: str | int | None = None,
+        before: str | int | None = None,
+        reference: bytes | None = None,
+        newest_first: bool = False,
+    ) -> Iterator[Entry]:
+        """The owner's payments. It fetches them as they are needed."""
+        query = {
+            "from": since,
+            "to": before,
+            "reference_hex": None if reference is None else reference.hex(),
+            "order": "newest" if newest_first else "oldest",
+            "wait_for": "now",
+        }
+        for page in self._pages(address, "payments", query):
+            yield from (Entry.from_json(address, fields) for fields in page["payments"])
+
+    def wait_for_invoice(self, request: PaymentRequest, timeout_s: float = 300) -> Entry | None:
+        """The first payment that settles the request, or None if the index shows none in time.
+
+        It gives the same payment every time, so record that you have delivered.
+        """
+        if request.ledger != self.ledger_id:
+            raise ValueError(f"the request is for another ledger, {request.ledger}")
+        deadline = time.monotonic() + timeout_s
+        query: Json = {"reference": request.reference, "order": "oldest", "wait_for_match": "true"}
+        while True:
+            query["timeout_s"] = math.ceil(max(0, min(self._poll_s, deadline - time.monotonic())))
+            for page in self._pages(request.address, "payments", query):
+                for fields in page["payments"]:
+                    if (entry := Entry.from_json(request.address, fields)).settles(request):
+                        return entry
+            if time.monotonic() >= deadline:
+                return None
+            # A payment that falls short would match again at once.
+            query["from"] = int(page["complete_until_us"]) + 1
+
+    def refund(
+        self, paid: Entry, amount: int | None = None, *, to: str | None = None, expiry: int | None = None
+    ) -> Payment:
+        """The transfer that pays back `amount`, or else all that has yet to be refunded. Sign it and submit it.
+
+        It goes to the payer, unless `to` is given. Raises `ValueError` if the accepted refunds and this one would exceed
+        the payment. A refund in doubt does not count yet, so get its final answer before you make another.
+        """
+        if paid.change or not paid.received:
+            raise ValueError("that payment is not from others to this address")
+        if to is None and len(paid.counterparties) != 1:
+            raise ValueError("the payment has no single payer, so say `to` whom the refund goes")
+        # A whole ID would not fit.
+        reference, left = f"refund:{paid.id[:56]}", paid.received
+        for page in self._pages(paid.address, "payments", {"reference": reference, "wait_for": "now"}):
+            if int(page["start_us"]) > paid.timestamp_us:
+                raise RequestError("the index began after that payment, so it may lack its refunds")
+            left -= sum(int(earlier["sent"]) for earlier in page["payments"])
+        amount = left if amount is None else amount
+        if not 0 < amount <= left:
+            raise ValueError(f"{max(left, 0)} of that payment is left to refund")
+        payee = Output.to(paid.counterparties[0] if to is None else to, amount)
+        coins, owner = self.coins(paid.address, amount=amount), parse_address(paid.address)
+        return pay(coins, [payee], change_to=owner, reference=reference.encode(), expiry=expiry)
+
+    def set_webhook(self, address: str, url: str, *, secret: str | None = None) -> str:
+        """Has the owner's later payments sent to `url`. Returns the secret, which is new unless you give it."""
+        return str(self._ask(_path(address, "webhooks"), {"url": url, "secret": secret})["secret"])
+
+    def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
+        query = query | {"limit": _PAGE}
+        while True:
+            yield (page := self._get(address, route, query))
+            if not page["next_cursor"]:
+                return
+            query |= {"cursor": page["next_cursor"], "wait_for": None, "wait_for_match": None}
+
+    def _get(self, address: str, route: str, query: Json) -> Json:
+        given = {name: value for name, value in query.items() if value is not None}
+        return self._ask(f"{_path(address, route)}?{urlencode(given)}")
+
+    def _ask(self, path: str, body: Json | None = None) -> Json:
+        return self._transport.persist(lambda send: send(path, body), Unavailable)
+
+
+def _path(address: str, route: str) -> str:
+    return f"/v1/owners/{parse_address(address)}/{route}"

@@ -1,0 +1,144 @@
+"""A shop's questions, against a real index with TLS and credentials."""
+
+import queue
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+import pytest
+from conftest import Cluster
+
+from tollgate import (
+    BadWebhook,
+    Denied,
+    Index,
+    InsufficientFunds,
+    Output,
+    Payment,
+    PaymentRequest,
+    RequestError,
+    SecretKey,
+    Unavailable,
+    pay,
+    verify_webhook,
+)
+
+
+@pytest.fixture
+def index(cluster: Cluster) -> Iterator[Index]:
+    token = (cluster.admin / "admin.token").read_text()
+    with Index(cluster.index_url, token=token, ca=cluster.admin / "ca.pem", deadline_s=60) as index:
+        yield index
+
+
+def submit(cluster: Cluster, payment: Payment, *keys: SecretKey) -> Payment:
+    with cluster.client() as client:
+        client.submit(payment.sign(client.ledger, *keys))
+    return payment
+
+
+def buy(cluster: Cluster, payer: SecretKey, shop: SecretKey, amount: int, reference: str) -> Payment:
+    outputs = [Output(shop.public, amount)]
+    return submit(cluster, Payment.transfer(cluster.mint(payer, amount), outputs, reference.encode()), payer)
+
+
+def test_the_key_alone_recovers_many_pages_of_coins_and_payments(cluster: Cluster, index: Index) -> None:
+    owner, client = SecretKey.generate(), cluster.client()
+    assert (index.balance(owner.address), index.coins(owner.address)) == (0, [])
+    mints = [Payment.mint([Output(owner.public, amount)]) for amount in [*range(1, 1100), 2**64 - 1]]
+    assert not any(client.submit_all(mint.sign(client.ledger, cluster.issuer) for mint in mints))
+
+    assert index.coins(owner.address) == [mint.coins[0] for mint in reversed(mints)]
+    assert index.balance(owner.address) == sum(range(1100)) + 2**64 - 1
+    history = list(index.history(owner.address))
+    assert sorted(entry.id for entry in history) == sorted(mint.id for mint in mints)
+    assert history[-1].balance == index.balance(owner.address)
+    assert list(index.history(owner.address, newest_first=True)) == history[::-1]
+    assert index.balance(owner.address, at=history[0].timestamp_us - 1) == 0
+    assert [coin.amount for coin in index.coins(owner.address, amount=7)] == [7]
+    with pytest.raises(InsufficientFunds):
+        index.coins(SecretKey.generate().address, amount=1)
+
+
+def test_only_enough_of_others_money_settles_an_invoice(cluster: Cluster, index: Index) -> None:
+    shop, payer = SecretKey.generate(), SecretKey.generate()
+    request = PaymentRequest(index.ledger_id, shop.address, 30, "café & 1+1")
+    buy(cluster, payer, shop, 29, request.reference)
+    buy(cluster, payer, shop, 30, "another order")
+    joint = cluster.mint(shop, 1) + cluster.mint(payer, 30)
+    submit(
+        cluster, Payment.transfer(joint, [Output(shop.public, 31)], request.reference.encode()), shop, payer
+    )
+    assert index.balance(shop.address) == 90
+    assert index.wait_for_invoice(request, timeout_s=1) is None
+
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(index.wait_for_invoice, request, 60)
+        payment = buy(cluster, payer, shop, 30, request.reference)
+        paid = waiting.result()
+    assert paid and (paid.id, paid.coins) == (payment.id, payment.coins)
+    assert not paid.settles(replace(request, address=payer.address))
+    with pytest.raises(ValueError, match="another ledger"):
+        index.wait_for_invoice(replace(request, ledger="0" * 32))
+
+
+def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:
+    shop, payer = SecretKey.generate(), SecretKey.generate()
+    cluster.mint(shop, 1000)
+    buy(cluster, payer, shop, 30, "order")
+    minted, paid = index.history(shop.address)
+    with pytest.raises(ValueError, match="no single payer"):
+        index.refund(minted)
+
+    submit(cluster, index.refund(paid, 10), shop)
+    with pytest.raises(ValueError, match="20 of that payment is left"):
+        index.refund(paid, 21)
+    submit(cluster, index.refund(paid), shop)
+    with pytest.raises(ValueError, match="^0 of that payment is left"):
+        index.refund(paid)
+    assert (index.balance(shop.address), index.balance(payer.address)) == (1000, 30)
+
+
+def test_a_webhook_is_believed_only_as_it_was_signed(cluster: Cluster, index: Index) -> None:
+    deliveries: queue.Queue[tuple[dict[str, str], bytes]] = queue.Queue()
+
+    class Receiver(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            deliveries.put((dict(self.headers), self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(204)
+            self.end_headers()
+
+    shop = SecretKey.generate()
+    coins = cluster.mint(payer := SecretKey.generate(), 50)
+    with HTTPServer(("127.0.0.1", 0), Receiver) as server:
+        secret = index.set_webhook(shop.address, f"http://127.0.0.1:{server.server_port}/")
+        threading.Thread(target=server.handle_request, daemon=True).start()
+        payment = submit(cluster, pay(coins, [Output(shop.public, 30)], change_to=payer.public), payer)
+        headers, body = deliveries.get(timeout=60)
+
+    event = verify_webhook(secret, headers, body)
+    (entry,) = index.history(shop.address)
+    assert (event.type, event.address, entry.id) == ("payment.received", shop.address, payment.id)
+    assert event.payment == replace(entry, balance=None)
+    for forged_headers, forged_body in [
+        (headers, body.replace(b'"30"', b'"90"')),
+        (headers | {"webhook-timestamp": "1"}, body),
+        (headers | {"webhook-signature": "nonsense"}, body),
+        ({}, body),
+    ]:
+        with pytest.raises(BadWebhook):
+            verify_webhook(secret, forged_headers, forged_body)
+
+
+def test_what_goes_wrong_is_named(cluster: Cluster, index: Index) -> None:
+    address = SecretKey.generate().address
+    with pytest.raises(ValueError, match="mistyped"):
+        index.balance(address[:-1])
+    with pytest.raises(RequestError):
+        index.balance(address, at="yesterday")
+    with pytest.raises(Denied):
+        Index(cluster.index_url, token="guess", ca=cluster.admin / "ca.pem").balance(address)
+    with pytest.raises(Unavailable):
+        Index("http://127.0.0.1:1", deadline_s=0.2).balance(address)
