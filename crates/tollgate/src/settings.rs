@@ -18,6 +18,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
   trace_one_in         trace one payment in this many, or none if 0; the same on every node [default: 1024]
   otlp_traces_url      where to export traces over OTLP/HTTP, such as http://collector:4318/v1/traces
+  index_url            where the console finds the index, such as https://index:11400
   snapshot_rate        bytes a second that a lane may send as snapshots, unless a shard waits for one [default: 48MiB]
   checkpoint_rate      bytes a second that a lane may write as checkpoints [default: 32MiB]
   checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]

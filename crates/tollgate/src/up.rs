@@ -100,6 +100,8 @@ fn prepare(args: &Args) -> Result<LocalCluster> {
     for _ in nodes..wanted {
         cluster.add_node()?;
     }
+    let index = cluster.index_url();
+    cluster.nodes_mut().iter_mut().for_each(|node| node.set("index_url", &index));
     for setting in &args.set {
         let Some((key, value)) = setting.split_once('=') else { bail!("a setting is written KEY=VALUE") };
         cluster.processes().for_each(|node| node.set(key, value));
@@ -168,9 +170,10 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
         println!("  {}  {}  pid {}", witness.name, witness.zone, witness.pid().unwrap_or_default());
     }
     let (admin, first) = (args.dir.join("admin"), cluster.node(0));
-    let admin = admin.display();
+    let (admin, index) = (admin.display(), cluster.index_url());
     println!("\nReady. In another terminal, try:\n");
     println!("  export TOLLGATE_ENDPOINTS={}", cluster.endpoints().join(","));
+    println!("  export TOLLGATE_INDEX={index}");
     if cluster.spec().secure {
         println!("  export TOLLGATE_CA={admin}/ca.pem TOLLGATE_TOKEN_FILE={admin}/admin.token");
     }
@@ -191,8 +194,6 @@ fn join_info(cluster: &LocalCluster, args: &Args) {
     println!("  python3 -m venv .venv && .venv/bin/pip install './sdk/python[feed]'");
     println!("  .venv/bin/python -c 'import tollgate; print(tollgate.Client().ledger)'");
     println!("\nThe console is at {}/console/", first.endpoint());
-    let index =
-        first.endpoint().replace(&first.api_address.to_string(), &cluster.index_address().to_string());
     println!("Balances, statements and webhooks are described at {index}/v1/openapi.json");
     println!("Ctrl-C stops the cluster.");
 }

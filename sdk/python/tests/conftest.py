@@ -40,6 +40,10 @@ class Cluster:
         return (self.admin / "client.token").read_text().strip()
 
     @property
+    def admin_token(self) -> str:
+        return (self.admin / "admin.token").read_text().strip()
+
+    @property
     def issuer(self) -> SecretKey:
         return SecretKey.load(self.admin / "issuer.key")
 

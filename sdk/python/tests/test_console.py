@@ -11,7 +11,7 @@ import pytest
 from conftest import Cluster, up
 from playwright.sync_api import Page, expect, sync_playwright
 
-from tollgate import Output, Payment, SecretKey
+from tollgate import Index, Output, Payment, SecretKey, pay
 
 ALICE = SecretKey.generate()
 BROWSERS = [os.environ.get("CHROME", "chromium"), "chromium-browser", "google-chrome"]
@@ -42,7 +42,7 @@ def sign_in(page: Page, token: str) -> None:
 
 def open_as_admin(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.endpoints[0])
-    sign_in(page, (cluster.admin / "admin.token").read_text().strip())
+    sign_in(page, cluster.admin_token)
     expect(page.locator("#figures")).to_contain_text("Nodes up")
 
 
@@ -85,18 +85,62 @@ def test_looking_up(page: Page, cluster: Cluster) -> None:
     open_as_admin(page, cluster)
     for sought, shown in [
         (payment.id, "statusaccepted"),
-        (coin.id, "its owner's key and its amount"),
+        (coin.id, "statusspent or missing"),
+        (payment.coins[0].id, "statusunspent"),
         (f"{coin.id} {coin.owner} {coin.amount}", "statusspent or missing"),
         (
             f"{payment.coins[0].id} {coin.owner} {coin.amount}",
             "statusunspentamount18,446,744,073,709,551,615",
         ),
         ("ab" * 32, "not found"),
+        (ALICE.address[:-1], "mistyped"),
         ("<b>nonsense", "64 hex digits"),
     ]:
-        page.get_by_label("Payment or coin ID").fill(str(sought))
+        page.get_by_label("Address, payment or coin ID").fill(str(sought))
         page.keyboard.press("Enter")
         expect(page.locator("#found")).to_contain_text(shown)
+
+
+def test_an_address_links_to_its_payments_and_those_to_their_coins(page: Page, cluster: Cluster) -> None:
+    client, payer, shop = cluster.client(), SecretKey.generate(), SecretKey.generate()
+    (coin,) = cluster.mint(payer, 2**63 + 1)
+    payment = pay([coin], [Output(shop.public, 1250)], change_to=payer.public, reference="<b>é".encode())
+    client.submit(payment.sign(client.ledger, payer))
+    with Index(cluster.index_url, token=cluster.admin_token, ca=cluster.admin / "ca.pem") as index:
+        assert index.balance(shop.address) == 1250
+    open_as_admin(page, cluster)
+    found = page.locator("#found")
+    page.get_by_label("Address, payment or coin ID").fill(shop.address)
+    page.keyboard.press("Enter")
+    expect(found).to_contain_text("balance1,250, in 1 coin")
+    expect(found.locator(".payments")).to_contain_text("+1,250<b>é")
+
+    found.get_by_role("link", name=payment.id).click()
+    expect(found).to_contain_text("reference<b>é")
+    expect(found.locator(".inputs")).to_contain_text(f"{coin.id}{coin.amount:,}")
+    expect(found.locator(".outputs tr")).to_have_count(2)
+    found.get_by_role("link", name=str(coin.id)).click()
+    expect(found).to_contain_text("spent or missing")
+    found.get_by_role("link", name=coin.id.payment).click()
+    expect(found).to_contain_text("kindmint")
+    found.get_by_title(payer.public).click()
+    expect(found).to_contain_text(f"{payer.address}balance{coin.amount - 1250:,}")
+
+
+def test_the_money_supply_and_the_archives_health(page: Page) -> None:
+    with up() as cluster, cluster.client() as client:
+        coins = cluster.mint(ALICE, 2**64 - 1) + cluster.mint(ALICE, 700, 5)
+        client.submit(Payment.redeem(coins[2:]).sign(client.ledger, ALICE, cluster.issuer))
+        page.goto(cluster.endpoints[0])
+        page.get_by_role("button", name="Money supply").click()
+        expect(page.locator("#found")).to_contain_text(
+            f"circulation{2**64 + 699:,}minted{2**64 + 704:,}redeemed5"
+        )
+        expect(page.locator("#archive")).to_have_text("Archive: healthy")
+
+        for store in (cluster.folder / "tollgate-data").glob("archive*"):
+            store.rename(store.with_name(f"gone-{store.name}"))
+        expect(page.locator("#archive")).to_have_text(re.compile("Archive: (unusable|damaged)"))
 
 
 def test_an_open_cluster_needs_no_token_and_shows_what_fails(page: Page) -> None:

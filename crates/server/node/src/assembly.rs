@@ -316,6 +316,7 @@ impl<'a> Parts<'a> {
             spans: self.spans.clone(),
             witnesses: WitnessProbe::new(self.witnesses.clone()),
             peer_ip: self.config.peer_ip(),
+            index_url: self.config.index_url.clone(),
             sound_replicas_call: PeerCall::SoundReplicas.encode(),
             gauges: Gauges {
                 started: self.started,

@@ -1,4 +1,4 @@
-// Requests to the node that served this page.
+// Requests to the node that served this page, and to the index.
 
 const TOKEN = "tollgate-token";
 const PATIENCE_MS = 12_000;
@@ -22,10 +22,18 @@ export async function drawChart(chart) {
   return svg ? new DOMParser().parseFromString(svg, "image/svg+xml").documentElement : null;
 }
 
-export async function get(path) {
+export const get = (path) => getFrom(path, `${location.host} does not answer; any other node serves this console too`);
+
+export async function getFromIndex(path) {
+  const index = await get("/console/index-url");
+  if (!index) throw new Error("an address needs the index; name it in this node's setting `index_url`");
+  return getFrom(index + path, `the index at ${index} does not answer, or lacks --allow-origin ${location.origin}`);
+}
+
+async function getFrom(url, ifSilent) {
   const headers = authorization();
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
-    throw new Error(`${location.host} does not answer; any other node serves this console too`);
+  const response = await fetch(url, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => {
+    throw new Error(ifSilent);
   });
   const body = await response.json();
   if (response.ok) return body;

@@ -4,14 +4,17 @@
 import { Denied, get, token } from "./api.js";
 import { Chart } from "./chart.js";
 import { $, counted, make, millis, short, sum, whole, words } from "./dom.js";
-import { lookUp } from "./lookup.js";
+import { lookUp, show } from "./lookup.js";
 import { showMaps } from "./maps.js";
+import { countSupply } from "./supply.js";
 
 const ALARMS_SHOWN_OF_A_KIND = 3;
 /** Longer than an election. The node itself waits much longer for the directory. */
 const LATE_AFTER_MS = 3000;
 /** These stop payments. The others only leave less to spare. */
 const GRAVE = ["no_witness_quorum", "awaiting_witnesses", "two_histories", "no_leader"];
+/** The worst comes first. */
+const ARCHIVE_TROUBLES = ["mismatch", "damaged", "unusable", "behind"];
 
 const charts = [
   new Chart($("#throughput"), { milliseconds: false }, [
@@ -70,6 +73,7 @@ function showPage({ signedIn, stale }) {
   $("main").hidden = $("#lookup").hidden = !signedIn;
   $("main").classList.toggle("stale", stale);
   $("#trouble").hidden = !stale;
+  $("#archive").hidden = stale;
   $("#sign-out").hidden = !token.get();
 }
 
@@ -79,6 +83,7 @@ function showHealth(className, textContent) {
 
 function showStatus(status) {
   showAlarms(status.alarms);
+  showArchive(status.alarms);
   showFigures(status);
   showMaps(status);
   for (const chart of charts) chart.add(status.traffic);
@@ -99,6 +104,13 @@ function showFigures({ traffic, nodes, witnesses, zones, shards, replication, ba
   ];
   const tile = ([name, value, note]) => make("div", make("dt", name), make("dd.value", value), make("dd.note", note));
   $("#figures").replaceChildren(...figures.map(tile));
+}
+
+/** The nodes judge the archive themselves, as they write it and read it back. */
+function showArchive(alarms) {
+  const kinds = new Set(alarms.map(({ kind }) => kind));
+  const worst = ARCHIVE_TROUBLES.find((trouble) => kinds.has(`archive_${trouble}`));
+  $("#archive").textContent = `Archive: ${worst ?? "healthy"}`;
 }
 
 /** A lost zone raises an alarm for every shard, so only the first few of each kind are spelled out. */
@@ -129,7 +141,13 @@ $("#sign-out").onclick = () => {
 
 $("#lookup").onsubmit = (event) => {
   event.preventDefault();
-  lookUp(event.target.sought.value, latest.shards);
+  lookUp(event.target.sought.value, () => latest.shards);
+};
+
+$("#supply").onclick = async ({ target }) => {
+  target.disabled = true;
+  await show(countSupply(), "Money supply");
+  target.disabled = false;
 };
 
 watch();

@@ -18,6 +18,7 @@ mod traces;
 mod witnesses;
 
 pub use alarms::{RaisedAlarms, names, replica_alarms};
+pub use console::is_origin;
 pub use handles::{AdminLanes, Certainty, Readiness, Tokens};
 pub use operator::{Gauges, Operator};
 pub use restartable::{CLOSE_BEHIND, sound_replicas};

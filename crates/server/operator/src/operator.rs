@@ -35,6 +35,8 @@ pub struct Operator {
     pub witnesses: WitnessProbe,
     /// The address from which the node calls others.
     pub peer_ip: IpAddr,
+    /// Where the console finds the index.
+    pub index_url: Option<String>,
     /// The call that another node answers with its [`crate::sound_replicas`].
     pub sound_replicas_call: Vec<u8>,
     pub gauges: Gauges,

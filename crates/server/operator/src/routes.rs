@@ -66,7 +66,8 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route(AbandonWitnesses::PATH, post(abandon))
         .route(LostNodes::PATH, post(rebuild));
     let unconfirmed = require(Scope::Admin, last_resorts);
-    guarded.merge(unconfirmed).merge(for_all).with_state(node).merge(console::router())
+    let console = console::router(node.index_url.clone());
+    guarded.merge(unconfirmed).merge(for_all).with_state(node).merge(console)
 }
 
 async fn alive(node: ThisNode) -> Result<&'static str> {

@@ -238,6 +238,10 @@ impl LocalCluster {
         self.spec.addresses.of(0, PortKind::Index)
     }
 
+    pub fn index_url(&self) -> String {
+        format!("{}://{}", if self.spec.secure { "https" } else { "http" }, self.index_address())
+    }
+
     pub fn spec(&self) -> &Spec {
         &self.spec
     }
@@ -298,6 +302,7 @@ impl LocalCluster {
     pub fn command(&self) -> Command {
         let mut command = Command::new(&self.spec.binary);
         command.env("TOLLGATE_ENDPOINTS", self.endpoints().join(","));
+        command.env("TOLLGATE_INDEX", self.index_url());
         command.env("TOLLGATE_ADMIN_DIR", self.admin_dir());
         if let (true, Ok(token)) = (self.spec.secure, self.admin_token()) {
             command.env("TOLLGATE_TOKEN", token).env("TOLLGATE_CA", self.ca_path());

@@ -1,0 +1,15 @@
+// Reads a payment's encoding, as docs/protocol.md describes it. It comes from the ledger, so it is not checked.
+
+const KINDS = ["transfer", "mint", "redeem"];
+
+/** Keys stay in hexadecimal, and amounts are BigInts. */
+export function decode(id, encoded) {
+  let at = 0;
+  const take = (bytes) => encoded.slice(at, (at += 2 * bytes));
+  const [, kind, , referenceBytes, inputCount, outputCount] = [1, 1, 1, 1, 2, 2, 8, 4].map((it) => parseInt(take(it), 16));
+  const holding = (coin) => ({ coin, owner: take(32), amount: BigInt(`0x${take(8)}`) });
+  const inputs = Array.from({ length: inputCount }, () => holding(`${take(32)}:${parseInt(take(2), 16)}`));
+  const outputs = Array.from({ length: outputCount }, (_, index) => holding(`${id}:${index}`));
+  const reference = Uint8Array.from({ length: referenceBytes }, () => parseInt(take(1), 16));
+  return { kind: KINDS[kind], inputs, outputs, reference: new TextDecoder().decode(reference) };
+}
