@@ -88,7 +88,7 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     match command {
-        Command::Demo(args) => block_on(tollgate_bench::demo::run(args)),
+        Command::Demo(args) => block_on(tollgate_bench::demo::run(args, index::start_beside)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
         Command::Feed(args) => block_on(feed::run(args)),

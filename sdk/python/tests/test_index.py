@@ -1,14 +1,18 @@
 """A shop's questions, against a real index with TLS and credentials."""
 
+import json
 import queue
+import shutil
+import subprocess
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import pytest
-from conftest import Cluster
+from conftest import BINARY, Cluster
 
 from tollgate import (
     BadWebhook,
@@ -28,8 +32,9 @@ from tollgate import (
 
 @pytest.fixture
 def index(cluster: Cluster) -> Iterator[Index]:
-    token = (cluster.admin / "admin.token").read_text()
-    with Index(cluster.index_url, token=token, ca=cluster.admin / "ca.pem", deadline_s=60) as index:
+    with Index(
+        cluster.index_url, token=cluster.admin_token, ca=cluster.admin / "ca.pem", deadline_s=60
+    ) as index:
         yield index
 
 
@@ -130,6 +135,45 @@ def test_a_webhook_is_believed_only_as_it_was_signed(cluster: Cluster, index: In
     ]:
         with pytest.raises(BadWebhook):
             verify_webhook(secret, forged_headers, forged_body)
+
+
+def test_the_wallet_waits_lists_and_refunds(cluster: Cluster, index: Index, tmp_path: Path) -> None:
+    def wallet(*words: str, folder: str = "shop", succeeds: bool = True) -> str:
+        flags = ["--endpoints", cluster.endpoints[0], "--index", cluster.index_url, "--deadline", "60"]
+        flags += ["--ca", str(cluster.admin / "ca.pem"), "--token", cluster.admin_token, "--wallet", folder]
+        run = subprocess.run(
+            [BINARY, "wallet", *words, *flags], cwd=tmp_path, capture_output=True, check=False
+        )
+        assert (run.returncode == 0) == succeeds, run
+        return (run.stdout if succeeds else run.stderr).decode()
+
+    wallet("new")
+    shutil.copytree(tmp_path / "shop", tmp_path / "backup")
+    shop, payer = SecretKey.load(tmp_path / "shop/key"), SecretKey.generate()
+    invoice = "wait", "--invoice", "a & b", "--due", "30"
+    short = buy(cluster, payer, shop, 29, "a & b")
+    assert index.balance(shop.address) == 29
+    assert "not paid, so far" in wallet(*invoice, "--timeout", "1", succeeds=False)
+    payment = buy(cluster, payer, shop, 30, "a & b")
+    assert str(payment.coins[0].id) in wallet(*invoice)
+
+    refund = json.loads(wallet("refund", payment.id, "10", "--json"))["id"]
+    assert "20 of that payment is left" in wallet("refund", payment.id, "21", folder="backup", succeeds=False)
+    assert "from others to this wallet" in wallet("refund", refund, succeeds=False)
+    (paid,) = (entry for entry in index.history(shop.address) if entry.id == payment.id)
+    assert index.refund(paid).outputs[0] == Output(payer.public, 20)
+    entries = json.loads(wallet("statement", "--json", folder="backup"))["payments"]
+    assert [(it["id"], it["balance"]) for it in entries] == [
+        (short.id, "29"),
+        (payment.id, "59"),
+        (refund, "49"),
+    ]
+
+    mints = [Payment.mint([Output(shop.public, 1)]) for _ in range(1000)]
+    with cluster.client() as client:
+        assert not any(client.submit_all(mint.sign(client.ledger, cluster.issuer) for mint in mints))
+    lines = wallet("statement").splitlines()
+    assert len(lines) == 1003 and lines[-1].endswith("+1  balance 1049")
 
 
 def test_what_goes_wrong_is_named(cluster: Cluster, index: Index) -> None:

@@ -1,9 +1,8 @@
 //! One call for each route.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reqwest::{Certificate, Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_admin_api::{PROOF_HEADER, Statement};
 use tollgate_client::Endpoint;
@@ -41,15 +40,8 @@ pub struct Admin {
 
 impl Admin {
     pub fn new(endpoint: Endpoint) -> Result<Self, Error> {
-        let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
-        let mut http = reqwest::Client::builder()
-            .connect_timeout(CONNECT_WITHIN)
-            .timeout(ANSWER_WITHIN)
-            .pool_idle_timeout(REUSE_WITHIN);
-        if endpoint.ca_pem().is_some() || endpoint.url().starts_with("http:") {
-            http = http.tls_certs_only(Certificate::from_pem_bundle(endpoint.ca_pem().unwrap_or_default())?);
-        }
-        Ok(Self { endpoint, http: http.no_proxy().build()? })
+        let http = endpoint.http()?.connect_timeout(CONNECT_WITHIN).timeout(ANSWER_WITHIN);
+        Ok(Self { endpoint, http: http.pool_idle_timeout(REUSE_WITHIN).build()? })
     }
 
     pub async fn is_alive(&self) -> bool {

@@ -5,16 +5,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use tokio::time::sleep;
-use tollgate_client::{Client, Endpoint, Error};
+use tokio::{process::Child, time::sleep};
+use tollgate_client::{Client, Endpoint, Error, index::Index};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
-    Amount, DEFAULT_LIFETIME, Draft, Expiry, Input, Ledger, Output, RejectReason, SecretKey, SignedPayment,
+    Address, Amount, DEFAULT_LIFETIME, Draft, Expiry, Input, Ledger, Output, PaymentRequest, RejectReason,
+    SecretKey, SignedPayment,
 };
 
 use crate::display::{millis, whole};
-use crate::target::unless_interrupted;
-use crate::{Load, LoadPart, Plan, Stock, Workload, audit_when_quiet, endpoints_of, mint_stock};
+use crate::target::{connection_to, unless_interrupted};
+use crate::{Load, LoadPart, Plan, Stock, Workload, audit_when_quiet, demo_shop, endpoints_of, mint_stock};
 
 const NODES: usize = 3;
 const COINS: u64 = 100_000;
@@ -23,7 +24,7 @@ const HIGHEST_RATE: u64 = 20_000;
 const LOAD_SECONDS: u64 = 9;
 const KILL_AFTER_S: u64 = 3;
 
-/// Start a cluster, pay, race a double spend, kill a node under load, and audit
+/// Start a cluster, pay, tell a merchant, race a double spend, kill a node under load, and audit
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -36,11 +37,15 @@ struct Demo {
     issuer: SecretKey,
 }
 
-pub async fn run(Args {}: Args) -> Result<()> {
+/// `start_index` runs an index of the cluster for as long as its result is kept.
+pub async fn run(Args {}: Args, start_index: fn(&LocalCluster) -> Result<Child>) -> Result<()> {
     unless_interrupted(async {
         let started = Instant::now();
         let mut demo = Demo::start().await?;
+        let index = start_index(&demo.cluster)?;
         let (bob, coin) = demo.pay().await?;
+        demo.tell_a_merchant().await?;
+        drop(index);
         demo.race(&bob, coin).await?;
         demo.kill_a_node().await?;
         demo.audit().await?;
@@ -91,8 +96,22 @@ impl Demo {
         Ok((bob, payment.payment().spend(0)))
     }
 
+    async fn tell_a_merchant(&self) -> Result<()> {
+        println!("\n3. A merchant is told");
+        let (alice, shop) = (new_key(), new_key());
+        let mint = self.sign(Draft::mint(1, vec![to(&alice, 25)]), &self.issuer)?;
+        self.clients[0].submit(&mint).await?;
+        let request =
+            PaymentRequest::new(self.ledger.id, Address(shop.public()), Amount::new(25), "order-42")?;
+        let draft = Draft::transfer(vec![mint.payment().spend(0)], vec![to(&shop, 25)]);
+        let payment =
+            self.sign(Draft { reference: request.reference().as_bytes().into(), ..draft }, &alice)?;
+        let index = Index::new(connection_to(&self.cluster)?.endpoint(&self.cluster.index_url())?)?;
+        demo_shop::tell(&index, &self.clients[0], &request, &payment).await
+    }
+
     async fn race(&self, bob: &SecretKey, coin: Input) -> Result<()> {
-        println!("\n3. A double spend");
+        println!("\n4. A double spend");
         println!(
             "   Bob sends his one coin to Carol through node-1 and to Dave through node-2, at the same moment."
         );
@@ -110,7 +129,7 @@ impl Demo {
     }
 
     async fn kill_a_node(&mut self) -> Result<()> {
-        println!("\n4. A crash under load");
+        println!("\n5. A crash under load");
         let stock = Arc::new(Stock::new(self.ledger, &Workload::retail(), COINS, rand::random())?);
         mint_stock(&self.endpoints, &self.issuer, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
         let rate = HIGHEST_RATE.min(RATE_PER_CORE * std::thread::available_parallelism()?.get() as u64);
@@ -152,7 +171,7 @@ impl Demo {
     }
 
     async fn audit(&mut self) -> Result<()> {
-        println!("\n5. The audit");
+        println!("\n6. The audit");
         self.cluster.start().await.context("node-2 did not come back")?;
         println!("   node-2 starts again, and catches up.");
         let audit = audit_when_quiet(&self.endpoints[1]).await?;

@@ -19,6 +19,7 @@
 
 pub mod bench;
 pub mod demo;
+mod demo_shop;
 mod display;
 mod load;
 mod minting;

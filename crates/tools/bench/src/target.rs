@@ -23,11 +23,15 @@ pub fn ensure_worthless(ledger: LedgerId, named: Option<&str>) -> Result<()> {
 
 /// How to reach every node of a local cluster, as its admin.
 pub fn endpoints_of(cluster: &LocalCluster) -> Result<Vec<Endpoint>> {
+    Ok(connection_to(cluster)?.endpoints()?)
+}
+
+pub(crate) fn connection_to(cluster: &LocalCluster) -> Result<ConnectArgs> {
     let mut connect = ConnectArgs { endpoints: cluster.endpoints(), ..ConnectArgs::default() };
     if cluster.spec().secure {
         (connect.ca, connect.token) = (Some(cluster.ca_path()), Some(cluster.admin_token()?));
     }
-    Ok(connect.endpoints()?)
+    Ok(connect)
 }
 
 /// Audits a ledger whose load has just ended: the last claims take a moment to settle, and replicas to

@@ -66,6 +66,17 @@ impl Endpoint {
     pub fn token(&self) -> Option<&str> {
         self.token.as_deref()
     }
+
+    /// The start of an HTTP client that trusts this endpoint's authority, and uses no proxy.
+    pub fn http(&self) -> reqwest::Result<reqwest::ClientBuilder> {
+        #[allow(deprecated, reason = "all our TLS uses ring")]
+        let _already_installed = rustls::crypto::ring::default_provider().install_default();
+        let http = reqwest::Client::builder().no_proxy();
+        if self.ca_pem.is_none() && self.url.starts_with("https:") {
+            return Ok(http);
+        }
+        Ok(http.tls_certs_only(reqwest::Certificate::from_pem_bundle(self.ca_pem().unwrap_or_default())?))
+    }
 }
 
 impl fmt::Display for Endpoint {

@@ -6,6 +6,7 @@
 //! - A [`Client`] has plain calls on top of that, and gives up at a deadline. [`Client::sweep`] runs a chain of
 //!   payments at full speed.
 //! - A [`feed::FeedReader`] follows the accepted payments from a cursor, through any fault.
+//! - An [`index::Index`] gives an owner's balance and history, waits for an invoice, and sets webhooks.
 //! - A [`wallet::Wallet`] keeps a key and its coins in a folder, chooses coins and makes change.
 
 mod calls;
@@ -16,6 +17,7 @@ pub mod dispatch;
 mod endpoint;
 mod error;
 pub mod feed;
+pub mod index;
 mod leaders;
 mod lookup;
 mod present;

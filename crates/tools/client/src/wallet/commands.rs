@@ -10,7 +10,8 @@ use tollgate_payment::{
     SecretKey,
 };
 
-use super::{Search, Wallet, WalletError, WalletEvent, read_key};
+use super::{Search, Wallet, WalletError, WalletEvent, read_key, statement};
+use crate::index::{Index, LOCAL_INDEX};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
 /// Only `balance` asks the ledger what the key owns.
@@ -43,6 +44,9 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     connect: ConnectArgs,
+    /// The index, which `statement`, `wait` and `refund` ask
+    #[arg(long, env = "TOLLGATE_INDEX", value_name = "URL", default_value = LOCAL_INDEX)]
+    index: String,
     /// How long to keep trying
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     deadline: u64,
@@ -69,6 +73,33 @@ enum WalletCommand {
     Balance,
     /// List the payments made, with their coins, and the coins received
     History,
+    /// List every payment to or from the key, oldest first, with the balance after it
+    Statement {
+        /// Begin at this date, RFC 3339 time or Unix microsecond
+        #[arg(long, value_name = "TIME")]
+        from: Option<String>,
+    },
+    /// Wait until an invoice is paid, and print its coins. It succeeds again and again, so deliver only after `receive`
+    Wait {
+        #[arg(long, value_name = "NAME")]
+        invoice: String,
+        /// Ignore a payment of less
+        #[arg(long, value_name = "AMOUNT")]
+        due: Option<Amount>,
+        /// Fail if it is not paid by then
+        #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+        timeout: u64,
+    },
+    /// Pay back a payment, or a part of it. Its refunds never add up to more than it paid
+    Refund {
+        /// The payment's ID
+        payment: PaymentId,
+        /// In minor units [default: all that has yet to be refunded]
+        amount: Option<Amount>,
+        /// The address that gets it [default: the payer's]
+        #[arg(long, value_name = "ADDRESS")]
+        to: Option<Address>,
+    },
     /// Create money, with the issuer's key
     Mint {
         /// In minor units
@@ -145,9 +176,9 @@ impl IssuerArgs {
 }
 
 /// What a command has to say, for people and for programs.
-struct WalletReport {
-    text: String,
-    json: Value,
+pub(super) struct WalletReport {
+    pub text: String,
+    pub json: Value,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -169,8 +200,7 @@ impl Args {
             WalletCommand::New => address(Wallet::create(&self.wallet)?),
             WalletCommand::Address { invoice: None, .. } => address(Wallet::address(&self.wallet)?),
             WalletCommand::Address { invoice: Some(invoice), due } => {
-                let (payee, ledger) = (Wallet::address(&self.wallet)?, self.client()?.ledger().await?);
-                address(PaymentRequest::new(ledger.id, payee, *due, invoice)?)
+                address(self.request(invoice, *due).await?)
             }
             WalletCommand::Balance => {
                 let mut wallet = self.open().await?;
@@ -181,6 +211,19 @@ impl Args {
                 balance(&wallet, &search)
             }
             WalletCommand::History => history(&self.open().await?),
+            WalletCommand::Statement { from } => {
+                let (owner, index) = (Wallet::address(&self.wallet)?, self.index()?);
+                index.check_ledger(self.client()?.ledger().await?.id).await?;
+                statement::statement(&index, owner, from.as_deref()).await?
+            }
+            WalletCommand::Wait { invoice, due, timeout } => {
+                let request = self.request(invoice, *due).await?;
+                statement::wait(&self.index()?, &request, Duration::from_secs(*timeout)).await?
+            }
+            WalletCommand::Refund { payment, amount, to } => {
+                let mut wallet = self.open().await?;
+                return paid(wallet.refund(&self.index()?, *payment, *amount, *to).await?, wallet);
+            }
             WalletCommand::Mint { amount, to, issuer } => {
                 let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
                 let output = Output { owner: to.map_or(wallet.owner(), |to| to.0), amount: *amount };
@@ -238,6 +281,15 @@ impl Args {
     fn client(&self) -> Result<Client> {
         let [deadline, lifetime] = [self.deadline, self.expire_after].map(Duration::from_secs);
         Ok(self.connect.client()?.with_deadline(deadline).with_lifetime(lifetime))
+    }
+
+    fn index(&self) -> Result<Index> {
+        Ok(Index::new(self.connect.endpoint(&self.index)?)?.with_deadline(Duration::from_secs(self.deadline)))
+    }
+
+    async fn request(&self, invoice: &str, due: Option<Amount>) -> Result<PaymentRequest> {
+        let (payee, ledger) = (Wallet::address(&self.wallet)?, self.client()?.ledger().await?);
+        Ok(PaymentRequest::new(ledger.id, payee, due, invoice)?)
     }
 
     async fn open(&self) -> Result<Wallet> {

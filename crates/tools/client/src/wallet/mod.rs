@@ -4,15 +4,17 @@
 //! so that neither a crash nor an impatient second try can pay twice. It goes by the ledger's answers alone: a
 //! payment in doubt stays so, however old it looks, until it is called accepted, rejected or expired.
 //!
-//! The ledger has no index by owner, so the wallet keeps a record of its coins, and [searches](Wallet::search) the feed
+//! The nodes have no index by owner, so the wallet keeps a record of its coins, and [searches](Wallet::search) the feed
 //! for those that it lacks. An invoice is a reference in a payment to the wallet's key. The [history](Wallet::history)
 //! says which coins and invoices have been [received](Wallet::receive).
 
 mod commands;
 mod files;
 mod invoices;
+mod refunds;
 mod search;
 mod selection;
+mod statement;
 
 use std::collections::{BTreeSet, HashSet};
 use std::fs::File;
@@ -30,7 +32,7 @@ pub use commands::{Args, IssuerArgs, run};
 pub use files::{create_key, read_key};
 pub use search::Search;
 
-use crate::{Client, Error, feed::FeedError};
+use crate::{Client, Error, feed::FeedError, index::IndexError};
 
 const KEY_FILE: &str = "key";
 
@@ -111,6 +113,14 @@ pub enum WalletError {
     SpentOrMissing,
     #[error("there is no such coin, so far")]
     NoSuchCoin,
+    #[error("the ledger has no payment with that ID from others to this wallet")]
+    NotIncome,
+    #[error("the payment has no single payer, so say to whom the refund goes")]
+    NoOnePayer,
+    #[error("{left} of that payment is left to refund")]
+    RefundTooLarge { left: u64 },
+    #[error(transparent)]
+    Index(#[from] IndexError),
     #[error(transparent)]
     Invalid(#[from] InvalidPayment),
     #[error(transparent)]

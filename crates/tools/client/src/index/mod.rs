@@ -1,0 +1,214 @@
+//! A client of `tollgate index`, which knows each owner's money. docs/balances.md describes its API.
+//!
+//! A balance or a list counts every payment that was acked before the call. Every request is safe to repeat, so it is made
+//! again until the deadline.
+
+mod replies;
+mod webhook;
+
+use std::time::Duration;
+
+use futures::{Stream, TryStreamExt, stream};
+use reqwest::{RequestBuilder, Url};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::json;
+use thiserror::Error;
+use tokio::time::{Instant, sleep};
+use tollgate_payment::{Address, LedgerId, PaymentId, PaymentRequest};
+
+use self::replies::EntryPage;
+pub use self::replies::{Balance, Entry, OwnCoin, Webhook, Whole};
+pub use self::webhook::{BadWebhook, Event};
+use crate::{ConnectionError, Endpoint, Timeouts};
+
+/// The index of `tollgate up`.
+pub const LOCAL_INDEX: &str = "http://127.0.0.1:11400";
+
+/// The longest that one request asks the index to wait.
+const POLL: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
+
+type Query = Vec<(&'static str, String)>;
+
+#[derive(Debug, Error)]
+pub enum IndexError {
+    #[error("cannot use these settings for the index")]
+    Settings(#[from] reqwest::Error),
+    /// The deadline passed.
+    #[error("the index at {0} is unavailable: {1}")]
+    Unavailable(String, String),
+    #[error("the index refused: {message} ({code})")]
+    Refused { code: String, message: String },
+    #[error("the index is of another ledger, {0}")]
+    OtherLedger(LedgerId),
+    #[error("the index began after that payment, so it may lack its refunds")]
+    BeganLater,
+}
+
+/// Clones share their connections.
+#[derive(Debug, Clone)]
+pub struct Index {
+    endpoint: Endpoint,
+    http: reqwest::Client,
+    deadline: Duration,
+}
+
+/// The reference that marks a refund of this payment. A whole ID would not fit.
+pub fn refund_reference(payment: PaymentId) -> String {
+    format!("refund:{}", hex::encode(&payment.0[..28]))
+}
+
+impl Index {
+    /// The token needs the `feed` scope for the owners that it asks about.
+    pub fn new(endpoint: Endpoint) -> Result<Self, IndexError> {
+        let http = endpoint.http()?.build()?;
+        Ok(Self { endpoint, http, deadline: Timeouts::default().deadline })
+    }
+
+    /// The time limit for one request, with all its retries.
+    pub fn with_deadline(self, deadline: Duration) -> Self {
+        Self { deadline, ..self }
+    }
+
+    pub async fn check_ledger(&self, expected: LedgerId) -> Result<(), IndexError> {
+        #[derive(Deserialize)]
+        struct Status {
+            ledger: LedgerId,
+        }
+        let Status { ledger } = self.ask(|| self.http.get(format!("{}/v1/index", self.endpoint))).await?;
+        if ledger == expected { Ok(()) } else { Err(IndexError::OtherLedger(ledger)) }
+    }
+
+    pub async fn balance(&self, owner: Address) -> Result<Balance, IndexError> {
+        self.get(owner, "balance", &fresh()).await
+    }
+
+    /// The owner's payments, oldest first. `from` is a date, an RFC 3339 time or Unix microseconds.
+    pub fn history(
+        &self,
+        owner: Address,
+        from: Option<&str>,
+    ) -> impl Stream<Item = Result<Entry, IndexError>> {
+        let query = first_page().into_iter().chain(from.map(|it| ("from", it.into()))).collect();
+        self.pages(owner, query).map_ok(|page| stream::iter(page.payments.into_iter().map(Ok))).try_flatten()
+    }
+
+    /// The first payment that settles the request, or `None` if there is none within `timeout`.
+    pub async fn wait_for_invoice(
+        &self,
+        request: &PaymentRequest,
+        timeout: Duration,
+    ) -> Result<Option<Entry>, IndexError> {
+        let (started, mut from) = (Instant::now(), None);
+        self.check_ledger(request.ledger()).await?;
+        loop {
+            let wait_s = timeout.saturating_sub(started.elapsed()).min(POLL).as_secs_f64().ceil();
+            let mut query = vec![
+                ("reference", request.reference().into()),
+                ("wait_for_match", "true".into()),
+                ("timeout_s", wait_s.to_string()),
+            ];
+            query.extend(from.take());
+            let mut pages = std::pin::pin!(self.pages(request.address(), query));
+            while let Some(page) = pages.try_next().await? {
+                if let Some(entry) = page.payments.into_iter().find(|it| it.settles(request)) {
+                    return Ok(Some(entry));
+                }
+                // A payment that falls short would match again at once.
+                from = Some(("from", (page.complete_until_us.0 + 1).to_string()));
+            }
+            if started.elapsed() >= timeout {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// How much the owner has refunded of the payment with this ID and timestamp.
+    pub async fn refunded(
+        &self,
+        owner: Address,
+        id: PaymentId,
+        timestamp_us: u64,
+    ) -> Result<u128, IndexError> {
+        let query = [first_page(), vec![("reference", refund_reference(id))]].concat();
+        let add = async |sum: u128, page: EntryPage| match page.start_us.0 > timestamp_us.into() {
+            true => Err(IndexError::BeganLater),
+            false => Ok(sum + page.payments.iter().map(|it| it.sent.0).sum::<u128>()),
+        };
+        self.pages(owner, query).try_fold(0, add).await
+    }
+
+    /// Has the owner's later payments sent to `url`. Keep the secret, for [`Event::verify`].
+    pub async fn set_webhook(&self, owner: Address, url: &str) -> Result<Webhook, IndexError> {
+        self.ask(|| self.http.post(self.url(owner, "webhooks")).json(&json!({ "url": url }))).await
+    }
+
+    fn pages(&self, owner: Address, mut query: Query) -> impl Stream<Item = Result<EntryPage, IndexError>> {
+        query.push(("order", "oldest".into()));
+        stream::try_unfold(Some(query), move |query| async move {
+            let Some(query) = query else { return Ok(None) };
+            let mut page: EntryPage = self.get(owner, "payments", &query).await?;
+            let next = page.next_cursor.take().map(|cursor| next_page(query, cursor));
+            Ok(Some((page, next)))
+        })
+    }
+
+    fn url(&self, owner: Address, route: &str) -> String {
+        format!("{}/v1/owners/{owner}/{route}", self.endpoint)
+    }
+
+    async fn get<T: DeserializeOwned>(
+        &self,
+        owner: Address,
+        route: &str,
+        query: &Query,
+    ) -> Result<T, IndexError> {
+        let url = Url::parse_with_params(&self.url(owner, route), query)
+            .map_err(|error| IndexError::Unavailable(self.endpoint.to_string(), error.to_string()))?;
+        self.ask(|| self.http.get(url.clone())).await
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {
+        #[derive(Deserialize)]
+        struct Refusal {
+            code: String,
+            message: String,
+            retry: bool,
+        }
+        let deadline = Instant::now() + self.deadline;
+        loop {
+            let attempt = async {
+                let request = self.endpoint.token().into_iter().fold(request(), RequestBuilder::bearer_auth);
+                let response = request.timeout(POLL + Timeouts::default().patience).send().await?;
+                match response.status().is_success() {
+                    true => response.json().await.map(Ok),
+                    false => response.json::<Refusal>().await.map(Err),
+                }
+            };
+            let why = match attempt.await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(Refusal { retry: true, message, .. })) => message,
+                Ok(Err(Refusal { code, message, .. })) => return Err(IndexError::Refused { code, message }),
+                Err(error) => ConnectionError::root_cause(&error).to_string(),
+            };
+            if Instant::now() + RETRY_AFTER >= deadline {
+                return Err(IndexError::Unavailable(self.endpoint.to_string(), why));
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+fn fresh() -> Query {
+    vec![("wait_for", "now".into())]
+}
+
+fn first_page() -> Query {
+    [fresh(), vec![("limit", "1000".into())]].concat()
+}
+
+fn next_page(mut query: Query, cursor: String) -> Query {
+    query.retain(|(name, _)| !matches!(*name, "wait_for" | "wait_for_match" | "cursor"));
+    query.push(("cursor", cursor));
+    query
+}

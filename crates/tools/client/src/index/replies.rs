@@ -1,0 +1,85 @@
+//! What the index answers.
+
+use std::num::ParseIntError;
+
+use serde::{Deserialize, Serialize};
+use tollgate_payment::{Address, Amount, CoinId, PaymentId, PaymentKind, PaymentRequest};
+
+/// A number that JSON carries as a string. Unlike an [`Amount`], it may be zero, or exceed 2^64.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Whole(pub u128);
+
+impl TryFrom<String> for Whole {
+    type Error = ParseIntError;
+
+    fn try_from(text: String) -> Result<Self, ParseIntError> {
+        text.parse().map(Self)
+    }
+}
+
+impl From<Whole> for String {
+    fn from(whole: Whole) -> Self {
+        whole.0.to_string()
+    }
+}
+
+#[derive(Debug, Clone, Deserialize)]
+pub struct Balance {
+    pub balance: Whole,
+    /// How many unspent coins make it up.
+    pub coins: u64,
+    /// It counts every payment up to this timestamp, and none later.
+    pub complete_until_us: Whole,
+}
+
+/// What one payment means to one owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: PaymentId,
+    pub kind: PaymentKind,
+    /// In RFC 3339.
+    pub time: String,
+    pub timestamp_us: Whole,
+    pub received: Whole,
+    pub sent: Whole,
+    /// The owner's own money that came back.
+    pub change: Whole,
+    #[serde(rename = "reference_hex", with = "hex")]
+    pub reference: Vec<u8>,
+    /// The first four payers if the owner received money, and otherwise the first four payees.
+    pub counterparties: Vec<Address>,
+    /// The owner's coins that the payment made. They may have been spent since.
+    pub coins: Vec<OwnCoin>,
+    /// The owner's balance after it. A webhook has none.
+    pub balance: Option<Whole>,
+}
+
+impl Entry {
+    /// [`PaymentRequest::is_settled_by`], for an entry of the request's address.
+    pub(super) fn settles(&self, request: &PaymentRequest) -> bool {
+        self.reference == request.reference().as_bytes()
+            && self.change.0 == 0
+            && self.received.0 >= request.amount().map_or(1, Amount::get).into()
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnCoin {
+    pub coin: CoinId,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Deserialize)]
+pub struct Webhook {
+    pub id: String,
+    pub secret: String,
+}
+
+#[derive(Deserialize)]
+pub(super) struct EntryPage {
+    pub payments: Vec<Entry>,
+    pub next_cursor: Option<String>,
+    pub start_us: Whole,
+    pub complete_until_us: Whole,
+}
