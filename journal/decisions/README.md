@@ -78,6 +78,7 @@
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
 - [What the public API costs](public-api.md)
+- [Batching Python's submissions](python-batches.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [Rejoining, and the holes in it](rejoining.md)
 - [Testing that a release's data opens](released-data.md)

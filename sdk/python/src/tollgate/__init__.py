@@ -1,6 +1,7 @@
 """Build, sign, submit and look up Tollgate payments. docs/guide.md shows how."""
 
 from .addresses import format_address, parse_address
+from .async_client import AsyncClient
 from .client import Absent, Client, Record, Status
 from .coins import choose_coins, pay, sweep_link
 from .entries import Entry
@@ -28,6 +29,7 @@ from .webhooks import Event, verify_webhook
 
 __all__ = [
     "Absent",
+    "AsyncClient",
     "BadHead",
     "BadWebhook",
     "Client",

@@ -18,6 +18,7 @@ from typing import Any, TypeVar
 import httpx
 
 from ._balancer import Balancer, Peer
+from ._gatherer import Gatherer
 from ._settings import Settings
 from .errors import Denied, Expired, InDoubt, MaybeLost, Rejected, RequestError, Unavailable
 
@@ -80,6 +81,7 @@ class _Connections:
 
     def __init__(self, urls: list[str], links: int, token: str | None, tls: ssl.SSLContext) -> None:
         self.balancer = Balancer(urls, links)
+        self.gatherer = Gatherer()
         self.liveness = {url: _Liveness() for url in urls}
         self.http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"} if token else {},
@@ -110,6 +112,10 @@ class Transport:
     @property
     def _balancer(self) -> Balancer:
         return self._connections.balancer
+
+    @property
+    def gatherer(self) -> Gatherer:
+        return self._connections.gatherer
 
     def close(self) -> None:
         self._connections.http.close()

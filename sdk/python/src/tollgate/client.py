@@ -3,6 +3,7 @@
 import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum
@@ -11,6 +12,7 @@ from typing import Any, Self, TypeVar
 
 from ._balancer import USUAL_LINKS, spread
 from ._clock import Clock
+from ._gatherer import BATCH_BYTES, BATCH_PAYMENTS, Settle
 from ._settings import Settings, url_of
 from ._transport import Json, Send, Transport, TryError, failure, unexpected
 from .coins import sweep_link
@@ -31,9 +33,6 @@ from .keys import Ledger, SecretKey
 from .payment import DEFAULT_LIFETIME_S, Coin, CoinId, SignedPayment, check_hex
 
 T = TypeVar("T")
-
-_BATCH_PAYMENTS = 500
-_BATCH_BYTES = 1 << 20
 
 
 class Status(Enum):
@@ -125,18 +124,15 @@ class Client:
         return self._clock.now() + lifetime_s
 
     def submit(self, payment: SignedPayment) -> None:
-        """Returns once the payment is accepted, for good. Only `Rejected` means that it was not accepted."""
+        """Returns once the payment is accepted, for good. Only `Rejected` means that it was not accepted.
 
-        def attempt(send: Send) -> None:
-            reply = send("/v1/payments", _submission(payment))
-            if (reply.get("id"), reply.get("status")) != (payment.id, "accepted"):
-                raise unexpected(reply)
+        When many threads call it at once, their payments travel in batches.
+        """
+        self._transport.gatherer.add(payment, self._submit_gathered, may_block=True).result()
 
-        try:
-            self._transport.persist(attempt, InDoubt)
-        except Expired:
-            self._clock.heard_expired(payment.payment.expiry)
-            raise
+    def submit_later(self, payment: SignedPayment) -> Future[None]:
+        """Starts a `submit`, and returns at once. The payment is in doubt until the future is done."""
+        return self._transport.gatherer.add(payment, self._submit_gathered, may_block=False)
 
     def submit_all(self, payments: Iterable[SignedPayment]) -> list[TollgateError | None]:
         """Submits in batches. For each payment, returns None if it was accepted, or what `submit` would raise.
@@ -228,7 +224,7 @@ class Client:
 
         while True:
             try:
-                while len(window) < _BATCH_PAYMENTS and (link := next(links, None)):
+                while len(window) < BATCH_PAYMENTS and (link := next(links, None)):
                     window.append(link)
             except Exception as error:  # noqa: BLE001 - Raised later, after the earlier links are yielded.
                 unbuilt = error
@@ -259,7 +255,29 @@ class Client:
             head = link.coins[0]
             yield link.sign(self.ledger, *keys)
 
-    def _submit_batch(self, payments: Sequence[SignedPayment]) -> list[TollgateError | None]:
+    def _submit_gathered(self, payments: list[SignedPayment], settle: Settle) -> None:
+        if len(payments) == 1:
+            self._submit_alone(payments[0])
+            settle(0, None)
+        else:
+            for position, outcome in enumerate(self._submit_batch(payments, settle)):
+                settle(position, outcome)
+
+    def _submit_alone(self, payment: SignedPayment) -> None:
+        def attempt(send: Send) -> None:
+            reply = send("/v1/payments", _submission(payment))
+            if (reply.get("id"), reply.get("status")) != (payment.id, "accepted"):
+                raise unexpected(reply)
+
+        try:
+            self._transport.persist(attempt, InDoubt)
+        except Expired:
+            self._clock.heard_expired(payment.payment.expiry)
+            raise
+
+    def _submit_batch(
+        self, payments: Sequence[SignedPayment], on_final: Settle = lambda *_: None
+    ) -> list[TollgateError | None]:
         final: dict[int, Rejected | None] = {}
         try_errors: dict[int, TryError] = {}
 
@@ -272,6 +290,7 @@ class Client:
                     final[i] = failed
                     if isinstance(failed, Expired):
                         self._clock.heard_expired(payments[i].payment.expiry)
+                    on_final(i, failed)
             if len(final) < len(payments):
                 raise max((try_errors[i] for i in rest if i not in final), key=lambda it: it.pause_s)
 
@@ -333,7 +352,7 @@ def _batches(payments: Iterable[SignedPayment]) -> Iterator[list[SignedPayment]]
     for payment in payments:
         batch.append(payment)
         size += len(payment.encode())
-        if len(batch) == _BATCH_PAYMENTS or size >= _BATCH_BYTES:
+        if len(batch) == BATCH_PAYMENTS or size >= BATCH_BYTES:
             yield batch
             batch, size = [], 0
     if batch:

@@ -1,0 +1,24 @@
+# Batching Python's submissions
+
+- **Decision:** `submit` goes alone while fewer than four calls are under way. Otherwise it joins a batch, which leaves when one of them ends, or after 20 ms.
+- **Status:** In use.
+- **Key figure:** 2,000 asyncio tasks made 7,109 payments a second at 103 µs of CPU each. With a call for each payment, no number of threads got under 3,000 µs.
+- **What lost:** One HTTP call for each payment.
+
+One thread made about 270 payments a second, and more threads made no more. Each call costs about 3 ms of the interpreter, so the calls had to become fewer.
+
+These are payments a second, with the client's CPU time for each. The payments were mints, signed beforehand, sent to the three nodes of `up`. The machine had 32 cores and a load of
+about 200, so trust the CPU times more than the rates. Where there are two figures, they are two runs.
+
+| callers | a call for each | gathered |
+| --- | --- | --- |
+| 1 thread | 45 and 84, at 3,428 and 3,069 µs | 54 and 93, at 3,082 and 3,120 µs |
+| 16 threads | 141 and 214, at 3,428 and 3,866 µs | 319 and 504, at 1,238 and 1,325 µs |
+| 256 threads | 123 and 136, at 4,680 and 5,838 µs | 1,961, at 254 µs |
+| 256 tasks | | 3,298, at 181 µs |
+| 2,000 tasks | | 7,109, at 103 µs |
+
+So the aim of 5,000 is met with many tasks, and missed with threads. Gathering alone gives 18 times less CPU at 256 threads. Tasks in place of as many threads save a further 29%.
+
+The cost is that a node answers a batch only when it knows every outcome. A payment that waits for its parent delays its batch by up to 2 s, once: its retries go without those that are final.
+That is why a client with few calls under way does not gather. We did not try other limits than four calls and 20 ms, or gRPC's stream, which has no such wait but would make `grpcio` a dependency of every user.

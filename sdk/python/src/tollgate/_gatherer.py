@@ -1,0 +1,95 @@
+"""Gathers concurrent submissions into batches, since an HTTP call costs far more than the payment in it.
+
+While few calls are under way, a payment goes at once. Otherwise it joins a batch, which leaves when one of them ends.
+journal/decisions/python-batches.md has the figures.
+"""
+
+from collections.abc import Callable
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from threading import Condition, Thread
+
+from .payment import SignedPayment
+
+BATCH_PAYMENTS = 500
+BATCH_BYTES = 1 << 20
+
+_CALLS_AT_ONCE = 4
+# The calls under way may be waiting for a shard, or for a parent that is in this very batch.
+_LONGEST_WAIT_S = 0.02
+
+Settle = Callable[[int, Exception | None], None]
+"""Gives the outcome of the payment at a position. Only the first counts."""
+Submit = Callable[[list[SignedPayment], Settle], None]
+"""It settles every payment, or raises what becomes of the rest."""
+
+
+@dataclass
+class _Batch:
+    payments: list[SignedPayment] = field(default_factory=list)
+    outcomes: list[Future[None]] = field(default_factory=list)
+    size: int = 0
+
+    def add(self, payment: SignedPayment, size: int) -> Future[None]:
+        outcome: Future[None] = Future()
+        # A payment cannot be called back, so neither can its future be cancelled.
+        outcome.set_running_or_notify_cancel()
+        self.payments.append(payment)
+        self.outcomes.append(outcome)
+        self.size += size
+        return outcome
+
+    def is_full(self) -> bool:
+        return len(self.payments) == BATCH_PAYMENTS or self.size >= BATCH_BYTES
+
+    def settle(self, position: int, error: Exception | None) -> None:
+        if (outcome := self.outcomes[position]).done():
+            return
+        if error:
+            outcome.set_exception(error)
+        else:
+            outcome.set_result(None)
+
+
+class Gatherer:
+    """Threads may share it, and processes may not."""
+
+    def __init__(self) -> None:
+        self._changed = Condition()
+        self._open: _Batch | None = None
+        self._calls = 0
+
+    def add(self, payment: SignedPayment, submit: Submit, *, may_block: bool) -> Future[None]:
+        """With `may_block`, a payment that goes alone is sent by this thread."""
+        size = len(payment.encode())
+        with self._changed:
+            if self._open and not self._open.is_full():
+                return self._open.add(payment, size)
+            batch = _Batch()
+            outcome = batch.add(payment, size)
+            if not may_block or self._calls >= _CALLS_AT_ONCE:
+                Thread(target=self._gather, args=(batch, submit), daemon=True).start()
+                self._open = batch
+                return outcome
+            self._calls += 1
+        self._send(batch, submit)
+        return outcome
+
+    def _gather(self, batch: _Batch, submit: Submit) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: self._calls < _CALLS_AT_ONCE, _LONGEST_WAIT_S)
+            if self._open is batch:
+                self._open = None
+            self._calls += 1
+        self._send(batch, submit)
+
+    def _send(self, batch: _Batch, submit: Submit) -> None:
+        try:
+            submit(batch.payments, batch.settle)
+        except Exception as error:  # noqa: BLE001 - Raised by those who wait.
+            for position in range(len(batch.payments)):
+                batch.settle(position, error)
+        finally:
+            with self._changed:
+                self._calls -= 1
+                self._changed.notify()
