@@ -36,6 +36,7 @@
 - [A sound voter was dropped before its successor was whole](dropped-before-successor.md)
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
+- [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)

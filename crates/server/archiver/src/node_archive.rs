@@ -45,7 +45,8 @@ pub struct NodeArchive {
 
 impl NodeArchive {
     /// Refuses an archive that is plainly wrong, unless this node has used it before: then it is an outage, and the
-    /// node must still come back.
+    /// node must still come back. A store that is missing beside one that opens is an outage too, since a node may lose
+    /// its disk while that store is not mounted.
     pub async fn new(
         locations: Vec<ArchiveLocation>,
         data_dir: &Path,
@@ -62,9 +63,12 @@ impl NodeArchive {
             let look = archive.spawn(async move { looker.open(number, &genesis).await.map(drop) });
             async move { (location, timeout(FIRST_LOOK, look).await) }
         });
-        for (location, look) in join_all(looks).await {
+        let looks = join_all(looks).await;
+        let has_a_store = looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
+        for (location, look) in looks {
             if let Ok(Ok(Err(error))) = look
                 && !error.is_transient()
+                && !(has_a_store && matches!(error, Error::Missing { .. }))
             {
                 bail!(
                     "cannot use the archive at {location}: {error}. Every node needs the one archive that \

@@ -126,6 +126,30 @@ async fn either_store_may_lose_every_file_and_is_filled_again_from_the_other() {
 }
 
 #[tokio::test]
+async fn a_node_with_an_empty_disk_starts_while_either_store_is_unmounted() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    cluster.wait_until_stores_are_known().await;
+    // A mount point may be gone, or be an empty folder.
+    for (store, leaves_a_folder) in cluster.local.archive_dirs().into_iter().zip([false, true]) {
+        let coins = cluster.coins(3).await;
+        let (mut mounts, mount) = (cluster.local.archive_dirs(), store.with_extension("mount"));
+        mounts.iter_mut().filter(|it| **it == store).for_each(|it| it.clone_from(&mount));
+        if leaves_a_folder {
+            fs::create_dir(&mount).unwrap();
+        }
+        cluster.local.node_mut(2).kill();
+        fs::remove_dir_all(cluster.local.node(2).data_dir()).unwrap();
+        cluster.mount(&[2], &mounts).await;
+        cluster.own_alarm(2, "is missing").await;
+        cluster.via(2).submit(&cluster.spend(&coins)).await.unwrap();
+
+        _ = fs::remove_dir(&mount);
+        symlink(&store, &mount).unwrap();
+        cluster.wait_until_stores_are_known().await;
+    }
+}
+
+#[tokio::test]
 async fn the_stores_are_compared_at_their_own_pace_however_seldom_shards_upload() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     cluster.coins(60).await;
