@@ -5,7 +5,7 @@
 //!    been doing the same from the feed.
 //! 3. [`Plan::make`] chooses the payments that are kept, and lists what is lost. It writes nothing.
 //! 4. [`Founding`] begins the epoch that an approved plan describes.
-//! 5. Each new node [`load`]s its shards from that epoch.
+//! 5. Each new node [loads](load()) its shards from that epoch.
 //!
 //! Invariants:
 //! 1. Every coin of the new epoch follows from the kept payments and the cover, and each of their inputs has its coin.
