@@ -96,6 +96,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [review-of-successors.md](decisions/review-of-successors.md): which of those are weaker.
 - [simulator.md](decisions/simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](decisions/checker.md): judging what the clients of real processes saw.
+- [checking-witnesses.md](decisions/checking-witnesses.md): its verdicts on witnesses and the restore.
 - [fuzzing.md](decisions/fuzzing.md): four coverage-guided targets, what they reach and what they found.
 - [bugs.md](fixed-bugs/before-f27bd9e.md): every bug that the fault tests found, and the tests that were themselves wrong.
 - [documents-audit.md](decisions/documents-audit.md): checking the documents against the code before a release.
