@@ -176,6 +176,7 @@
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
+- [The way back from a copy that was named the archive left out its sealed IDs](seals-in-a-named-copy.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)

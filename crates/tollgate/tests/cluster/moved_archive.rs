@@ -5,10 +5,11 @@ use std::os::unix::fs::symlink;
 use std::process::Command;
 
 use tempfile::TempDir;
+use tollgate_archive::names;
 use tollgate_local::Spec;
 use tollgate_payment::Draft;
 
-use crate::archive::spec;
+use crate::archive::{spec, tables};
 use crate::backups::A_WHILE;
 use crate::commands::{refusal_of, tollgate};
 use crate::support::*;
@@ -121,6 +122,18 @@ async fn even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores() {
     eventually("three replicas of the record", async || (cluster.spool_records().await? == 3).then_some(()))
         .await;
 
+    // While the copies were the archive, a shard may have sealed IDs there. The runbook has those moved over. No segment
+    // is moved, so the second payment must come from the spools.
+    cluster.local.kill_all();
+    for (copy, store) in copies.iter().zip(&stores) {
+        for file in tables(copy).iter().filter(|file| file.starts_with(copy.join(names::ids(0)))) {
+            let target = store.join(file.strip_prefix(copy).unwrap());
+            if !target.exists() {
+                fs::create_dir_all(target.parent().unwrap()).unwrap();
+                fs::copy(file, target).unwrap();
+            }
+        }
+    }
     cluster.mount(&[0, 1, 2], &stores).await;
     move_archive(&cluster, "").await;
     cluster.wait_until_archived().await;
