@@ -50,6 +50,9 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [restore.md](decisions/restore.md): founding a new cluster from the archive.
 - [salvage.md](decisions/salvage.md): surviving disks and the follower.
 - [rebuilding-a-shard.md](decisions/rebuilding-a-shard.md): a survivor answers for its lost partners.
+- [checking-witnesses.md](decisions/checking-witnesses.md): the outside checker's verdicts.
+- [breaking-the-log-and-rebuild.md](decisions/breaking-the-log-and-rebuild.md): attempts to break the stamped log and the rebuild.
+- [review-of-successors.md](decisions/review-of-successors.md): which removed tests have a weaker successor.
 - [breaking-the-restore.md](decisions/breaking-the-restore.md): attempts to break the restore.
 - [breaking-the-log-and-rebuild.md](decisions/breaking-the-log-and-rebuild.md): attempts to break the stamped log, the rebuild, the upgrade and salvage.
 - [released-data.md](decisions/released-data.md): testing that a release's data opens.

@@ -85,3 +85,11 @@ These followed their mechanism.
 | `a_write_is_acknowledged_only_once_a_second_file_has_synced_it` | `a_vote_or_a_new_file_is_acknowledged_only_once_a_second_file_has_synced_it` |
 
 A write now takes at least 4 KiB, so the tests' small files have 32 KiB and not 8. The sweeps of sectors skip those that hold only padding, but for the last of each block.
+
+One more loss was found [in review](breaking-the-log-and-rebuild.md): if the last write and its copy are both damaged, its vote is lost with a warning, even without a power cut.
+
+## Afterwards
+
+At 38b9b87b the main job had a p99 of 58, 379 and 61 ms, and of 59, 64 and 57 with a store 40 ms away. We did not record the disk during the bad run.
+With both stores in a MinIO on the same machine, it was not held at all. We did not separate MinIO's CPU from its disk.
+A restore of 150 million coins was tried on a disk with 41 GB free, where it needs about 68, and ended with an error. That size is still not timed.
