@@ -61,3 +61,5 @@ Eleven schedules had a trial at 5983ff11, on an overloaded machine, while the ch
 - No schedule covers `upgrade`, `follow`, the index, `export` or the lease on tokens, nor the rest of P16 to P21.
 - Of the restore: `--cover`, `--until`, drills, a command that is killed, and the new epoch's feed and archive.
 - Any commit after e2a1f42a.
+
+The exit of a node with an empty disk beside an unmounted store, which the schedule `rebuild` found, was fixed afterwards in 6fce4192.

@@ -66,3 +66,10 @@ The old design took a shortcut past slow rounds, and nothing passes slow witness
 | `a_replay_ends_although_every_read_of_the_streams_meets_an_error` | Mechanism only: no shard replays. |
 | `voters_do_not_outrun_the_first_read_of_the_archive` | Mechanism only: the archive keeps no revocations. |
 | `a_voter_that_disputes_the_tokens_ends_its_confirmation_before_the_lease_does` | `a_view_with_a_higher_version_undoes_no_revocation` |
+
+## Two later changes
+
+Another reader, who wrote neither, checked these.
+
+- `a_first_start_refuses_...` (6fce4192) took one missing store for a reason to exit, which the outside checker had found to break P13. It now has both stores missing, and gains a mirror of another ledger. The dropped case has its own test, which demands an alarm.
+- `even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores` (31420cfe) failed in 6 of 19 runs, when a shard had sealed IDs into the copies. It now takes the runbook's new step of moving those back. Its assertions are the same, and no segment is moved.
