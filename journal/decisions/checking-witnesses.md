@@ -62,5 +62,5 @@ Eleven schedules had a trial at 5983ff11, on an overloaded machine, while the ch
 - Of the restore: `--cover`, `--until`, drills, a command that is killed, and the new epoch's feed and archive.
 - Any commit after e2a1f42a.
 
-Twelve schedules were repeated at a8b8fbcf. Eleven kept every promise, and none gave a wrong answer. `rebuild` still breaks P13.
-Since 6fce4192 a node with an empty disk starts beside one unmounted store, but that schedule unmounts both. The node then exits, as it does for a mistyped location, and the checker does not start it again.
+The exit that the schedule `rebuild` found was fixed in 6fce4192. Twelve schedules were then repeated at a8b8fbcf. Eleven kept every promise, and none gave a wrong answer.
+`rebuild` still breaks P13, in another way: `node rebuild` never succeeded, so the empty nodes could not join. We first took that for the same exit, but no node's log shows one.
