@@ -62,5 +62,7 @@ Eleven schedules had a trial at 5983ff11, on an overloaded machine, while the ch
 - Of the restore: `--cover`, `--until`, drills, a command that is killed, and the new epoch's feed and archive.
 - Any commit after e2a1f42a.
 
-The exit that the schedule `rebuild` found was fixed in 6fce4192. Twelve schedules were then repeated at a8b8fbcf. Eleven kept every promise, and none gave a wrong answer.
-`rebuild` still breaks P13, in another way: `node rebuild` never succeeded, so the empty nodes could not join. We first took that for the same exit, but no node's log shows one.
+Twelve schedules were repeated at a8b8fbcf. Eleven kept every promise, and none gave a wrong answer. In `rebuild` the command never succeeded, since the checker did not give it the `--admin-dir` that it now needs.
+
+With that flag the command succeeded, but the schedule still breaks P13, and we stopped it during its audit. Since 6fce4192 a node with an empty disk starts beside one unmounted store, but this schedule unmounts both.
+The node then exits, as it does for a mistyped location, and the checker does not start it again.
