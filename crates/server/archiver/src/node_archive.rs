@@ -45,12 +45,13 @@ pub struct NodeArchive {
 
 impl NodeArchive {
     /// Refuses an archive that is plainly wrong, unless this node has used it before: then it is an outage, and the
-    /// node must still come back. A store that is missing beside one that opens is an outage too, since a node may lose
-    /// its disk while that store is not mounted.
+    /// node must still come back. A missing store is an outage too, since a node may lose its disk while that store is
+    /// not mounted. Only a node that `is_founding` its cluster must find one, since the likely cause is then a wrong path.
     pub async fn new(
         locations: Vec<ArchiveLocation>,
         data_dir: &Path,
         genesis: &Genesis,
+        is_founding: bool,
     ) -> Result<Arc<Self>> {
         let archive = Self::at(locations, KnownStores::load(data_dir))?;
         if archive.discards() {
@@ -64,11 +65,11 @@ impl NodeArchive {
             async move { (location, timeout(FIRST_LOOK, look).await) }
         });
         let looks = join_all(looks).await;
-        let has_a_store = looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
+        let may_be_unmounted = !is_founding || looks.iter().any(|(_, look)| matches!(look, Ok(Ok(Ok(())))));
         for (location, look) in looks {
             if let Ok(Ok(Err(error))) = look
                 && !error.is_transient()
-                && !(has_a_store && matches!(error, Error::Missing { .. }))
+                && !(may_be_unmounted && matches!(error, Error::Missing { .. }))
             {
                 bail!(
                     "cannot use the archive at {location}: {error}. Every node needs the one archive that \

@@ -103,10 +103,11 @@ impl<'a> Parts<'a> {
         let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, .. } = member;
         let (incarnation, ledger) = (Incarnation(rand::random()), genesis.ledger.id);
         upkeep::trust(&identity, &view);
+        let is_founding = view.version == 0;
         let (view, lanes) = (SharedView::new(view), Lanes::new(threads.lanes));
 
         let locations = if genesis.discards_payments { Vec::new() } else { config.required_archive()? };
-        let archive = NodeArchive::new(locations, &config.data_dir, &genesis).await?;
+        let archive = NodeArchive::new(locations, &config.data_dir, &genesis, is_founding).await?;
         let archiver = Arc::new(Archiver::new(
             ArchiverSettings {
                 node: id,

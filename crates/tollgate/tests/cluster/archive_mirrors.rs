@@ -150,6 +150,28 @@ async fn a_node_with_an_empty_disk_starts_while_either_store_is_unmounted() {
 }
 
 #[tokio::test]
+async fn a_node_with_an_empty_disk_starts_and_restarts_while_every_store_is_unmounted() {
+    let mut cluster = TestCluster::start_as(spec(&[])).await;
+    let coins = cluster.coins(2).await;
+    cluster.swap_stores_with_empty_ones();
+    cluster.local.node_mut(2).kill();
+    fs::remove_dir_all(cluster.local.node(2).data_dir()).unwrap();
+    for coin in coins {
+        cluster.local.node_mut(2).kill();
+        cluster.local.start().await.unwrap();
+        cluster.own_alarm(2, "is missing").await;
+        cluster.via(2).submit(&cluster.spend(&[coin])).await.unwrap();
+    }
+
+    cluster.swap_stores_with_empty_ones();
+    cluster.wait_until_stores_are_known().await;
+    cluster.wait_until_archived().await;
+    for store in cluster.local.archive_dirs() {
+        assert_eq!(cluster.payments_in(&store).await, Some(4));
+    }
+}
+
+#[tokio::test]
 async fn the_stores_are_compared_at_their_own_pace_however_seldom_shards_upload() {
     let mut cluster = TestCluster::start_as(spec(&[])).await;
     cluster.coins(60).await;
