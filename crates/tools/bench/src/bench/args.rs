@@ -127,6 +127,9 @@ pub(super) struct LocalArgs {
     /// Delay every call to the archive by this much, as a distant object store would
     #[arg(long, value_name = "N", conflicts_with_all = ["discard_archive", "endpoints"])]
     pub store_latency_ms: Option<u64>,
+    /// The archive's two stores: directories, or s3:// URLs with the AWS_* variables. They are not emptied afterwards
+    #[arg(long, num_args = 2, value_name = "STORE", conflicts_with_all = ["discard_archive", "endpoints"])]
+    pub stores: Vec<String>,
     /// Keep the cluster's folder, which is under TMPDIR, with its logs
     #[arg(long)]
     pub keep: bool,

@@ -88,6 +88,9 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
             .iter()
             .cloned()
             .chain(options.local.discard_archive.then(|| "--discard-archive".into()))
+            .chain(
+                options.local.stores.first().map(|_| format!("--stores {}", options.local.stores.join(" "))),
+            )
             .chain(options.local.store_latency_ms.map(|ms| format!("--store-latency-ms {ms}")))
             .collect(),
         import_s,
@@ -316,6 +319,7 @@ async fn start_cluster(local: &LocalArgs, trace_one_in: u32) -> Result<LocalClus
         shards: local.shards,
         secure: local.secure,
         settings,
+        archive: local.stores.first_chunk().cloned(),
         discards_payments: local.discard_archive,
         ..Spec::new(local.nodes)
     };
