@@ -1,8 +1,10 @@
-//! Writing small files and folders so that they survive a power cut.
+//! Writing files and folders so that they survive a power cut.
 //!
 //! That takes four steps, and leaving out any of them goes unnoticed until the power fails: write under another name,
 //! sync the file, rename it, and sync its folder. A folder that was just created needs its own folder synced too.
 //! Whatever the project must find again after a crash is written through this crate.
+
+mod uncached;
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Write};
@@ -10,6 +12,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::NamedTempFile;
+
+pub use self::uncached::{AlignedBytes, BLOCK_BYTES, write_uncached};
 
 /// Who may read a file, from the moment that it is created.
 #[derive(Debug, Clone, Copy)]
@@ -28,8 +32,16 @@ pub struct Draft<'a> {
 impl<'a> Draft<'a> {
     /// It creates the file's folder if need be.
     pub fn new(path: &'a Path, readers: Readers) -> io::Result<Self> {
+        Self::named_by(&mut tempfile::Builder::new(), path, readers)
+    }
+
+    /// Like [`Draft::new`], for a folder whose readers know drafts by their names. It fails if `name` is taken.
+    pub fn named(name: &str, path: &'a Path, readers: Readers) -> io::Result<Self> {
+        Self::named_by(tempfile::Builder::new().prefix(name).rand_bytes(0), path, readers)
+    }
+
+    fn named_by(builder: &mut tempfile::Builder, path: &'a Path, readers: Readers) -> io::Result<Self> {
         create_folder(folder_of(path))?;
-        let mut builder = tempfile::Builder::new();
         let file =
             builder.permissions(Permissions::from_mode(readers as u32)).tempfile_in(folder_of(path))?;
         Ok(Self { file, path })

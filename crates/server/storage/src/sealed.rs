@@ -10,7 +10,6 @@
 
 use std::{
     fs::{self, File},
-    io::Write,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -18,6 +17,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use siphasher::sip::SipHasher13;
+use tollgate_durable::{AlignedBytes, BLOCK_BYTES, write_uncached};
 
 use crate::{
     deleted, dir,
@@ -32,8 +32,10 @@ const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 /// Where the caller's first frame starts.
 pub const BODY_OFFSET: u64 = KEY_OFFSET + 8 + CHECKSUM_BYTES;
 
-/// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size.
-const WRITE_STEP_BYTES: usize = 2 << 20;
+/// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size, past the page cache.
+const WRITE_STEP_BYTES: usize = 512 << 10;
+/// For writes that go through the cache, this bounds what one sync has to write.
+const SYNC_STEP_BYTES: u64 = 2 << 20;
 
 fn checksum(key: u64, offset: u64, frame: &[u8]) -> [u8; CHECKSUM_BYTES as usize] {
     SipHasher13::new_with_keys(key, offset).hash(frame).to_le_bytes()
@@ -47,7 +49,9 @@ pub fn encode(value: &impl BorshSerialize) -> Vec<u8> {
 pub struct Writer {
     file: SealedFile,
     path: PathBuf,
-    unwritten: Vec<u8>,
+    unwritten: AlignedBytes,
+    synced_bytes: u64,
+    is_cached: bool,
 }
 
 impl Writer {
@@ -57,9 +61,20 @@ impl Writer {
         let key = rand::random();
         let file =
             SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
-        let mut writer = Self { file, path: path.to_owned(), unwritten: Vec::new() };
+        let mut writer = Self {
+            file,
+            path: path.to_owned(),
+            unwritten: AlignedBytes::default(),
+            synced_bytes: 0,
+            is_cached: false,
+        };
         writer.append(&encode(&(MAGIC, version, key)))?;
         Ok(writer)
+    }
+
+    /// Leaves the file in the page cache, for readers that cannot wait for the disk.
+    pub fn cached(self) -> Self {
+        Self { is_cached: true, ..self }
     }
 
     /// Adds a frame, and returns where it lies.
@@ -69,6 +84,9 @@ impl Writer {
         self.unwritten.extend_from_slice(&checksum(self.file.key, offset, frame));
         self.file.bytes += SealedFile::framed(frame.len());
         if self.unwritten.len() >= WRITE_STEP_BYTES {
+            self.write(self.unwritten.len() - self.unwritten.len() % BLOCK_BYTES)?;
+        }
+        if self.file.bytes >= self.synced_bytes + SYNC_STEP_BYTES {
             self.sync()?;
         }
         Ok(offset..self.file.bytes)
@@ -78,6 +96,7 @@ impl Writer {
     pub fn seal(mut self, summary: &impl BorshSerialize) -> Result<SealedFile> {
         let summary = self.append(&encode(summary))?;
         self.append(&encode(&summary.start))?;
+        self.write(self.unwritten.len())?;
         self.sync()?;
         fs::rename(&self.file.path, &self.path).at(&self.path)?;
         dir::sync_parent(&self.path)?;
@@ -85,11 +104,19 @@ impl Writer {
         Ok(self.file)
     }
 
-    fn sync(&mut self) -> Result<()> {
-        let SealedFile { file, path, .. } = &mut self.file;
-        file.write_all(&self.unwritten).and_then(|()| file.sync_data()).at(path)?;
-        self.unwritten.clear();
+    fn write(&mut self, bytes: usize) -> Result<()> {
+        let offset = self.file.bytes - self.unwritten.len() as u64;
+        let (file, step) = (&self.file.file, &self.unwritten[..bytes]);
+        let written =
+            if self.is_cached { file.write_all_at(step, offset) } else { write_uncached(file, offset, step) };
+        written.at(&self.file.path)?;
+        self.unwritten.remove_first(bytes);
         Ok(())
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.synced_bytes = self.file.bytes;
+        self.file.file.sync_data().at(&self.file.path)
     }
 }
 

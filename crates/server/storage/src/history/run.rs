@@ -55,7 +55,7 @@ impl Run {
 
     /// Writes distinct, ascending rows, of which there is at least one.
     pub fn write(dir: &Path, number: u64, rows: &[HistoryRow]) -> Result<Self> {
-        let mut writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?;
+        let mut writer = Writer::create(&path_of(dir, number), FORMAT_VERSION)?.cached();
         let (mut filter, mut bytes) = (Filter::new(rows.len() as u64), Vec::with_capacity(BLOCK_BYTES));
         for block in rows.chunks(BLOCK_ROWS as usize) {
             filter.add(block.iter().map(|row| row.key));
