@@ -79,6 +79,10 @@ impl Error {
         Self::Unwritable { source: object_store::Error::Generic { store: "archive", source: why.into() } }
     }
 
+    pub(crate) fn unreadable(why: std::io::Error) -> Self {
+        Self::Unreadable { source: object_store::Error::Generic { store: "directory", source: why.into() } }
+    }
+
     pub(crate) fn missing(name: &str) -> Self {
         Self::Missing { name: name.into() }
     }

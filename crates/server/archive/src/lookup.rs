@@ -169,7 +169,7 @@ impl Archive {
         };
         let Some(group) = index.group_for(key) else { return Ok(None) };
         let bytes = self.store.get_range(name, group.range()).await?.ok_or_else(|| Error::missing(name))?;
-        Ok(group.decode::<R>(name, bytes)?.into_iter().find(|row| row.key() == *key))
+        group.find(name, bytes, key)
     }
 }
 

@@ -1,15 +1,15 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
 use std::task::{Context, Poll};
-use std::{fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc, time::Duration};
+use std::{borrow::Cow, fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use object_store::{
-    ObjectStore, ObjectStoreExt, PutMode, aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory,
-    path::Path,
+    Attribute, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, aws::AmazonS3Builder,
+    local::LocalFileSystem, memory::InMemory, path::Path,
 };
-
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_archive_rules::names;
@@ -17,7 +17,7 @@ use tollgate_archive_rules::names;
 use crate::connections::{Connections, on_new_connections};
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
-use crate::{Error, Result, archive::compute, cache::Cache, s3};
+use crate::{Error, Result, Traffic, archive::compute, cache::Cache, large_files, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
@@ -31,6 +31,9 @@ const DIRECTORY_CALLS_AT_ONCE: usize = 48;
 const LISTING_PAGE: usize = 1000;
 /// Well above what a healthy store needs, and short enough that a dead connection costs little.
 pub(crate) const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
+
+/// The metadata that holds an object's label, which says who created it in this store.
+const LABEL: Attribute = Attribute::Metadata(Cow::Borrowed("writer"));
 
 #[derive(Debug, Clone)]
 enum Objects {
@@ -59,6 +62,7 @@ pub struct Store {
     pub(crate) discards_tables: bool,
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
+    traffic: Arc<Mutex<Traffic>>,
 }
 
 impl Store {
@@ -77,6 +81,7 @@ impl Store {
             threads: None,
             discards_tables: false,
             doublings,
+            traffic: Arc::default(),
         }
     }
 
@@ -91,9 +96,11 @@ impl Store {
         if path.try_exists().is_ok_and(|exists| !exists) {
             return Err(Error::missing(&path.display().to_string()));
         }
-        let files = LocalFileSystem::new_with_prefix(path).map_err(|source| Error::Unreadable { source })?;
+        // It is resolved once, so that every call goes to the same place even if a link is changed.
+        let path = path.canonicalize().map_err(Error::unreadable)?;
+        let files = LocalFileSystem::new_with_prefix(&path).map_err(|source| Error::Unreadable { source })?;
         let threads = Some(Arc::new(Semaphore::new(DIRECTORY_CALLS_AT_ONCE)));
-        Ok(Self { directory: Some(path.into()), threads, ..Self::new(Arc::new(files.with_fsync(true))) })
+        Ok(Self { directory: Some(path), threads, ..Self::new(Arc::new(files.with_fsync(true))) })
     }
 
     /// `s3://bucket/prefix`, configured by the usual `AWS_*` variables and then by `options`, whose keys are
@@ -121,16 +128,51 @@ impl Store {
         Self { delay, ..self }
     }
 
+    pub fn traffic(&self) -> Traffic {
+        *self.traffic.lock()
+    }
+
     pub(crate) fn is_directory(&self) -> bool {
         self.directory.is_some()
     }
 
     /// Returns false if the name is taken.
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.create_labelled(name, bytes, None).await
+    }
+
+    /// Like [`Self::create`]. A store may drop the label, and a directory always does.
+    pub(crate) async fn create_labelled(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        label: Option<&str>,
+    ) -> Result<bool> {
         if self.discards_tables && name.ends_with(".parquet") {
             return Ok(true);
         }
-        self.put(name, bytes, PutMode::Create).await
+        self.count_write(&bytes);
+        let is_created = match &self.directory {
+            Some(root) if bytes.len() > large_files::STEP_BYTES => {
+                let path = root.join(name);
+                let create = self.call(|_| compute(move || large_files::create(&path, &bytes)));
+                self.timed_transfer(name, create).await?.map_err(Error::unwritable)?
+            }
+            _ => {
+                let label = label.filter(|_| !self.is_directory()).map(|label| (LABEL, label.to_owned()));
+                let attributes = label.into_iter().collect();
+                self.put(name, bytes, PutOptions { attributes, ..PutMode::Create.into() }).await?
+            }
+        };
+        if !is_created {
+            self.sync_name(name).await?;
+        }
+        Ok(is_created)
+    }
+
+    fn count_write(&self, bytes: &[u8]) {
+        *self.traffic.lock() +=
+            Traffic { writes: 1, written_bytes: bytes.len() as u64, ..Traffic::default() };
     }
 
     /// A request can hang on a connection that has broken silently, while the store works. So a second one is made beside a late
@@ -172,19 +214,17 @@ impl Store {
     }
 
     pub(crate) async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
-        self.put(name, bytes, PutMode::Overwrite).await.map(drop)
+        self.count_write(&bytes);
+        self.put(name, bytes, PutMode::Overwrite.into()).await.map(drop)
     }
 
-    async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
-        let create = mode == PutMode::Create;
+    async fn put(&self, name: &str, bytes: Bytes, options: PutOptions) -> Result<bool> {
+        let create = options.mode == PutMode::Create;
         let path = Path::from(name);
-        let put =
-            self.call(|objects| async move { objects.put_opts(&path, bytes.into(), mode.into()).await });
+        let put = self.call(|objects| async move { objects.put_opts(&path, bytes.into(), options).await });
         match self.timed_transfer(name, put).await? {
             Ok(_) => Ok(true),
-            Err(object_store::Error::AlreadyExists { .. }) if create => {
-                self.sync_name(name).await.map(|()| false)
-            }
+            Err(object_store::Error::AlreadyExists { .. }) if create => Ok(false),
             Err(source) => Err(Error::Unwritable { source }),
         }
     }
@@ -195,6 +235,15 @@ impl Store {
 
     /// Returns fewer bytes if the object ends within the range.
     pub(crate) async fn get_range(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        Ok(self.get_labelled_range(name, range).await?.map(|(bytes, _)| bytes))
+    }
+
+    /// Like [`Self::get_range`], with the object's label.
+    pub(crate) async fn get_labelled_range(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Option<(Bytes, Option<String>)>> {
         self.unless_rotten(name, || self.get_range_once(name, range.clone())).await
     }
 
@@ -222,13 +271,22 @@ impl Store {
     async fn get_once(&self, name: &str) -> Result<Option<Bytes>> {
         let path = Path::from(name);
         let get = self.call(|objects| async move { objects.get(&path).await?.bytes().await });
-        found(self.timed_transfer(name, get).await?)
+        self.traffic.lock().reads += 1;
+        let file = found(self.timed_transfer(name, get).await?)?;
+        Ok(file.inspect(|bytes| self.traffic.lock().read_bytes += bytes.len() as u64))
     }
 
-    async fn get_range_once(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+    async fn get_range_once(&self, name: &str, range: Range<u64>) -> Result<Option<(Bytes, Option<String>)>> {
         let (path, start) = (Path::from(name), range.start);
         let same_path = path.clone();
-        let result = self.read(name, |objects| async move { objects.get_range(&path, range).await }).await;
+        let get = |objects: Arc<dyn ObjectStore>| async move {
+            let part = objects.get_opts(&path, GetOptions::new().with_range(Some(range))).await?;
+            let label = part.attributes.get(&LABEL).map(|label| label.to_string());
+            Ok((part.bytes().await?, label))
+        };
+        let result = self.read(name, get).await;
+        let read_bytes = result.iter().flatten().map(|(bytes, _)| bytes.len() as u64).sum();
+        *self.traffic.lock() += Traffic { reads: 1, read_bytes, ..Traffic::default() };
         // Stores refuse a range that starts past the end in the same way as they report an outage.
         if let Err(Error::Unreadable { .. }) = result
             && let Ok(Some(object)) =
@@ -243,6 +301,7 @@ impl Store {
     /// Tells an object from a copy of it, without reading it: a file's tag has its inode, and a copy in S3 has a later time.
     pub(crate) async fn stamp(&self, name: &str) -> Result<Option<String>> {
         let path = Path::from(name);
+        self.traffic.lock().reads += 1;
         let object = self.read(name, |objects| async move { objects.head(&path).await }).await?;
         Ok(object.map(|it| format!("{} {}", it.e_tag.unwrap_or_default(), it.last_modified.timestamp())))
     }
@@ -269,9 +328,7 @@ impl Store {
         };
         match self.timed(folder, self.call(|_| compute(read))).await? {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
-            listed => listed.map_err(|error| Error::Unreadable {
-                source: object_store::Error::Generic { store: "directory", source: error.into() },
-            }),
+            listed => listed.map_err(Error::unreadable),
         }
     }
 
@@ -295,6 +352,7 @@ impl Store {
                 let page: Vec<_> = listing.by_ref().take(LISTING_PAGE).try_collect().await?;
                 Ok((page, listing))
             };
+            self.traffic.lock().listings += 1;
             let Some((page, listing)) = self.read(folder, next_page).await? else { break };
             unread = (page.len() == LISTING_PAGE).then_some(listing);
             page.into_iter().for_each(|object| visit(object.location.into(), object.size));
@@ -305,6 +363,7 @@ impl Store {
     /// The names of the folders directly in `folder`.
     pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
         let path = Path::from(folder);
+        self.traffic.lock().listings += 1;
         let listing = self
             .read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await })
             .await?;

@@ -25,9 +25,10 @@ use parquet::{
     },
     schema::types::SchemaDescriptor,
 };
+use tollgate_durable::AlignedBytes;
 use tollgate_payment::LedgerId;
 
-use crate::{Error, Result, frame};
+use crate::{Error, Result, buffers::FileBuffer, frame};
 
 /// The index follows Parquet's magic number.
 pub(crate) const INDEX_OFFSET: usize = 4;
@@ -50,6 +51,10 @@ pub(crate) trait Row: Sized {
     fn bytes(&self) -> usize;
     fn write(rows: &[Self], group: &mut GroupWriter) -> ParquetResult<()>;
     fn read(group: &mut GroupReader) -> ParquetResult<Vec<Self>>;
+
+    fn find(group: &mut GroupReader, key: &Key) -> ParquetResult<Option<Self>> {
+        Ok(Self::read(group)?.into_iter().find(|row| row.key() == *key))
+    }
 }
 
 pub(crate) type Key = [u8; 32];
@@ -119,14 +124,21 @@ impl Group {
     }
 
     pub fn decode<R: Row>(&self, name: &str, bytes: Bytes) -> Result<Vec<R>> {
+        R::read(&mut self.checked::<R>(name, bytes)?).map_err(|error| Error::damaged(name, error))
+    }
+
+    pub fn find<R: Row>(&self, name: &str, bytes: Bytes, key: &Key) -> Result<Option<R>> {
+        R::find(&mut self.checked::<R>(name, bytes)?, key).map_err(|error| Error::damaged(name, error))
+    }
+
+    fn checked<R: Row>(&self, name: &str, bytes: Bytes) -> Result<GroupReader<'_>> {
         if self.offset + bytes.len() as u64 != self.range().end || crc32fast::hash(&bytes) != self.checksum {
             return Err(Error::damaged(
                 name,
                 format!("the rows at byte {} fail their checksum", self.offset),
             ));
         }
-        let mut reader = GroupReader { schema: R::schema(), group: self, rest: bytes, column: 0 };
-        R::read(&mut reader).map_err(|error| Error::damaged(name, error))
+        Ok(GroupReader { schema: R::schema(), group: self, rest: bytes, column: 0 })
     }
 }
 
@@ -146,8 +158,9 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
 
     // A buffer that grew as it filled would be copied, and touch three times as much fresh memory.
     let row_bytes: usize = parts.iter().copied().flatten().map(R::bytes).sum();
-    let mut file = Vec::with_capacity(row_bytes + (parts.len() + 1) * GROUP_OVERHEAD_BYTES);
-    let mut writer = SerializedFileWriter::new(&mut file, R::schema().root_schema_ptr(), properties())?;
+    let mut buffer = FileBuffer::with_capacity(row_bytes + (parts.len() + 1) * GROUP_OVERHEAD_BYTES);
+    let file = &mut buffer.0;
+    let mut writer = SerializedFileWriter::new(&mut *file, R::schema().root_schema_ptr(), properties())?;
     // The index has its final length already, and is filled in below.
     writer.write_all(&frame::encode(ledger, &index))?;
     for (part, group) in parts.into_iter().zip(&mut index.groups) {
@@ -165,7 +178,7 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
     }
     index.footer_checksum = crc32fast::hash(&file[index.footer_offset as usize..]);
     (&mut file[INDEX_OFFSET..]).write_all(&frame::encode(ledger, &index))?;
-    Ok(file.into())
+    Ok(buffer.into_bytes())
 }
 
 /// Keys and signatures are random, so neither compression nor a dictionary is used.
@@ -205,7 +218,7 @@ pub(crate) fn decode<R: Row>(name: &str, ledger: LedgerId, file: &Bytes) -> Resu
 /// Takes a row group's columns in the schema's order.
 pub(crate) struct GroupWriter<'a, 'b> {
     schema: &'static SchemaDescriptor,
-    writer: SerializedRowGroupWriter<'a, &'b mut Vec<u8>>,
+    writer: SerializedRowGroupWriter<'a, &'b mut AlignedBytes>,
     column: usize,
 }
 

@@ -6,11 +6,13 @@
 use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tollgate_archive_rules::{
-    Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Record, Segment, StreamCursor, Written, expiry,
-    names,
+    Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Record, Segment, SegmentHeader, StreamCursor,
+    Written, expiry, names,
 };
+use tollgate_payment::LedgerId;
 use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, Result, archive::compute, frame, table};
@@ -37,6 +39,34 @@ pub struct IdleMark {
     pub watermark: u64,
 }
 
+/// What one append stores. It is encoded once, however many stores get it.
+pub(crate) struct Addition {
+    from: StreamCursor,
+    records: Arc<Vec<Record>>,
+    watermark: u64,
+    /// The file with the first of the records, unless there are none.
+    segment: Option<(SegmentHeader, Bytes)>,
+}
+
+impl Addition {
+    pub async fn encode(
+        ledger: LedgerId,
+        from: StreamCursor,
+        records: Vec<Record>,
+        watermark: u64,
+    ) -> Result<Self> {
+        let addition = Self { from, records: Arc::new(records), watermark, segment: None };
+        if addition.records.is_empty() {
+            return Ok(addition);
+        }
+        compute(move || {
+            let Segment { header, payments } = Segment::cut(from, &addition.records, watermark)?;
+            Ok(Self { segment: Some((header, table::encode(ledger, header, &payments))), ..addition })
+        })
+        .await
+    }
+}
+
 impl Archive {
     /// Stores at most one segment from the front of `records`.
     ///
@@ -48,7 +78,12 @@ impl Archive {
     ///
     /// With no records it replaces the stream's one [`IdleMark`], so an idle shard adds no files.
     pub async fn append(&self, from: StreamCursor, records: Vec<Record>, watermark: u64) -> Result<Appended> {
-        let ledger = self.ledger();
+        self.add(&Addition::encode(self.ledger(), from, records, watermark).await?, None).await
+    }
+
+    /// [`Self::append`], with a label for the segment if this call creates it.
+    pub(crate) async fn add(&self, addition: &Addition, label: Option<&str>) -> Result<Appended> {
+        let (ledger, &Addition { from, watermark, .. }) = (self.ledger(), addition);
         if from.epoch != self.epoch().number {
             return Err(BrokenRule("the cursor is of another epoch").into());
         }
@@ -56,7 +91,7 @@ impl Archive {
         if from.position == 0 {
             self.record_origin(from).await?;
         }
-        if records.is_empty() {
+        let Some((header, file)) = addition.segment.clone() else {
             // Either the caller has been deposed, or its shard has forgotten payments that it once accepted.
             let next = names::segment(&from);
             if self.read_index::<Accepted>(&next).await?.is_some() {
@@ -65,17 +100,13 @@ impl Archive {
             let mark = frame::encode(ledger, &IdleMark { at: from, watermark });
             self.store.replace(&names::idle_mark(from.epoch, from.shard()), mark.into()).await?;
             return Ok(Appended::Idle);
-        }
+        };
 
-        let (header, file, records) = compute(move || {
-            let Segment { header, payments } = Segment::cut(from, &records, watermark)?;
-            Ok::<_, BrokenRule>((header, table::encode(ledger, header, &payments), records))
-        })
-        .await?;
         let name = names::segment(&from);
-        let header = if self.store.create(&name, file).await? {
+        let header = if self.store.create_labelled(&name, file, label).await? {
             header
         } else {
+            let records = addition.records.clone();
             let stored = self.read_segment(&name).await?.ok_or_else(|| collision_in_progress(&name))?;
             let header = compute(move || stored.is_prefix_of(&from, &records).then_some(stored.header));
             header.await.ok_or_else(|| Error::Mismatch { name: name.clone() })?
@@ -92,8 +123,11 @@ impl Archive {
     /// to the empty mount point instead. So this checks that the archive is there now, and then reads the file back
     /// from it.
     async fn confirm(&self, written: &Written) -> Result<()> {
+        if !self.store.is_directory() {
+            return Ok(());
+        }
         self.check_present().await?;
-        if !self.store.is_directory() || self.holds(written).await? {
+        if self.holds(written).await? {
             return Ok(());
         }
         Err(Error::unwritable("the directory was replaced during a write"))
@@ -105,12 +139,7 @@ impl Archive {
             return Ok(true);
         }
         match written {
-            Written::Segment { start, end } => {
-                let origin = names::origin(start.epoch, start.shard());
-                let has_origin = start.position > 0 || self.read_small(&origin).await? == Some(*start);
-                let index = self.read_index::<Accepted>(&names::segment(start)).await?;
-                Ok(has_origin && index.is_some_and(|it| (it.header.start, it.header.end) == (*start, *end)))
-            }
+            Written::Segment { start, end } => Ok(self.label_of_segment(start, end).await?.is_some()),
             &Written::Sealed { range, ref expiries } => {
                 let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
                 let is_there = |span| async move {
@@ -120,6 +149,19 @@ impl Archive {
                 stream::iter(spans).map(is_there).buffered(INDEXES_AT_ONCE).try_all(future::ready).await
             }
         }
+    }
+
+    /// `None` unless the archive holds just this segment. The label is empty if the file has none.
+    pub(crate) async fn label_of_segment(
+        &self,
+        start: &StreamCursor,
+        end: &StreamCursor,
+    ) -> Result<Option<String>> {
+        let origin = names::origin(start.epoch, start.shard());
+        let has_origin = start.position > 0 || self.read_small(&origin).await? == Some(*start);
+        let found = self.read_labelled_index::<Accepted>(&names::segment(start)).await?;
+        let found = found.filter(|(it, _)| has_origin && (it.header.start, it.header.end) == (*start, *end));
+        Ok(found.map(|(_, label)| label.unwrap_or_default()))
     }
 
     async fn record_origin(&self, origin: StreamCursor) -> Result<()> {

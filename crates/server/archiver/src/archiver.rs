@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
-use tollgate_archive::Lookup;
+use tollgate_archive::{Lookup, Mirror, Traffic};
 use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
 use tollgate_payment::PaymentId;
@@ -80,6 +80,13 @@ impl Archiver {
 
     pub fn figures(&self) -> ArchiveFigures {
         self.archive.health.figures()
+    }
+
+    /// Of all stores together.
+    pub fn traffic(&self) -> Traffic {
+        let mut sum = Traffic::default();
+        self.archive.stores.stores().iter().filter_map(Mirror::opened).for_each(|it| sum += it.traffic());
+        sum
     }
 
     /// `me` is the node's name.

@@ -85,7 +85,8 @@ impl Snapshot {
                 + disk.log_copied_bytes
                 + disk.checkpoint_written_bytes
                 + disk.spool_written_bytes
-                + disk.history_written_bytes,
+                + disk.history_written_bytes
+                + self.node.gauges.archiver.traffic().written_bytes,
             log_disk_bytes: disk.log_disk_bytes,
         }
     }
@@ -295,6 +296,11 @@ impl Snapshot {
         )?;
         let fed = self.node.gauges.feed.read_bytes().map(counted);
         page.family("feed_read_bytes", "What this node has read for the feed", "source", fed)?;
+        let traffic = self.node.gauges.archiver.traffic();
+        let requests = [("write", traffic.writes), ("list", traffic.listings), ("read", traffic.reads)];
+        page.family("archive_requests", "Requests to the archive's stores", "kind", requests.map(counted))?;
+        let bytes = [("write", traffic.written_bytes), ("read", traffic.read_bytes)];
+        page.family("archive_bytes", "Bytes to and from the archive's stores", "kind", bytes.map(counted))?;
         let seals = [("succeeded", archive.seals), ("failed", archive.failed_seals)];
         page.family("archive_seals", "Attempts to seal expired IDs", "outcome", seals.map(counted))?;
         let queries = [("answered", archive.answered_queries), ("unavailable", archive.unanswered_queries)];

@@ -5,7 +5,8 @@
 //!   those copies.
 //! - **Receipts.** After a write, the writer leaves a receipt under its own name. A witness must find that as well as
 //!   the file. The file alone proves nothing, since the witness may have led before, and have written the same file to
-//!   a copy of its own.
+//!   a copy of its own. A bucket charges for each write, so there the writer labels the segment as it creates it, and the
+//!   label is the receipt. Labels are never added later, and a repair does not copy them.
 
 use std::{ops::Range, sync::Arc};
 
@@ -15,7 +16,7 @@ use tollgate_payment::Expiry;
 use tollgate_topology::{FineRange, GroupId, NodeId};
 
 use super::Mirrors;
-use crate::{Appended, Archive, Error, Result, frame, verify::sealed_at};
+use crate::{Appended, Archive, Error, Result, frame, upload::Addition, verify::sealed_at};
 
 /// The leader that makes a write.
 #[derive(Debug, Clone, Copy)]
@@ -25,9 +26,13 @@ pub struct Writer {
 }
 
 impl Writer {
+    fn label(self) -> String {
+        format!("{}-{}", self.node, self.group)
+    }
+
     fn receipt(self, written: &Written) -> String {
         let kind = if matches!(written, Written::Segment { .. }) { "segment" } else { "sealed" };
-        names::receipt(&format!("{}-{}-{kind}", self.node, self.group))
+        names::receipt(&format!("{}-{kind}", self.label()))
     }
 }
 
@@ -45,7 +50,10 @@ impl Mirrors {
         if !records.is_empty() {
             self.check_sealed_below(from.range.into(), horizon.0).await?;
         }
-        let outcomes = self.on_all(|store| store.append(from, records.clone(), watermark)).await?;
+        let (ledger, label) = (self.any().ok_or(Error::Untrusted)?.ledger(), writer.label());
+        let addition = Addition::encode(ledger, from, records, watermark).await?;
+        let outcomes = self.on_all(|store| store.add(&addition, Some(&label))).await?;
+        drop(addition);
         if outcomes.iter().any(|outcome| *outcome != outcomes[0]) {
             return Err(Error::Mismatch { name: names::segment(&from) });
         }
@@ -72,6 +80,9 @@ impl Mirrors {
     pub async fn witness(&self, writer: Writer, written: &Written) -> Result<bool> {
         let name = &writer.receipt(written);
         let held = self.on_all(|store| async move {
+            if store.is_labelled_by(writer, written).await? {
+                return Ok(true);
+            }
             let has_receipt =
                 store.store.discards_tables || store.read_small(name).await?.as_ref() == Some(written);
             Ok(has_receipt && store.holds(written).await?)
@@ -80,8 +91,13 @@ impl Mirrors {
     }
 
     async fn leave_receipt(&self, writer: Writer, written: &Written) -> Result<()> {
-        let name = writer.receipt(written);
-        let left = self.on_all(|it| it.store.replace(&name, frame::encode(it.ledger(), written).into()));
+        let name = &writer.receipt(written);
+        let left = self.on_all(|it| async move {
+            if it.is_labelled_by(writer, written).await? {
+                return Ok(());
+            }
+            it.store.replace(name, frame::encode(it.ledger(), written).into()).await
+        });
         left.await.map(drop)
     }
 
@@ -124,6 +140,16 @@ impl Mirrors {
 }
 
 impl Archive {
+    /// Whether this store holds the segment, with a label that shows this writer to have created it.
+    async fn is_labelled_by(&self, writer: Writer, written: &Written) -> Result<bool> {
+        match written {
+            Written::Segment { start, end } if !self.store.is_directory() => {
+                Ok(self.label_of_segment(start, end).await? == Some(writer.label()))
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// Whether the stream is a root, or its source shard has stored its split. Until then nothing may be written to it:
     /// if the cluster were lost, no replay could reach those records, and a later split would find its name taken.
     async fn names_stream(&self, origin: &StreamCursor) -> Result<bool> {
