@@ -21,7 +21,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   index_url            where the console finds the index, such as https://index:11400
   snapshot_rate        bytes a second that a lane may send as snapshots, unless a shard waits for one [default: 48MiB]
   checkpoint_rate      bytes a second that a lane may write as checkpoints [default: 32MiB]
-  checkpoint_after     the least that a shard's log grows between checkpoints [default: 32MiB]
+  checkpoint_after     the least that a shard's log grows between checkpoints [default: 192MiB]
   log_file_size        the size of one file of the Raft log [default: 32MiB]
   archive              s3://BUCKET/PREFIX, or a directory that all nodes share; `tollgate init` sets it
   archive_mirrors      a list of more such stores, each of which gets every file too; one is required

@@ -22,7 +22,7 @@ pub struct ReplicaTuning {
     /// A higher ratio writes less to disk; a lower one restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
     /// A checkpoint is also due when a restart would replay more than this of all the lane's logs together, and more
-    /// than the size of its states. A slow core replays 100 MB a second or more.
+    /// than the size of its states. A slow core replays 100 MB a second or more, and the default is for one core.
     pub max_replay_bytes: u64,
     /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
     pub max_horizon_lag_s: u32,
@@ -46,7 +46,7 @@ impl Default for ReplicaTuning {
             proposal_gap: Duration::from_millis(1),
             max_uncommitted_entries: 16,
             log_cache_bytes: 8 << 20,
-            min_checkpoint_log_bytes: 32 << 20,
+            min_checkpoint_log_bytes: 192 << 20,
             log_to_state_ratio: 2.0,
             max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,

@@ -241,7 +241,7 @@ impl<'a> Parts<'a> {
             id: self.id,
             incarnation: self.incarnation,
             started: self.started,
-            tuning: config.lane_tuning(),
+            tuning: config.lane_tuning(&threads),
             cores: threads.cores,
             data_dir: config.data_dir.clone(),
             lanes: self.lanes.clone(),
