@@ -14,6 +14,7 @@ use tollgate_topology::{ClientId, NodeId};
 
 use crate::health::ArchiveFigures;
 use crate::ration::{ReadRation, SharedReads};
+use crate::routine::RoutinePace;
 use crate::spacing::Spacing;
 use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
 
@@ -25,12 +26,11 @@ const WITNESSING_AT_ONCE: usize = 64;
 const READS_AT_ONCE: usize = 16;
 /// Each may read a page from disk, on the thread that writes checkpoints.
 const SPOOL_READS_AT_ONCE: usize = 2;
-/// The pace of the checks that run for ever: five files a second, or five pages of a listing, each of a thousand names.
-pub(crate) const PAUSE_PER_REQUEST: Duration = Duration::from_millis(200);
 
 pub struct Archiver {
     pub(crate) settings: ArchiverSettings,
     pub(crate) archive: Arc<NodeArchive>,
+    pub(crate) pace: RoutinePace,
     pub(crate) view: watch::Receiver<Arc<View>>,
     pub(crate) lanes: Box<dyn ArchivingLanes>,
     pub(crate) peers: Peers,
@@ -56,8 +56,10 @@ impl Archiver {
         peers: Peers,
         storage: Storage,
     ) -> Self {
+        let has_bucket = archive.locations.iter().any(|it| !it.is_directory());
         Self {
             settings,
+            pace: if has_bucket { RoutinePace::BUCKETS } else { RoutinePace::DIRECTORIES },
             archive,
             view,
             lanes,

@@ -13,14 +13,15 @@ use tokio::time::sleep;
 use tollgate_archive::{Error, names};
 use tollgate_topology::GroupId;
 
-use crate::archiver::{Archiver, PAUSE_PER_REQUEST};
+use crate::archiver::Archiver;
 use crate::health::FileCheck;
+use crate::routine::RoutinePace;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 
 pub(super) async fn run(archiver: Arc<Archiver>) {
     loop {
-        sleep(BETWEEN_ROUNDS).await;
+        sleep(BETWEEN_ROUNDS.max(archiver.pace.per_file)).await;
         // An outage has its own alarm.
         if let Ok(fault) = round(&archiver).await {
             archiver.archive.health.set_lost_file(FileCheck::Listings, fault);
@@ -64,7 +65,7 @@ async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
             let comparison = stores.compare(&folder).await?;
             health.note_restored(comparison.restored);
             fault = fault.or(comparison.fault);
-            sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
+            sleep(archiver.pace.per_listing * comparison.requests as u32).await;
         }
     }
     Ok(fault.map(|error| error.to_string()))
@@ -86,7 +87,8 @@ async fn vet_new_stores(archiver: &Archiver) -> Result<Option<Error>, Error> {
         }
         stores.doubt();
     } else {
-        sleep(PAUSE_PER_REQUEST * comparison.requests as u32).await;
+        // This is no routine, so a bucket is given no slower pace.
+        sleep(RoutinePace::DIRECTORIES.per_listing * comparison.requests as u32).await;
     }
     Ok(comparison.fault)
 }

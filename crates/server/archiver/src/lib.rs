@@ -21,6 +21,7 @@ mod peers;
 mod ration;
 mod reads;
 mod records;
+mod routine;
 mod scrub;
 mod seal;
 mod settings;

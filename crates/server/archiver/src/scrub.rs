@@ -12,14 +12,13 @@ use tollgate_archive::{Error, Scrub, ScrubFolder};
 use tollgate_lane::Phase;
 use tollgate_topology::{GroupId, IdRange};
 
-use crate::archiver::{Archiver, PAUSE_PER_REQUEST};
+use crate::archiver::Archiver;
 use crate::health::FileCheck;
 
-/// The least that a node reads from each store, unless its files are so small that the rate of requests is the limit.
-const BYTES_PER_S: f64 = (1 << 20) as f64;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// How often the folders are listed while the node leads the same shards. A stream has none before its first upload.
-const FIND_FOLDERS_EVERY: Duration = Duration::from_secs(10);
+/// How often the folders are listed while the node leads the same shards, in pauses for a listing. A stream has no folder
+/// before its first upload.
+const FIND_FOLDERS_EVERY: u32 = 50;
 
 #[derive(Default)]
 struct Scrubber {
@@ -57,11 +56,9 @@ impl Scrubber {
         let routes = led.filter_map(|it| it.status.route).filter(|it| it.group != GroupId::DIRECTORY);
         let mut ranges = Vec::from_iter(routes.map(|it| it.range));
         ranges.sort_by_key(|range| range.first);
-        if self
-            .found
-            .as_ref()
-            .is_some_and(|(at, known)| *known == ranges && at.elapsed() < FIND_FOLDERS_EVERY)
-        {
+        if self.found.as_ref().is_some_and(|(at, known)| {
+            *known == ranges && at.elapsed() < FIND_FOLDERS_EVERY * archiver.pace.per_listing
+        }) {
             return Ok(());
         }
         let stores = &archiver.archive.stores;
@@ -86,8 +83,8 @@ impl Scrubber {
         let Ok(step) = scrub.step(&archiver.archive.stores, unix_seconds(), limit_s).await else {
             return *due = Instant::now() + LOOK_EVERY;
         };
-        let for_bytes = Duration::from_secs_f64(step.bytes as f64 / BYTES_PER_S);
-        let modest = for_bytes.max(PAUSE_PER_REQUEST * step.requests as u32) * folders;
+        let for_bytes = Duration::from_secs_f64(step.bytes as f64 / archiver.pace.scrub_bytes_per_s);
+        let modest = for_bytes.max(archiver.pace.per_listing * step.requests as u32) * folders;
         // A small folder must not be read without a pause, even if it is overdue.
         let least = if step.has_ended_pass { LOOK_EVERY } else { Duration::ZERO };
         *due = began + modest.min(step.time_allowed).max(least);

@@ -11,18 +11,17 @@ use tollgate_archive::{Depth, DueFile, Extent, Mirrors, Verified, Walk};
 use tollgate_lane::ReplicaStats;
 use tollgate_topology::GroupId;
 
-use crate::archiver::{Archiver, PAUSE_PER_REQUEST};
+use crate::archiver::Archiver;
 use crate::health::FileCheck;
 
-/// A shard adds one segment in each interval between uploads, so a short interval hurries the walk to keep it ahead.
-const FILES_PER_INTERVAL: u32 = 50;
+/// A shard adds one segment in each interval between uploads, so an interval below this hurries the walk in proportion.
+const USUAL_INTERVAL: Duration = Duration::from_secs(10);
 /// A walk jumps to a random place after about this many files, so that the loss of a long stretch is found early.
 const FILES_PER_JUMP: u32 = 64;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
-/// A file is read whole while the node is within this rate. Of the others, only the index is checked.
-const BYTES_PER_S: f64 = (256 << 10) as f64;
 /// This bounds the cost of a damaged file, which is read whole each time.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+const LOOK_AGAIN_WITHIN: Duration = Duration::from_secs(60);
 /// The alarm needs only one, and the rest are found again once these have been restored.
 const MAX_FAULTS: usize = 16;
 
@@ -50,7 +49,8 @@ pub(super) async fn run(archiver: Arc<Archiver>) {
 
 impl Verifier {
     fn pause(&self) -> Duration {
-        (self.archiver.settings.upload_interval / FILES_PER_INTERVAL).clamp(SHORTEST_PAUSE, PAUSE_PER_REQUEST)
+        let share = self.archiver.settings.upload_interval.div_duration_f64(USUAL_INTERVAL).min(1.0);
+        self.archiver.pace.per_file.mul_f64(share).max(SHORTEST_PAUSE)
     }
 
     async fn round(&mut self, archive: &Mirrors, replicas: &[ReplicaStats]) {
@@ -95,7 +95,8 @@ impl Verifier {
         let Some(&(walk, extent)) = self.faults.first() else {
             return self.archiver.archive.health.set_lost_file(FileCheck::ReadBack, None);
         };
-        sleep(self.next_whole_read.saturating_duration_since(Instant::now()).max(LOOK_AGAIN_AFTER)).await;
+        let until_allowed = self.next_whole_read.saturating_duration_since(Instant::now());
+        sleep(until_allowed.clamp(LOOK_AGAIN_AFTER, LOOK_AGAIN_WITHIN)).await;
         match self.verify(archive, walk, &extent, Depth::Everything).await {
             Ok(_) => _ = self.faults.remove(0),
             Err(error) if error.is_transient() => {}
@@ -120,7 +121,8 @@ impl Verifier {
         self.archiver.archive.health.note_restored(restored);
         self.archiver.archive.health.note_verified();
         if bytes > 0 {
-            self.next_whole_read = Instant::now() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);
+            self.next_whole_read =
+                Instant::now() + Duration::from_secs_f64(bytes as f64 / self.archiver.pace.walk_bytes_per_s);
         }
         Ok(next)
     }
