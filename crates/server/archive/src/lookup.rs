@@ -16,6 +16,9 @@ use crate::{
 
 const ORIGIN_READS_AT_ONCE: usize = 8;
 
+/// The position and serial at which a segment starts, and its name.
+pub(crate) type ListedSegment = ((u64, u64), String);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Lookup {
     /// A sealed file lists the ID. [`Archive::fetch`] gives the payment and its timestamp.
@@ -113,15 +116,37 @@ impl Archive {
         serial: u64,
     ) -> Result<Option<Accepted>> {
         let Some(shard) = shard else { return Ok(None) };
-        for folder in names::segment_folders(epoch, shard, serial) {
-            let listed = self.store.list(&folder).await?;
-            let starts = listed.iter().filter_map(|name| Some((names::parse_segment(name)?, name)));
-            if let Some((_, name)) = starts.filter(|((_, before), _)| *before < serial).max() {
-                let row = self.find_row(&self.segment_indexes, name, &serial_key(serial)).await?;
+        let (key, folders) = (serial_key(serial), || names::segment_folders(epoch, shard, serial));
+        let last_before = |listed: &[ListedSegment]| {
+            listed.iter().rfind(|((_, before), _)| *before < serial).map(|(_, name)| name.clone())
+        };
+        // A cached listing may be out of date, so only the payment itself is an answer.
+        if let Some(name) = folders().find_map(|folder| last_before(&self.segment_names.get(&folder)?))
+            && self.segment_indexes.get(&name).is_none_or(|index| serial <= index.header.end.serial)
+        {
+            match self.find_row::<Accepted>(&self.segment_indexes, &name, &key).await {
+                Ok(None) | Err(Error::Missing { .. }) => {}
+                row => return Ok(row?.filter(|payment| payment.id == *id)),
+            }
+        }
+        for folder in folders() {
+            if let Some(name) = last_before(&self.list_segments(&folder).await?) {
+                let row = self.find_row(&self.segment_indexes, &name, &key).await?;
                 return Ok(row.filter(|payment: &Accepted| payment.id == *id));
             }
         }
         Ok(None)
+    }
+
+    /// In the order of the stream.
+    async fn list_segments(&self, folder: &str) -> Result<Arc<Vec<ListedSegment>>> {
+        let names = self.store.list(folder).await?.into_iter();
+        let mut listed = Vec::from_iter(names.filter_map(|name| Some((names::parse_segment(&name)?, name))));
+        listed.sort_unstable();
+        let bytes = listed.iter().map(|(_, name)| size_of::<ListedSegment>() + name.len()).sum();
+        let listed = Arc::new(listed);
+        self.segment_names.insert(folder, listed.clone(), bytes);
+        Ok(listed)
     }
 
     /// The stream that has this payment, if any does. Origins are read from the ID's own prefix downwards, and only until

@@ -24,8 +24,8 @@ const UPLOADS_AT_ONCE: usize = 4;
 const WITNESSING_AT_ONCE: usize = 64;
 /// This makes 2,000 reads a second at most.
 const READS_AT_ONCE: usize = 16;
-/// Each may read a page from disk, on the thread that writes checkpoints.
-const SPOOL_READS_AT_ONCE: usize = 2;
+/// Each reads a page from disk, on the thread that writes checkpoints.
+const PAGE_READS_AT_ONCE: usize = 2;
 
 pub struct Archiver {
     pub(crate) settings: ArchiverSettings,
@@ -43,6 +43,8 @@ pub struct Archiver {
     pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
     /// For other nodes too, whose own rations would add up.
     pub(crate) spool_reads: ReadRation<NodeId>,
+    /// The same, for the pages of spools that are on disk.
+    pub(crate) page_reads: ReadRation<NodeId>,
     /// How far the exports are behind, if that is too far.
     pub(crate) export_lag: parking_lot::Mutex<Option<Duration>>,
 }
@@ -70,7 +72,8 @@ impl Archiver {
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
             look_ups: SharedReads::new(),
-            spool_reads: ReadRation::new(SPOOL_READS_AT_ONCE),
+            spool_reads: ReadRation::new(READS_AT_ONCE),
+            page_reads: ReadRation::new(PAGE_READS_AT_ONCE),
             export_lag: None.into(),
         }
     }

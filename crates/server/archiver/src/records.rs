@@ -15,7 +15,7 @@ use tollgate_topology::ClientId;
 use crate::archiver::Archiver;
 use crate::node_archive::NodeArchive;
 use crate::reads::{fetch, look_up_any};
-use crate::upload::load_records;
+use crate::upload::load_pages;
 
 /// A message to the home may be lost, and the client's next try is the remedy.
 const LOCATE_WITHIN: Duration = Duration::from_millis(500);
@@ -54,12 +54,14 @@ async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId
 /// Returns at once. The shard's lane then passes the answer on.
 pub fn start_spool_read(
     archiver: &Arc<Archiver>,
-    SpoolRead { caller, group, payment: id, serial, slice }: SpoolRead,
+    SpoolRead { caller, group, payment: id, serial, mut slice }: SpoolRead,
 ) {
     let (archive, archiver) = (&archiver.archive, archiver.clone());
     archive.spawn(async move {
-        let records = archiver.spool_reads.run(caller.node(), || load_records(&archiver, group, slice)).await;
-        let place = records.into_iter().flatten().find_map(|record| match record {
+        let is_on_disk = slice.pages_on_disk().next().is_some();
+        let ration = if is_on_disk { &archiver.page_reads } else { &archiver.spool_reads };
+        let slice = ration.run(caller.node(), || load_pages(&archiver, group, slice)).await;
+        let place = slice.and_then(|slice| match slice.first_record()? {
             Record::Payment(payment) if payment.id == id => Some(RecordPlace::Spool(record_of(payment))),
             _ => None,
         });

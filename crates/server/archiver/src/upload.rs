@@ -89,11 +89,17 @@ pub fn start_witnessing(archiver: &Arc<Archiver>, request: WitnessRequest) {
 }
 
 /// Decodes a slice of a spool, reading from disk what it must. `None` if some of it has since left the spool.
-pub async fn load_records(archiver: &Archiver, group: GroupId, mut slice: SpoolSlice) -> Option<Vec<Record>> {
+pub async fn load_records(archiver: &Archiver, group: GroupId, slice: SpoolSlice) -> Option<Vec<Record>> {
+    let slice = load_pages(archiver, group, slice).await?;
+    spawn_blocking(move || slice.records()).await.ok()?
+}
+
+/// Fills in the pages that are only on disk. `None` if one has since left the spool.
+pub async fn load_pages(archiver: &Archiver, group: GroupId, mut slice: SpoolSlice) -> Option<SpoolSlice> {
     for (number, page) in slice.pages_on_disk() {
         let (reply, replied) = oneshot::channel();
         archiver.storage.read_page(group, number, move |bytes| _ = reply.send(bytes));
         *page = Some(replied.await.ok()??);
     }
-    spawn_blocking(move || slice.records()).await.ok()?
+    Some(slice)
 }

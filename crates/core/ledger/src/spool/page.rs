@@ -9,8 +9,6 @@ use bytes::Bytes;
 use tollgate_archive_rules::{Accepted, Record, Split};
 use tollgate_payment::{Expiry, PaymentId};
 
-const RECORD_HEADER_BYTES: usize = 4 + 8 + 32;
-
 /// A place between two records of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct SpoolPlace {
@@ -84,12 +82,15 @@ impl OpenPage {
 }
 
 /// Moves `bytes` and `place` past one record, and returns its time, its ID and its submission.
+#[inline]
 pub(crate) fn next_record<'a>(
     bytes: &mut &'a [u8],
     place: &mut SpoolPlace,
 ) -> Option<(u64, PaymentId, &'a [u8])> {
-    let (header, rest) = bytes.split_first_chunk::<RECORD_HEADER_BYTES>()?;
-    let (length, time, id): (u32, u64, PaymentId) = borsh::from_slice(header).expect("it has their size");
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (time, rest) = rest.split_first_chunk()?;
+    let (id, rest) = rest.split_first_chunk()?;
+    let (length, time, id) = (u32::from_le_bytes(*length), u64::from_le_bytes(*time), PaymentId(*id));
     let submission;
     (submission, *bytes) = rest.split_at(length as usize);
     place.position += 1;

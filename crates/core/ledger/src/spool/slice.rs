@@ -49,6 +49,20 @@ impl SpoolSlice {
         self.pages.iter_mut().filter(|page| page.bytes.is_none()).map(|page| (page.number, &mut page.bytes))
     }
 
+    /// Decodes only the first record, for a look-up. `None` if there is none, or its page has not been filled in.
+    pub fn first_record(&self) -> Option<Record> {
+        let SlicePage { start, bytes, .. } = self.pages.first()?;
+        let (page, mut place) = (bytes.as_ref()?, *start);
+        let mut rest = &page[..];
+        loop {
+            let (record, before) = (rest, place);
+            page::next_record(&mut rest, &mut place)?;
+            if self.from.is_before(place) {
+                return page::records(&page.slice_ref(record), before).next().map(|(record, _)| record);
+            }
+        }
+    }
+
     /// Decodes the records. Returns `None` if the caller has not filled in all the [`Self::pages_on_disk`].
     pub fn records(&self) -> Option<Vec<Record>> {
         let mut records = Vec::new();
