@@ -34,9 +34,7 @@ async fn requests(cluster: &TestCluster) -> [f64; 3] {
 async fn a_loaded_node_costs_at_most_25_dollars_a_month_in_requests() {
     let folder = TempDir::new().unwrap();
     let (_server, endpoint) = start_s3(folder.path());
-    let cluster =
-        TestCluster::start_as(in_buckets(&endpoint, Spec { shards: Some(4 * NODES), ..Spec::new(NODES) }))
-            .await;
+    let cluster = TestCluster::start_with_shards(4 * NODES, in_buckets(&endpoint, Spec::new(NODES))).await;
     let shards = cluster.shards().await;
     let pay_every_shard = async || {
         for shard in &shards {

@@ -41,14 +41,14 @@ impl TestCluster {
     }
 
     pub async fn start_as(spec: Spec) -> Self {
+        Self::start_with_shards(6, spec).await
+    }
+
+    pub async fn start_with_shards(shards: usize, spec: Spec) -> Self {
         let binary = env!("CARGO_BIN_EXE_tollgate").into();
-        let mut local = LocalCluster::temporary(Spec {
-            binary,
-            shards: spec.shards.or(Some(6)),
-            cores_per_node: Some(2),
-            ..spec
-        })
-        .unwrap();
+        let mut local =
+            LocalCluster::temporary(Spec { binary, shards: Some(shards), cores_per_node: Some(2), ..spec })
+                .unwrap();
         let mut network = Network::default();
         for node in local.nodes().iter().chain(local.witnesses()).filter(|_| local.spec().proxied) {
             network.proxy(node.peer_address, node.peer_listen).await.unwrap();
