@@ -99,25 +99,25 @@ impl Row for Accepted {
     }
 
     fn read(group: &mut GroupReader) -> Result<Vec<Self>> {
-        payments_where(group, |_| true)
+        let (ids, serials) = (group.keys()?, group.column::<Int64Type>()?);
+        let (timestamps, signed) = (group.column::<Int64Type>()?, group.column::<ByteArrayType>()?);
+        let row = |n: usize| Self {
+            id: PaymentId(ids[n]),
+            serial: serials[n] as u64,
+            timestamp: timestamps[n] as u64,
+            signed: Bytes::copy_from_slice(signed[n].data()),
+        };
+        Ok((0..ids.len()).map(row).collect())
     }
 
     fn find(group: &mut GroupReader, key: &Key) -> Result<Option<Self>> {
-        Ok(payments_where(group, |serial| serial_key(serial) == *key)?.pop())
+        let (ids, serials) = (group.keys()?, group.column::<Int64Type>()?);
+        let Some(n) = serials.iter().position(|&serial| serial_key(serial as u64) == *key) else {
+            return Ok(None);
+        };
+        let (timestamp, signed) = (group.column::<Int64Type>()?[n] as u64, group.bytes_at(n)?);
+        Ok(Some(Self { id: PaymentId(ids[n]), serial: serials[n] as u64, timestamp, signed }))
     }
-}
-
-/// Copies only the payments whose serials are wanted.
-fn payments_where(group: &mut GroupReader, is_wanted: impl Fn(u64) -> bool) -> Result<Vec<Accepted>> {
-    let (ids, serials) = (group.keys()?, group.column::<Int64Type>()?);
-    let (timestamps, signed) = (group.column::<Int64Type>()?, group.column::<ByteArrayType>()?);
-    let row = |n: usize| Accepted {
-        id: PaymentId(ids[n]),
-        serial: serials[n] as u64,
-        timestamp: timestamps[n] as u64,
-        signed: Bytes::copy_from_slice(signed[n].data()),
-    };
-    Ok((0..ids.len()).filter(|&n| is_wanted(serials[n] as u64)).map(row).collect())
 }
 
 impl Row for AcceptedId {

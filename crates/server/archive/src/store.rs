@@ -17,7 +17,7 @@ use tollgate_archive_rules::names;
 use crate::connections::{Connections, on_new_connections};
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
-use crate::{Error, Result, Traffic, archive::compute, cache::Cache, large_files, s3};
+use crate::{Error, Result, Traffic, archive::compute, cache::Cache, directory, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
@@ -153,9 +153,9 @@ impl Store {
         }
         self.count_write(&bytes);
         let is_created = match &self.directory {
-            Some(root) if bytes.len() > large_files::STEP_BYTES => {
+            Some(root) if bytes.len() > directory::STEP_BYTES => {
                 let path = root.join(name);
-                let create = self.call(|_| compute(move || large_files::create(&path, &bytes)));
+                let create = self.call(|_| compute(move || directory::create(&path, &bytes)));
                 self.timed_transfer(name, create).await?.map_err(Error::unwritable)?
             }
             _ => {
@@ -277,6 +277,22 @@ impl Store {
     }
 
     async fn get_range_once(&self, name: &str, range: Range<u64>) -> Result<Option<(Bytes, Option<String>)>> {
+        self.traffic.lock().reads += 1;
+        let part = match self.directory.as_ref().map(|root| root.join(name)) {
+            Some(path) => {
+                let read = self.call(|_| compute(move || directory::read_range(&path, range)));
+                self.timed(name, read).await?.map_err(Error::unreadable)?.map(|bytes| (bytes, None))
+            }
+            None => self.get_range_of_object(name, range).await?,
+        };
+        Ok(part.inspect(|(bytes, _)| self.traffic.lock().read_bytes += bytes.len() as u64))
+    }
+
+    async fn get_range_of_object(
+        &self,
+        name: &str,
+        range: Range<u64>,
+    ) -> Result<Option<(Bytes, Option<String>)>> {
         let (path, start) = (Path::from(name), range.start);
         let same_path = path.clone();
         let get = |objects: Arc<dyn ObjectStore>| async move {
@@ -285,8 +301,6 @@ impl Store {
             Ok((part.bytes().await?, label))
         };
         let result = self.read(name, get).await;
-        let read_bytes = result.iter().flatten().map(|(bytes, _)| bytes.len() as u64).sum();
-        *self.traffic.lock() += Traffic { reads: 1, read_bytes, ..Traffic::default() };
         // Stores refuse a range that starts past the end in the same way as they report an outage.
         if let Err(Error::Unreadable { .. }) = result
             && let Ok(Some(object)) =

@@ -300,6 +300,24 @@ impl GroupReader<'_> {
         if keys.len() == self.group.rows as usize { Ok(keys) } else { Err(short()) }
     }
 
+    /// One row of a column of byte strings. A plain page has each after its length, so the others need no decoding.
+    pub fn bytes_at(&mut self, mut row: usize) -> ParquetResult<Bytes> {
+        for page in self.pages()? {
+            let page = page?;
+            let mut rest = &page.buffer()[..];
+            while let Some((length, after)) = rest.split_first_chunk() {
+                let value;
+                (value, rest) =
+                    after.split_at_checked(u32::from_le_bytes(*length) as usize).ok_or_else(short)?;
+                if row == 0 {
+                    return Ok(Bytes::copy_from_slice(value));
+                }
+                row -= 1;
+            }
+        }
+        Err(short())
+    }
+
     fn pages(&mut self) -> ParquetResult<SerializedPageReader<Bytes>> {
         let length = *self.group.column_bytes.get(self.column).ok_or_else(short)?;
         let chunk = ColumnChunkMetaData::builder(self.schema.column(self.column))

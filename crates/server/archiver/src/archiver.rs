@@ -24,6 +24,8 @@ const UPLOADS_AT_ONCE: usize = 4;
 const WITNESSING_AT_ONCE: usize = 64;
 /// This makes 2,000 reads a second at most.
 const READS_AT_ONCE: usize = 16;
+/// Each asks a payment's home where it is, and mostly waits for the answer.
+const LOCATES_AT_ONCE: usize = 64;
 /// Each reads a page from disk, on the thread that writes checkpoints.
 const PAGE_READS_AT_ONCE: usize = 2;
 
@@ -40,6 +42,7 @@ pub struct Archiver {
     pub(crate) large_uploads: Spacing,
     pub(crate) witnessing: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
+    pub(crate) locates: ReadRation<ClientId>,
     pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
     /// For other nodes too, whose own rations would add up.
     pub(crate) spool_reads: ReadRation<NodeId>,
@@ -71,6 +74,7 @@ impl Archiver {
             large_uploads: Spacing::default(),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
+            locates: ReadRation::new(LOCATES_AT_ONCE),
             look_ups: SharedReads::new(),
             spool_reads: ReadRation::new(READS_AT_ONCE),
             page_reads: ReadRation::new(PAGE_READS_AT_ONCE),

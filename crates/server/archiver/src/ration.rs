@@ -44,8 +44,18 @@ impl<P: Eq + Hash> ReadRation<P> {
     }
 
     /// `None` if there is no room, or the read fails or takes too long.
-    pub async fn run<T, F: Future<Output = Option<T>>>(
+    pub fn run<T, F: Future<Output = Option<T>>>(
         &self,
+        party: P,
+        read: impl FnOnce() -> F,
+    ) -> impl Future<Output = Option<T>> {
+        self.run_for(SHORTEST_TURN, party, read)
+    }
+
+    /// Like [`Self::run`], for a cheaper read, which need not keep its turn as long.
+    pub async fn run_for<T, F: Future<Output = Option<T>>>(
+        &self,
+        shortest_turn: Duration,
         party: P,
         read: impl FnOnce() -> F,
     ) -> Option<T> {
@@ -62,7 +72,7 @@ impl<P: Eq + Hash> ReadRation<P> {
                 Err(_) => {}
             }
         };
-        let (kept, shortest) = (turn.clone(), sleep(SHORTEST_TURN));
+        let (kept, shortest) = (turn.clone(), sleep(shortest_turn));
         tokio::spawn(async move {
             shortest.await;
             drop(kept);

@@ -19,6 +19,8 @@ use crate::upload::load_pages;
 
 /// A message to the home may be lost, and the client's next try is the remedy.
 const LOCATE_WITHIN: Duration = Duration::from_millis(500);
+/// Fetching a payment decodes only its own row. An old one has taken a whole turn already, for its status.
+const FETCH_TURN: Duration = Duration::from_millis(2);
 
 pub async fn find_record(
     archiver: Arc<Archiver>,
@@ -26,16 +28,21 @@ pub async fn find_record(
     payment: PaymentId,
 ) -> Option<PaymentRecord> {
     let archive = archiver.archive.clone();
-    let task = async move { archiver.reads.run(client, || find(&archiver, payment)).await };
+    let task = async move { find(&archiver, client, payment).await };
     // A caller that gives up takes its read out of the queue, or its next try would wait behind that.
     let (task, record) = task.remote_handle();
     archive.spawn(task);
     record.await
 }
 
-async fn find(archiver: &Archiver, payment: PaymentId) -> Option<PaymentRecord> {
-    read_from(&archiver.archive, timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()??, payment)
-        .await
+async fn find(archiver: &Archiver, client: ClientId, payment: PaymentId) -> Option<PaymentRecord> {
+    let locate = || async { timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()? };
+    match archiver.locates.run(client, locate).await? {
+        RecordPlace::Spool(record) => Some(record),
+        place => {
+            archiver.reads.run_for(FETCH_TURN, client, || read_from(&archiver.archive, place, payment)).await
+        }
+    }
 }
 
 async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId) -> Option<PaymentRecord> {
