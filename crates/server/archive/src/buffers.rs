@@ -7,7 +7,7 @@ use tollgate_durable::AlignedBytes;
 /// The allocator uses smaller blocks again by itself.
 const SMALLEST_KEPT_BYTES: usize = 2 << 20;
 /// Enough for a usual segment. Larger ones come only while a backlog drains.
-const KEPT_BYTES: usize = 10 << 20;
+const KEPT_BYTES: usize = 13 << 20;
 const MAX_SPARE: usize = 2;
 
 static SPARE: Mutex<Vec<AlignedBytes>> = Mutex::new(Vec::new());

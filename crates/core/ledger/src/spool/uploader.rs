@@ -3,6 +3,9 @@
 //! The lane never waits for the archive. It hands out an [`Upload`], goes on with its work, and is told the outcome
 //! later. A replica has one upload under way at most, but a deposed leader's may overlap its successor's. So a leader
 //! first logs a [`SpoolCut`], and both then write the same file.
+//!
+//! Load is even, so all shards would fill a segment at the same moment. Each therefore has a *phase*, which is its place among
+//! all IDs. It shifts the first upload that is due by time, and the first of a series that are due by size.
 
 use std::time::Duration;
 
@@ -89,8 +92,10 @@ pub(crate) struct Uploader {
     check: Check,
     /// The upload under way only checks.
     only_checks: bool,
-    /// When the interval between uploads last began. `None` after a failure.
-    began: Option<Now>,
+    /// When the interval between uploads ends. `None` at first, and after a failure.
+    due_at: Option<Now>,
+    /// The last upload began before its interval had ended.
+    was_early: bool,
     /// The spool's front and cut at the last step. While they stay so, no step is taken before `pause_until`.
     stepped_at: (u64, Option<SpoolCut>),
     pause_until: Now,
@@ -150,10 +155,14 @@ impl Uploader {
             let (from, horizon) = (spool.front(), state.horizon());
             return Some(UploadStep::Upload(Upload { from, horizon, slice, only_checks: true }));
         }
+        let phase = f64::from(state.range().first) / (1u64 << 32) as f64;
+        let share = if self.was_early { 1.0 } else { 0.5 + (phase + 0.5).fract() };
+        let due_at_bytes = (tuning.due_at_bytes as f64 * share) as u64;
+        let is_early = self.due_at.is_some_and(|due_at| now < due_at);
         let is_due = spool.cut.is_some()
-            || self.began.is_none_or(|last| now >= last + tuning.interval)
+            || !is_early
             || position < self.overdue_before
-            || (spool.stats().records > 0 && spool.stats().size_bytes >= tuning.due_at_bytes);
+            || (spool.stats().records > 0 && spool.stats().size_bytes >= due_at_bytes);
         // A cut of its own would pass for a successor's.
         let may_not_cut = self.has_diverged(spool) && spool.cut.is_none() && spool.stats().records > 0;
         if self.is_under_way || is_paused || !is_due || may_not_cut {
@@ -163,7 +172,9 @@ impl Uploader {
         let slice = match spool.read_cut() {
             Some(slice) => slice,
             None => {
-                (self.began, self.overdue_before) = (Some(now), spool.end().position);
+                let interval = tuning.interval.mul_f64(if self.due_at.is_some() { 1.0 } else { 1.0 - phase });
+                (self.due_at, self.was_early) = (Some(now + interval), is_early);
+                self.overdue_before = spool.end().position;
                 let slice = state.read_spool(SpoolStart::Position(position), tuning.max_bytes);
                 let slice = slice.expect("that is its front");
                 if slice.end.position > position && !planted(Bug::UnloggedCut) {
@@ -204,7 +215,7 @@ impl Uploader {
         match outcome {
             UploadOutcome::Stored { end, .. } => return Some(end),
             UploadOutcome::Idle => self.pause_until = now,
-            UploadOutcome::Failed | UploadOutcome::Diverged => self.began = None,
+            UploadOutcome::Failed | UploadOutcome::Diverged => self.due_at = None,
         }
         None
     }
