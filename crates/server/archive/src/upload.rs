@@ -209,10 +209,17 @@ impl Archive {
         })
         .await?;
         self.check_present().await?;
-        for span in spans {
+        for &span in &spans {
             self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
         }
-        self.confirm(&Written::Sealed { range, expiries: whole }).await
+        self.confirm(&Written::Sealed { range, expiries: whole }).await?;
+        // The next upload looks for the last of these files, and need not list its folder for that.
+        if let Some(folder) = spans.last().map(|&span| names::sealed_folder(self.epoch().number, span)) {
+            let ranges = [&self.sealed_ranges.get(&folder).unwrap_or_default()[..], &[range]].concat();
+            let bytes = size_of_val(&ranges[..]);
+            self.sealed_ranges.insert(&folder, Arc::new(ranges), bytes);
+        }
+        Ok(())
     }
 
     async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {

@@ -330,10 +330,10 @@ impl NodeArchive {
                 return archive.check_writable().await.ok().map(|()| Sight::Blind);
             };
             let was_believed = store.is_believed().await;
-            let seen = archive.check_probe(probe).await;
-            match archive.check_present().await.and(seen) {
-                Err(Error::NotShared { .. }) => Some(Sight::Blind),
+            match archive.check_probe(probe).await {
+                Err(Error::NotShared { .. }) => archive.check_present().await.ok().map(|()| Sight::Blind),
                 Err(_) => None,
+                // A store has an identity only while the archive is present.
                 Ok(()) if this.known.is_new(number as usize, &archive.identity().await.ok()?) => {
                     Some(Sight::SeesInNewStore)
                 }

@@ -12,8 +12,8 @@ use crate::support::*;
 /// S3 Standard's list prices, in dollars a request.
 const PRICES: [(&str, f64); 3] = [("write", 5e-6), ("list", 5e-6), ("read", 4e-7)];
 const MONTH: Duration = Duration::from_secs(30 * 86_400);
-/// Each shard seals once in this time.
-const WINDOW: Duration = Duration::from_secs(64);
+/// Just under the time between a shard's seals, so that none is counted twice.
+const WINDOW: Duration = Duration::from_secs(60);
 const NODES: usize = 3;
 
 async fn requests(cluster: &TestCluster) -> [f64; 3] {
