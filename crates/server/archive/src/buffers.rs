@@ -17,9 +17,7 @@ pub(crate) struct FileBuffer(pub AlignedBytes);
 
 impl FileBuffer {
     pub fn with_capacity(bytes: usize) -> Self {
-        if std::env::var("TRIAL").is_ok_and(|it| it.contains('b'))
-            || !(SMALLEST_KEPT_BYTES..=KEPT_BYTES).contains(&bytes)
-        {
+        if !(SMALLEST_KEPT_BYTES..=KEPT_BYTES).contains(&bytes) {
             return Self(AlignedBytes::with_capacity(bytes));
         }
         Self(SPARE.lock().pop().unwrap_or_else(|| AlignedBytes::with_capacity(KEPT_BYTES)))

@@ -17,9 +17,6 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     let draft = Draft::named(&format!("draft#{}", rand::random::<u64>()), path, Readers::Anyone)?;
     for (offset, step) in (0..).step_by(STEP_BYTES).zip(bytes.chunks(STEP_BYTES)) {
         write_uncached(draft.file(), offset, step)?;
-        if std::env::var("TRIAL").is_ok_and(|it| it.contains('r')) {
-            std::thread::sleep(std::time::Duration::from_millis(15));
-        }
     }
     match draft.create() {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),

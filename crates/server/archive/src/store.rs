@@ -153,10 +153,7 @@ impl Store {
         }
         self.count_write(&bytes);
         let is_created = match &self.directory {
-            Some(root)
-                if bytes.len() > directory::STEP_BYTES
-                    && !std::env::var("TRIAL").is_ok_and(|it| it.contains('c')) =>
-            {
+            Some(root) if bytes.len() > directory::STEP_BYTES => {
                 let path = root.join(name);
                 let create = self.call(|_| compute(move || directory::create(&path, &bytes)));
                 self.timed_transfer(name, create).await?.map_err(Error::unwritable)?

@@ -37,9 +37,7 @@ async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<
     if upload.only_checks {
         return check(archiver, group, &upload).await;
     }
-    if upload.slice.end.position >= upload.from.place().position + LARGE_UPLOAD_RECORDS
-        && !std::env::var("TRIAL").is_ok_and(|it| it.contains('s'))
-    {
+    if upload.slice.end.position >= upload.from.place().position + LARGE_UPLOAD_RECORDS {
         archiver.large_uploads.wait_for_turn().await;
     }
     let _permit = archiver.uploads.acquire().await.expect("it is never closed");

@@ -66,7 +66,7 @@ impl Writer {
             path: path.to_owned(),
             unwritten: AlignedBytes::default(),
             synced_bytes: 0,
-            is_cached: std::env::var("TRIAL").is_ok_and(|it| it.contains('k')),
+            is_cached: false,
         };
         writer.append(&encode(&(MAGIC, version, key)))?;
         Ok(writer)

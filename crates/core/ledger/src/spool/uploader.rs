@@ -155,9 +155,7 @@ impl Uploader {
             let (from, horizon) = (spool.front(), state.horizon());
             return Some(UploadStep::Upload(Upload { from, horizon, slice, only_checks: true }));
         }
-        static IN_STEP: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("TRIAL").is_ok_and(|it| it.contains('p')));
-        let phase = if *IN_STEP { 0.0 } else { f64::from(state.range().first) / (1u64 << 32) as f64 };
+        let phase = f64::from(state.range().first) / (1u64 << 32) as f64;
         let share = if self.was_early { 1.0 } else { 0.5 + (phase + 0.5).fract() };
         let due_at_bytes = (tuning.due_at_bytes as f64 * share) as u64;
         let is_early = self.due_at.is_some_and(|due_at| now < due_at);
