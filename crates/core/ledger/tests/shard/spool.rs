@@ -53,6 +53,24 @@ fn of_two_copies_with_different_signatures_every_replica_keeps_the_first() {
 }
 
 #[test]
+fn shards_that_begin_together_upload_at_different_times_and_equally_often() {
+    let upload_times = |first| {
+        let range = IdRange { first, last: u32::MAX };
+        let mut shard = Shard::new(range, TAG_KEY, MemoryHistory::default(), LedgerTuning::default());
+        shard.lead(Duration::ZERO, true);
+        let uploads_at = |&second: &u64| {
+            let now = Duration::from_secs(second);
+            shard.tick_spool(now, false).inspect(|_| shard.finish_upload(now, UploadOutcome::Idle)).is_some()
+        };
+        Vec::from_iter((0..23).filter(uploads_at))
+    };
+    assert_eq!(
+        [0, 1 << 30, 2 << 30, 3 << 30].map(upload_times),
+        [[0, 10, 20], [0, 8, 18], [0, 5, 15], [0, 3, 13]]
+    );
+}
+
+#[test]
 fn a_long_outage_takes_bounded_memory_and_writes_each_page_once() {
     let (mut leader, mut disk) = (TestLeader::with(small_spool()), BTreeMap::new());
     for nonce in 0..200 {
@@ -67,7 +85,9 @@ fn a_long_outage_takes_bounded_memory_and_writes_each_page_once() {
         assert!(leader.shard.stats().spool.memory_bytes <= 2000);
     }
     for serial in 1..=200 {
-        let slice = leader.shard.state().read_spool(SpoolStart::Serial(serial), 0).unwrap();
+        let mut slice = leader.shard.state().read_spool(SpoolStart::Serial(serial), 0).unwrap();
+        slice.pages_on_disk().for_each(|(number, page)| *page = disk.get(&number).cloned());
+        assert_eq!(slice.first_record().as_ref(), slice.records().unwrap().first());
         assert!(matches!(&records(slice, &disk)[0], Record::Payment(it) if it.id == mint(serial - 1).id()));
     }
 

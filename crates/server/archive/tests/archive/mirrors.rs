@@ -186,6 +186,54 @@ async fn rows_that_a_look_up_finds_damaged_are_restored_without_waiting_for_the_
 }
 
 #[tokio::test]
+async fn in_a_bucket_a_segment_is_the_receipt_only_of_the_writer_that_created_it_there() {
+    let bucket = async || {
+        let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
+        let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
+        Archive::create(&store, manifest, &[IdRange::ALL]).await.map(|()| store).unwrap()
+    };
+    let (stores, other) = ([bucket().await, bucket().await], bucket().await);
+    let node = node_on(1, &stores).await;
+    let start = append(&node, writer(1), origin(), 0).await.unwrap();
+    let writes = stores[0].traffic().writes;
+    let written = Written::Segment { start, end: append(&node, writer(1), start, 0).await.unwrap() };
+    assert_eq!(stores[0].traffic().writes, writes + 1);
+    assert!(node.witness(writer(1), &written).await.unwrap());
+
+    // Another leader may have written the same file to a copy of its own.
+    assert!(!node.witness(writer(2), &written).await.unwrap());
+    append(&node, writer(2), start, 0).await.unwrap();
+    assert!(node.witness(writer(2), &written).await.unwrap());
+
+    // A repair has put the file in a store that the writer does not use.
+    let voter = node_on(3, &[stores[0].clone(), other]).await;
+    assert!(voter.restore(&names::segment(&start)).await.unwrap());
+    assert!(!voter.witness(writer(1), &written).await.unwrap());
+}
+
+#[tokio::test]
+async fn large_segments_are_created_once_and_found_whatever_was_listed_before() {
+    let sites = Sites::new().await;
+    let (node, mut from) = (sites.node(1).await, origin());
+    let large = |serial| Accepted { signed: vec![serial as u8; 3_001].into(), ..payment(1, serial, serial) };
+    for first in [1, 1_001, 2_001] {
+        let records = Vec::from_iter((first..first + 1_000).map(large).map(Record::Payment));
+        let append = |records| node.append(writer(1), (from, Expiry(0)), records, 0);
+        assert_eq!(node.fetch(&id(1, first, EXPIRY), first).await.unwrap(), None);
+        let Ok(Appended::TrimTo(end)) = append(records.clone()).await else { panic!() };
+        assert!(matches!(append(records[..999].to_vec()).await, Err(Error::Mismatch { .. })));
+        assert_eq!(append(records).await.unwrap(), Appended::TrimTo(end));
+        for serial in [1, first, first + 500, first + 999] {
+            assert_eq!(node.fetch(&id(1, serial, EXPIRY), serial).await.unwrap(), Some(large(serial)));
+        }
+        from = end;
+    }
+    for site in &sites.0 {
+        assert_eq!(site.open().await.survey(Depth::Everything).await.unwrap().streams[0].end, from);
+    }
+}
+
+#[tokio::test]
 async fn nothing_is_written_while_one_store_is_away() {
     let sites = Sites::new().await;
     let node = sites.node(1).await;
