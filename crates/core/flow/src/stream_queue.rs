@@ -28,6 +28,8 @@ const LONGEST_FLOOD_WAIT: Duration = Duration::from_millis(50);
 const FLOOD_LASTS: Duration = Duration::from_millis(250);
 /// Only a flood that offers this much of what it is served gives way to backpressure.
 const HEAVY_PERCENT: u64 = 133;
+/// A P-256 signature cannot join a batch, so a byte of a proof may cost this many others.
+const PROOF_BYTE_COST: u64 = 12;
 
 /// A request, with the tag that its client chose.
 pub type TaggedRequest = (u64, ClientRequest<Bytes>);
@@ -35,7 +37,10 @@ pub type TaggedRequest = (u64, ClientRequest<Bytes>);
 /// Work is counted in bytes, which grow with a payment's signatures and coins much as its CPU time does.
 pub fn cost(request: &ClientRequest<Bytes>) -> u64 {
     match request {
-        ClientRequest::Submit(bytes) => 256 + bytes.len() as u64,
+        ClientRequest::Submit(bytes) => {
+            let proofs = tollgate_payment::Header::read(bytes).map_or(0, |header| header.proof_bytes);
+            256 + bytes.len() as u64 + PROOF_BYTE_COST * u64::from(proofs)
+        }
         ClientRequest::Status(_) | ClientRequest::Coin(_) => 96,
     }
 }

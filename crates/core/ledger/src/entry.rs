@@ -19,6 +19,7 @@ const TRIM_SPOOL: u64 = 10;
 const CUT_SPOOL: u64 = 12;
 const REVOKE: u64 = 15;
 const RESERVE: u64 = 16;
+const SET_TENURE: u64 = 23;
 
 /// Encodes the writes as one log entry. `bytes` is an estimate of its size.
 pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> Vec<u8> {
@@ -68,6 +69,14 @@ pub fn encode<'a>(writes: impl IntoIterator<Item = &'a Write>, bytes: usize) -> 
                 to.id(key);
                 to.id(&PaymentId(*value));
                 to.number(client.0.into());
+            }
+            Write::SetTenure { at, tenure } => {
+                let since = tenure.since.map_or(0, |since| since.0 + 1);
+                [SET_TENURE, (*at).into(), tenure.number.into(), since]
+                    .into_iter()
+                    .for_each(|it| to.number(it));
+                // No issuer is all zeros, which is a weak key.
+                to.id(&PaymentId(tenure.issuer.map_or([0; 32], |issuer| issuer.0)));
             }
             Write::RaiseFloor(floor) => {
                 to.number(RAISE_FLOOR);
@@ -133,6 +142,14 @@ fn decode_one(kind: u64, from: &mut Unpacker, last: &mut Ticket) -> Write {
         RESERVE => {
             Write::Reserve { key: from.id(), value: from.id().0, client: ClientId(from.number() as u32) }
         }
+        SET_TENURE => Write::SetTenure {
+            at: from.number() as u32,
+            tenure: Box::new(crate::Tenure {
+                number: from.number() as u32,
+                since: from.number().checked_sub(1).map(Timestamp),
+                issuer: Some(tollgate_payment::PublicKey(from.id().0)).filter(|issuer| issuer.0 != [0; 32]),
+            }),
+        },
         RAISE_FLOOR => Write::RaiseFloor(Ticket::unpack(from, last)),
         RAISE_HORIZON => Write::RaiseHorizon(Expiry(from.number() as u32)),
         ADVANCE_TIME => Write::AdvanceTime(Timestamp(from.number())),

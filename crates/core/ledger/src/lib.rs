@@ -30,7 +30,7 @@ pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState};
+pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState, Tenure};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

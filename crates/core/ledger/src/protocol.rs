@@ -52,6 +52,8 @@ pub enum Write {
     Revoke { at: u32, client: ClientId },
     /// Gives the key this value, unless it has one. A key has a shard and an expiry as a payment's ID does.
     Reserve { key: PaymentId, value: [u8; 32], client: ClientId },
+    /// Sent to the shard that has prefix `at`: this is who may mint, unless it knows of a later step. The reply is its watermark.
+    SetTenure { at: u32, tenure: Box<crate::Tenure> },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -137,7 +139,7 @@ impl Write {
             | Self::Release { coin, .. } => Some(coin.payment),
             Self::Commit { payment, .. } => Some(payment.id()),
             Self::Abort { payment, .. } | Self::Reserve { key: payment, .. } => Some(*payment),
-            Self::Revoke { at: prefix, .. } => {
+            Self::Revoke { at: prefix, .. } | Self::SetTenure { at: prefix, .. } => {
                 let mut first = PaymentId([0; 32]);
                 first.0[..4].copy_from_slice(&prefix.to_be_bytes());
                 Some(first)
@@ -223,6 +225,7 @@ impl Op {
                         | Write::Commit { .. }
                         | Write::Abort { .. }
                         | Write::Revoke { .. }
+                        | Write::SetTenure { .. }
                         | Write::Reserve { .. }
                 )
             }
@@ -343,7 +346,7 @@ pub enum ShardReply {
     },
     /// A reply to a Reserve: the value that the key has until it expires.
     Reserved([u8; 32]),
-    /// A reply to a read: no payment that is accepted so far, in the prefixes up to this one, has a later timestamp.
+    /// A reply to a read or a SetTenure: no payment that is accepted so far, in the prefixes up to this one, has a later timestamp.
     Watermark {
         up_to: u32,
         watermark: Timestamp,

@@ -583,7 +583,7 @@ pub(crate) fn retry_later(reason: RetryReason) -> Retry {
         RetryReason::InputHeld | RetryReason::ParentUnseen => 50,
         RetryReason::ShuttingDown | RetryReason::NotValidating => 50,
         RetryReason::Overloaded | RetryReason::RateLimited | RetryReason::NoMajority => 200,
-        RetryReason::Expiring => 500,
+        RetryReason::Expiring | RetryReason::TooEarly | RetryReason::NotIssuer => 500,
         RetryReason::ArchiveUnavailable => 200,
         RetryReason::LedgerFull | RetryReason::ExpiryTooFar => 5000,
     };

@@ -2,7 +2,9 @@
 
 use thiserror::Error;
 
-use crate::{MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, RejectReason, Rejection};
+use crate::{
+    InvalidPolicy, MAX_INPUTS, MAX_OUTPUTS, MAX_PROOF_BYTES, MAX_REFERENCE_BYTES, RejectReason, Rejection,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
 pub enum ParseError {
@@ -22,6 +24,14 @@ pub enum ParseError {
     Request,
     #[error("an invoice's name, which is its reference, is text of 1 to {MAX_REFERENCE_BYTES} bytes")]
     Reference,
+    #[error("a P-256 key is p256: and a point of the curve, as 130 hexadecimal digits that begin with 04")]
+    P256,
+    #[error(
+        "a policy is an address, p256:KEY, before(TIME), after(TIME), all(...), any(...) or at_least(N, ...), with times in Unix seconds"
+    )]
+    PolicySyntax,
+    #[error(transparent)]
+    Policy(#[from] InvalidPolicy),
 }
 
 /// A broken rule that shows in the payment alone. Sending the same bytes again cannot help.
@@ -61,6 +71,17 @@ pub enum InvalidPayment {
     WeakOwner(u16),
     #[error("exactly {expected} signatures must follow the payment")]
     SignatureCount { expected: usize },
+    #[error("the proofs are malformed")]
+    MalformedProofs,
+    #[error("the proofs are longer than {MAX_PROOF_BYTES} bytes")]
+    ProofsTooLong,
+    #[error(transparent)]
+    Policy(#[from] InvalidPolicy),
+    #[error("the policy that is given for input {0} is not its owner's")]
+    OtherPolicy(u16),
+    /// It names the owner's first input. The issuer has none.
+    #[error("a policy needs more signatures, or another expiry")]
+    PolicyUnmet(Option<u16>),
 }
 
 impl From<InvalidPayment> for Rejection {
@@ -82,6 +103,11 @@ impl From<InvalidPayment> for Rejection {
             Invalid::Unbalanced { .. } => (Reason::Unbalanced, None),
             Invalid::WeakOwner(_) => (Reason::WeakOwner, None),
             Invalid::SignatureCount { .. } => (Reason::SignatureCount, None),
+            Invalid::MalformedProofs | Invalid::ProofsTooLong | Invalid::Policy(_) => {
+                (Reason::BadProof, None)
+            }
+            Invalid::OtherPolicy(input) => (Reason::BadProof, Some(input)),
+            Invalid::PolicyUnmet(input) => (Reason::PolicyUnmet, input),
         };
         Self { reason, input }
     }

@@ -74,7 +74,7 @@ hex_bytes!(
     PaymentId, 32, "a payment ID"
 );
 hex_bytes!(
-    /// An Ed25519 public key: the owner of a coin, or the issuer.
+    /// The owner of a coin, or an issuer: an Ed25519 public key, or the hash of a [`Policy`](crate::Policy).
     PublicKey, 32, "a public key"
 );
 hex_bytes!(
@@ -191,6 +191,6 @@ impl FromStr for Amount {
 as_text!(Amount);
 
 /// Parses plain decimal digits. The standard parser would also take a sign.
-fn digits<T: FromStr>(text: &str) -> Option<T> {
+pub(crate) fn digits<T: FromStr>(text: &str) -> Option<T> {
     text.bytes().all(|byte| byte.is_ascii_digit()).then(|| text.parse().ok())?
 }

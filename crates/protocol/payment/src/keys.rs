@@ -33,7 +33,7 @@ pub type Signature = [u8; 64];
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct Ledger {
     pub id: LedgerId,
-    /// Signs every mint and redemption.
+    /// The founding issuer. It signs every mint and redemption, until a [`Rotation`](crate::Rotation) replaces it.
     pub issuer: PublicKey,
 }
 

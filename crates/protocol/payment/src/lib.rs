@@ -13,7 +13,12 @@ mod keys;
 mod messages;
 mod packing;
 mod payment;
+mod policy;
+mod policy_text;
+mod proof;
+mod proposal;
 mod request;
+mod rotation;
 mod signed;
 mod verify;
 
@@ -32,6 +37,12 @@ pub use payment::{
     Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
     owners_in,
 };
+pub use policy::{
+    Condition, InvalidPolicy, MAX_POLICY_DEPTH, MAX_POLICY_KEYS, MAX_POLICY_PARTS, Policy, Signer,
+};
+pub use proof::{MAX_PROOF_BYTES, Proof, Terms};
+pub use proposal::Proposal;
 pub use request::{Payee, PaymentRequest};
+pub use rotation::{Appointment, Rotation};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};
 pub use verify::{Backend, Verifier};

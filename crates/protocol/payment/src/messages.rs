@@ -204,6 +204,8 @@ reasons!(RejectReason {
     SpentOrMissing = "spent_or_missing", "another payment spent the coin, or there never was one with this owner";
     Expired = "expired", "the payment expired without being accepted";
     MaybeLost = "maybe_lost", "the ledger lacks the payment for good, but may have accepted it before a restore";
+    BadProof = "bad_proof", "a proof is malformed or too large, or its policy is not the owner's";
+    PolicyUnmet = "policy_unmet", "the signatures and the expiry do not meet a policy";
 });
 
 reasons!(RetryReason {
@@ -218,4 +220,6 @@ reasons!(RetryReason {
     ArchiveUnavailable = "archive_unavailable", "only the archive can answer, and it is busy or cannot be read";
     ExpiryTooFar = "expiry_too_far", "the expiry is further ahead than the cluster allows; check your clock";
     Expiring = "expiring", "the expiry is passing, and the outcome will soon be final";
+    TooEarly = "too_early", "the ledger's time has not reached that of a policy, or the start of a new issuer";
+    NotIssuer = "not_issuer", "whoever signed as the issuer is not the issuer now";
 });

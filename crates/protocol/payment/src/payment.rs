@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
+use crate::proof::{MARKER, MAX_PROOF_BYTES};
 use crate::{Amount, CoinId, Expiry, InvalidPayment, PaymentId, PublicKey};
 
 pub const MAX_INPUTS: usize = 2048;
@@ -160,6 +161,12 @@ impl Payment {
     #[inline]
     pub fn kind(&self) -> PaymentKind {
         KINDS[usize::from(self.bytes[1])]
+    }
+
+    /// Whether the issuer must sign it.
+    #[inline]
+    pub fn needs_issuer(&self) -> bool {
+        self.kind() != PaymentKind::Transfer
     }
 
     pub fn placement(&self) -> Placement {
@@ -315,13 +322,16 @@ pub struct Header {
     pub kind: PaymentKind,
     pub inputs: u16,
     pub outputs: u16,
+    /// Zero if bare signatures follow the body. It is capped at the limit, beyond which none is checked.
+    pub proof_bytes: u16,
 }
 
 impl Header {
     pub fn read(bytes: &[u8]) -> Result<Self, InvalidPayment> {
-        body_length(bytes)?;
+        let rest = &bytes[body_length(bytes)?..];
+        let proof_bytes = if rest.starts_with(MARKER) { rest.len().min(MAX_PROOF_BYTES) as u16 } else { 0 };
         let [inputs, outputs] = [4, 6].map(|offset| u16::from_be_bytes(field(bytes, offset)));
-        Ok(Self { kind: KINDS[usize::from(bytes[1])], inputs, outputs })
+        Ok(Self { kind: KINDS[usize::from(bytes[1])], inputs, outputs, proof_bytes })
     }
 }
 

@@ -5,9 +5,10 @@ use smallvec::SmallVec;
 use thiserror::Error;
 
 use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
+use crate::proof::{self, MARKER};
 use crate::{
-    InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId, PaymentKind,
-    PublicKey, SecretKey, Signature,
+    InvalidPayment, Ledger, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Payment, PaymentId, Proof,
+    PublicKey, RejectReason, Rejection, SecretKey, Signature, Signer,
 };
 
 /// The size of the largest valid submission.
@@ -25,13 +26,14 @@ pub enum SignError {
     Invalid(#[from] InvalidPayment),
 }
 
-/// A payment that obeys the rules, pays no weak key, and has the right number of signatures, which have not been
+/// A payment that obeys the rules, pays no weak key, and has the signatures that it needs, which have not been
 /// verified yet.
 #[derive(Debug, Clone, Eq)]
 pub struct SignedPayment {
     payment: Payment,
     digest: [u8; 32],
     first_inputs_of_owners: SmallVec<[u16; 8]>,
+    proofs: Box<[Proof]>,
 }
 
 impl PartialEq for SignedPayment {
@@ -53,11 +55,15 @@ impl SignedPayment {
             return Err(InvalidPayment::WeakOwner(index as u16));
         }
         let first_inputs_of_owners = payment.first_inputs_of_owners();
-        let expected = first_inputs_of_owners.len() + usize::from(payment.kind() != PaymentKind::Transfer);
+        if bytes[payment.body().len()..].starts_with(MARKER) {
+            let proofs = proof::decode_all(&payment, &first_inputs_of_owners)?;
+            return Ok(Self { payment, digest, first_inputs_of_owners, proofs });
+        }
+        let expected = first_inputs_of_owners.len() + usize::from(payment.needs_issuer());
         if bytes.len() != payment.body().len() + expected * SIGNATURE_BYTES {
             return Err(InvalidPayment::SignatureCount { expected });
         }
-        Ok(Self { payment, digest, first_inputs_of_owners })
+        Ok(Self { payment, digest, first_inputs_of_owners, proofs: Box::default() })
     }
 
     pub fn id(&self) -> PaymentId {
@@ -77,6 +83,37 @@ impl SignedPayment {
         self.payment.submission()
     }
 
+    /// One for each signer, or none if it has bare signatures.
+    pub fn proofs(&self) -> &[Proof] {
+        &self.proofs
+    }
+
+    /// Checks the proofs' issuer and their P-256 signatures. The Ed25519 ones go to `defer`, so that they can join a batch.
+    pub(crate) fn check_proofs<'a>(
+        &'a self,
+        ledger: &Ledger,
+        mut defer: impl FnMut(PublicKey, Option<u16>, &'a Signature),
+    ) -> Result<(), Rejection> {
+        for (n, proof) in self.proofs.iter().enumerate() {
+            let input = self.first_inputs_of_owners.get(n).copied();
+            let forged = Err(Rejection { reason: RejectReason::BadSignature, input });
+            if input.is_none()
+                && (proof.policy().owner() == ledger.issuer) != self.payment.terms().issuer.is_none()
+            {
+                return forged;
+            }
+            for (signer, signature) in proof.signatures() {
+                match signer {
+                    Signer::Ed25519(key) => defer(*key, input, signature),
+                    Signer::P256(_) if signer.has_signed(&ledger.id, &self.digest, signature) => {}
+                    Signer::P256(_) => return forged,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// If it has [proofs](Self::proofs), these are only pieces of their encoding.
     pub fn signatures(&self) -> &[Signature] {
         self.bytes()[self.payment.body().len()..].as_chunks().0
     }
@@ -98,7 +135,7 @@ impl Payment {
     /// Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed.
     pub fn signers(&self, ledger: &Ledger) -> impl Iterator<Item = PublicKey> {
         let owners = self.first_inputs_of_owners().into_iter().map(|position| self.input(position).owner);
-        owners.chain((self.kind() != PaymentKind::Transfer).then_some(ledger.issuer))
+        owners.chain(self.needs_issuer().then_some(ledger.issuer))
     }
 
     /// Signs with those of `keys` that are needed.

@@ -72,6 +72,13 @@ impl Verifier {
     ) -> Vec<Result<(), Rejection>> {
         let (mut checks, mut results) = (Vec::new(), Vec::new());
         for signed in payments {
+            if !signed.proofs().is_empty() {
+                let (payment, digest) = (results.len(), signed.digest());
+                results.push(signed.check_proofs(&self.ledger, |key, input, signature| {
+                    checks.push(SignatureCheck { payment, input, key, signature, digest })
+                }));
+                continue;
+            }
             for (n, signature) in signed.signatures().iter().enumerate() {
                 let (key, input) = signed.signer(n, &self.ledger);
                 checks.push(SignatureCheck {

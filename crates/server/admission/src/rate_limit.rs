@@ -16,6 +16,7 @@ use tollgate_payment::{ClientRequest, Header, MAX_OUTPUTS, PaymentKind, Retry, R
 
 /// For each coin that a payment adds to the ledger, on top of 1 for each input and output.
 const ADDED_COIN_COST: u32 = 8;
+const PROOF_BYTES_PER_COST: u16 = 16;
 /// The cost of a payment with one input and the most outputs. A bucket holds at least this much, or that
 /// payment could never pass.
 const HIGHEST_COST: NonZeroU32 = NonZeroU32::new(transfer_cost(1, MAX_OUTPUTS as u32)).unwrap();
@@ -54,13 +55,18 @@ fn cost(request: &ClientRequest<Bytes>) -> NonZeroU32 {
     let cost = match request {
         ClientRequest::Submit(bytes) => match Header::read(bytes) {
             // Only the issuer can add coins in this way.
-            Ok(Header { kind: PaymentKind::Mint, outputs, .. }) => outputs.into(),
-            Ok(Header { inputs, outputs, .. }) => transfer_cost(inputs.max(1).into(), outputs.into()),
+            Ok(Header { kind: PaymentKind::Mint, outputs, proof_bytes, .. }) => {
+                (outputs + proof_bytes / PROOF_BYTES_PER_COST).into()
+            }
+            Ok(Header { inputs, outputs, proof_bytes, .. }) => {
+                transfer_cost(inputs.max(1).into(), outputs.into())
+                    + u32::from(proof_bytes / PROOF_BYTES_PER_COST)
+            }
             Err(_) => 1,
         },
         ClientRequest::Status(_) | ClientRequest::Coin(_) => 1,
     };
-    NonZeroU32::new(cost).unwrap_or(NonZeroU32::MIN)
+    NonZeroU32::new(cost).unwrap_or(NonZeroU32::MIN).min(HIGHEST_COST)
 }
 
 const fn transfer_cost(inputs: u32, outputs: u32) -> u32 {
@@ -81,6 +87,11 @@ mod tests {
         (0, ClientRequest::Submit(bytes.into()))
     }
 
+    fn with_proofs((tag, request): TaggedRequest, bytes: usize) -> TaggedRequest {
+        let ClientRequest::Submit(body) = request else { unreachable!() };
+        (tag, ClientRequest::Submit([&body[..], b"tollgate/proof/1", &vec![0; bytes - 16]].concat().into()))
+    }
+
     fn limit(cost_per_s: u32) -> (RateLimit<FakeRelativeClock>, FakeRelativeClock) {
         let clock = FakeRelativeClock::default();
         (RateLimit::new(cost_per_s.try_into().unwrap(), clock.clone()), clock)
@@ -99,6 +110,9 @@ mod tests {
             (payment(PaymentKind::Transfer, 1, u16::MAX), 1),
             (payment(PaymentKind::Mint, 0, 2048), 2048),
             (payment(PaymentKind::Mint, 0, 0), 1),
+            (with_proofs(payment(PaymentKind::Transfer, 2, 2), 320), 24),
+            (with_proofs(payment(PaymentKind::Mint, 0, 1), 1 << 20), 1025),
+            (with_proofs(payment(PaymentKind::Transfer, 1, 2048), 320), 18_425),
         ] {
             assert_eq!(cost(&request.1).get(), expected);
         }

@@ -120,7 +120,14 @@ impl Loader {
         // Only the sums over all shards mean anything, so the first shard takes them.
         let sums = if number == 0 { self.unspent.totals() } else { Totals::default() };
         let (minted, redeemed) = (sums.minted + sums.covered, sums.redeemed);
-        let totals = OpeningTotals { archived, time: Timestamp(opening.time), horizon, minted, redeemed };
+        let totals = OpeningTotals {
+            archived,
+            time: Timestamp(opening.time),
+            horizon,
+            minted,
+            redeemed,
+            tenure: Default::default(),
+        };
         let mut state = OpeningState::new(totals, self.genesis.tag_key, history, Author(rand::random()));
 
         let mut coins = self.unspent.range(range);

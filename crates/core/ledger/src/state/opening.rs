@@ -17,6 +17,7 @@ pub struct OpeningTotals {
     pub horizon: Expiry,
     pub minted: u128,
     pub redeemed: u128,
+    pub tenure: super::Tenure,
 }
 
 pub struct OpeningState<H>(ShardState<H>);
@@ -24,8 +25,9 @@ pub struct OpeningState<H>(ShardState<H>);
 impl<H: History> OpeningState<H> {
     /// `author` must be new to `history`.
     pub fn new(opening: OpeningTotals, tag_key: TagKey, history: H, author: Author) -> Self {
-        let OpeningTotals { archived, time, horizon, minted, redeemed } = opening;
-        let mut totals = Totals { horizon, accepted: archived.serial, minted, redeemed, ..Totals::default() };
+        let OpeningTotals { archived, time, horizon, minted, redeemed, tenure } = opening;
+        let mut totals =
+            Totals { horizon, accepted: archived.serial, minted, redeemed, tenure, ..Totals::default() };
         totals.time.advance(time);
         let spool = Spool::after(archived);
         Self(ShardState { totals, author, spool, ..ShardState::new(archived.range, tag_key, history) })
