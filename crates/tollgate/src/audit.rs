@@ -38,7 +38,7 @@ pub struct Args {
     /// Ask no node. Read the whole archive, check every hash and signature, and look for gaps and double spends
     #[arg(long, conflicts_with = "wait")]
     offline: bool,
-    /// The public key that may mint and redeem, in hex [default: from ledger.json in --admin-dir]
+    /// The founding issuer, in hex [default: from ledger.json in --admin-dir]
     #[arg(long, value_name = "KEY", requires = "offline")]
     issuer: Option<PublicKey>,
     /// Where to sort what is read from the archive [default: the folder for temporary files]
@@ -182,8 +182,11 @@ async fn of_archive(args: &Args) -> Result<()> {
     }
     let audited = audit_history(&source, issuer, &args.scratch, Limits::default()).await;
     let books = audited.inspect_err(|error| problems.push(error.to_string())).ok();
+    let rotations = if books.is_some() { source.rotations(issuer).await? } else { Vec::new() };
     if args.json {
-        print_json(&json!({ "archive": books.map(books_as_json), "problems": problems }))?;
+        print_json(
+            &json!({ "archive": books.map(books_as_json), "rotations": rotations, "problems": problems }),
+        )?;
     } else {
         if let Some(Books { time, totals, .. }) = books {
             println!("as of     {}\npayments  {}", show_time(time), totals.payments);
@@ -192,6 +195,9 @@ async fn of_archive(args: &Args) -> Result<()> {
                 totals.minted, totals.covered, totals.redeemed
             );
             println!("unspent   {}, in {} coins\n", totals.unspent(), totals.coins());
+        }
+        if !rotations.is_empty() {
+            crate::issuers::print(&Ledger { id: source.ledger(), issuer }, &rotations);
         }
         problems.iter().for_each(|problem| println!("PROBLEM: {problem}"));
         if problems.is_empty() {

@@ -9,10 +9,12 @@ mod follow;
 mod founders;
 mod index;
 mod init;
+mod issuers;
 mod last_resort;
 mod new_cluster;
 mod node;
 mod operate;
+mod proposal;
 mod rebuild;
 mod restore;
 mod settings;
@@ -45,6 +47,16 @@ enum Command {
     Up(up::Args),
     /// Make a key, mint, pay, receive and look up
     Wallet(tollgate_client::wallet::Args),
+    /// Print a policy's address. Keep the policy: without it, its coins cannot be spent
+    #[command(after_help = "Example:\n  tollgate policy \"at_least(2, $ANN, $BEN, $CAT)\"")]
+    Policy {
+        /// ADDRESS, p256:HEX, before(TIME), after(TIME), all(...), any(...) or at_least(N, ...), or a file that holds that
+        #[arg(value_parser = tollgate_client::wallet::read_policy)]
+        policy: tollgate_payment::Policy,
+    },
+    #[command(subcommand)]
+    Proposal(proposal::ProposalCommand),
+    Issuers(issuers::Args),
     Feed(feed::Args),
     Index(Box<index::Args>),
     Init(init::Args),
@@ -91,6 +103,12 @@ fn run(command: Command) -> Result<()> {
         Command::Demo(args) => block_on(tollgate_bench::demo::run(args, index::start_beside)),
         Command::Up(args) => block_on(up::run(args)),
         Command::Wallet(args) => block_on(tollgate_client::wallet::run(args)),
+        Command::Policy { policy } => {
+            println!("{}", tollgate_payment::Address(policy.owner()));
+            Ok(())
+        }
+        Command::Proposal(command) => block_on(proposal::run(command)),
+        Command::Issuers(args) => block_on(issuers::run(args)),
         Command::Feed(args) => block_on(feed::run(args)),
         Command::Index(args) => tollgate_process::finish(block_on(index::run(*args))),
         Command::Init(args) => init::run(args),

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{Expiry, Input, LedgerId, PaymentId};
+use tollgate_payment::{Expiry, Input, LedgerId, PaymentId, Rotation};
 use tollgate_topology::IdRange;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,12 +19,15 @@ pub struct Opening {
     pub losses: Losses,
     /// The coins of lost parents that carried payments spend. They are new money.
     pub cover: Vec<Input>,
-    /// The issuer's signature of the plan, in hex, if there is a cover.
+    /// The issuer's signature of the plan, or its proof if it is a policy, in hex, if there is a cover.
     pub cover_signature: Option<String>,
     /// If this is a drill, the ledger for which payments after `time` are signed.
     pub drill: Option<LedgerId>,
     /// One for each root.
     pub shards: Vec<OpeningShard>,
+    /// Those of all earlier epochs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rotations: Vec<Rotation>,
 }
 
 /// What a replica of a root must have loaded before it may start.

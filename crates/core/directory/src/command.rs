@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_topology::{GroupId, NodeId, Scope};
 
-use crate::{ClusterStatus, Credential, Genesis, NodeProfile, Settings, View, WitnessError, WitnessProfile};
+use crate::{
+    ClusterStatus, Credential, Genesis, NodeProfile, RotationError, RotationStep, Settings, View,
+    WitnessError, WitnessProfile,
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DirectoryCommand {
@@ -47,6 +50,8 @@ pub enum DirectoryCommand {
         peer_address: String,
         api_address: String,
     },
+    /// A step in replacing the issuer. It may be repeated.
+    Rotate(RotationStep),
 }
 
 impl DirectoryCommand {
@@ -134,6 +139,8 @@ pub enum CommandError {
     Witnesses(#[from] WitnessError),
     #[error("its zone differs from the zone {0} only by case, and would pass for another")]
     ZoneSpelling(String),
+    #[error(transparent)]
+    Rotation(#[from] RotationError),
 }
 
 impl CommandError {

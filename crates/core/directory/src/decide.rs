@@ -70,6 +70,7 @@ pub(crate) fn command(
             records.into_iter().map(|node| with_lifecycle(node, NodeLifecycle::Removed)).collect()
         }
         DirectoryCommand::Status => Vec::new(),
+        DirectoryCommand::Rotate(step) => vec![Fact::Rotations(view.rotations.clone().after(step)?)],
         DirectoryCommand::ByAdmin { .. } => {
             return self::command(command.authorize(view)?, asked_at, state, cluster);
         }

@@ -6,13 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
 use tollgate_archive_rules::Losses;
 use tollgate_coins::TagKey;
-use tollgate_payment::{Ledger, LedgerId};
+use tollgate_payment::{Ledger, LedgerId, Rotation};
 use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId};
 use tollgate_witness_rules::{DiskId, FoundingRosters, Roster};
 
 use crate::{
-    Credential, NodeLifecycle, NodeProfile, NodeRecord, Settings, View, WitnessError, WitnessProfile,
-    Witnesses, planner,
+    Credential, NodeLifecycle, NodeProfile, NodeRecord, Rotations, Settings, View, WitnessError,
+    WitnessProfile, Witnesses, planner,
 };
 
 const SLOTS: usize = 1 << 16;
@@ -58,6 +58,7 @@ pub struct Restored {
     pub losses: Losses,
     /// A drill's payments are signed for this ledger, so that none is valid in the real one.
     pub drill: Option<LedgerId>,
+    pub rotations: Vec<Rotation>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Error)]
@@ -174,6 +175,10 @@ impl Genesis {
             revoked: self.revoked.clone(),
             settings: self.settings,
             witnesses: self.witnesses.clone(),
+            rotations: Rotations {
+                all: self.restored.iter().flat_map(|it| it.rotations.clone()).collect(),
+                is_unfinished: false,
+            },
         }
     }
 

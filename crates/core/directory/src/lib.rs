@@ -22,6 +22,7 @@ mod monitor;
 mod node;
 mod planner;
 mod report;
+mod rotations;
 mod settings;
 mod state;
 mod status;
@@ -38,6 +39,7 @@ pub use genesis::{Genesis, LayoutError, Restored};
 pub use message::{AddressedMessage, DirectoryMessage};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState, RosterReport};
+pub use rotations::{RotationError, RotationStep, Rotations};
 pub use settings::{Credential, Settings};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, WitnessProcess,

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
 
-use crate::{Credential, NodeLifecycle, NodeRecord, Settings, WitnessLifecycle, Witnesses};
+use crate::{Credential, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses};
 
 /// How many nodes a replica without a leader may ask for a newer membership. This is more than the other members of any group,
 /// and few enough to dial at every start.
@@ -29,6 +29,7 @@ pub struct View {
     pub revoked: BTreeSet<[u8; 32]>,
     pub settings: Settings,
     pub witnesses: Witnesses,
+    pub rotations: Rotations,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -41,6 +42,7 @@ pub enum Fact {
     /// The hash of a token.
     Revoked([u8; 32]),
     Witnesses(Witnesses),
+    Rotations(Rotations),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -51,6 +53,7 @@ pub(crate) enum FactKey {
     Settings,
     Revoked([u8; 32]),
     Witnesses,
+    Rotations,
 }
 
 impl Fact {
@@ -62,6 +65,7 @@ impl Fact {
             Self::Settings(_) => FactKey::Settings,
             Self::Revoked(hash) => FactKey::Revoked(*hash),
             Self::Witnesses(_) => FactKey::Witnesses,
+            Self::Rotations(_) => FactKey::Rotations,
         }
     }
 }
@@ -150,7 +154,8 @@ impl View {
             (route.group, route.range, &route.membership)
         }
         (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
-            && (&self.revoked, &self.witnesses) == (&other.revoked, &other.witnesses)
+            && (&self.revoked, &self.witnesses, &self.rotations)
+                == (&other.revoked, &other.witnesses, &other.rotations)
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -169,6 +174,7 @@ impl View {
             Fact::Settings(settings) => self.settings = settings,
             Fact::Revoked(hash) => _ = self.revoked.insert(hash),
             Fact::Witnesses(witnesses) => self.witnesses = witnesses,
+            Fact::Rotations(rotations) => self.rotations = rotations,
         }
     }
 
@@ -180,6 +186,7 @@ impl View {
             FactKey::Settings => Some(Fact::Settings(self.settings)),
             FactKey::Revoked(hash) => Some(Fact::Revoked(*hash)),
             FactKey::Witnesses => Some(Fact::Witnesses(self.witnesses.clone())),
+            FactKey::Rotations => Some(Fact::Rotations(self.rotations.clone())),
         }
     }
 }

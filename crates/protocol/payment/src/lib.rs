@@ -9,6 +9,7 @@ mod draft;
 mod error;
 mod expiry;
 mod id;
+mod issuer;
 mod keys;
 mod messages;
 mod packing;
@@ -27,6 +28,7 @@ pub use draft::Draft;
 pub use error::{InvalidPayment, ParseError};
 pub use expiry::{DEFAULT_LIFETIME, Expiry};
 pub use id::{Amount, CoinId, LedgerId, PaymentId, PublicKey};
+pub use issuer::Issuer;
 pub use keys::{Ledger, SecretKey, Signature};
 pub use messages::{
     ClientRequest, ClientResponse, CoinStatus, PaymentLookup, PaymentRecord, PaymentStatus, RejectReason,

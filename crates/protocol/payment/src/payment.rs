@@ -107,6 +107,11 @@ impl Payment {
         Ok((payment, digest))
     }
 
+    /// Reads a body that has yet to be signed, and checks every rule. Whatever follows it is dropped.
+    pub fn from_body(bytes: Bytes) -> Result<Self, InvalidPayment> {
+        Ok(Self::read(&bytes.slice(..body_length(&bytes)?))?.0)
+    }
+
     /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
     pub fn of_valid_bytes(bytes: Bytes) -> Self {
         let mut payment = Self { id: PaymentId([0; 32]), bytes };

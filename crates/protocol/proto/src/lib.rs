@@ -44,6 +44,7 @@ impl From<Ledger> for v1::LedgerInfo {
         Self {
             id: ledger.id.0.to_vec().into(),
             issuer: ledger.issuer.0.to_vec().into(),
+            current_issuer: ledger.issuer.0.to_vec().into(),
             max_inputs: MAX_INPUTS as u32,
             max_outputs: MAX_OUTPUTS as u32,
             max_reference_bytes: MAX_REFERENCE_BYTES as u32,

@@ -201,3 +201,13 @@ mod as_text {
         String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
     }
 }
+
+/// Who could mint when, as far as one node has heard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issuers {
+    /// With the founding issuer.
+    pub ledger: tollgate_payment::Ledger,
+    pub rotations: Vec<tollgate_payment::Rotation>,
+    /// Whether the last rotation is still under way.
+    pub is_unfinished: bool,
+}

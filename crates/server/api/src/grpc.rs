@@ -173,7 +173,8 @@ fn or_retry<T>(answer: Option<T>) -> GrpcResult<T> {
 impl Tollgate for Grpc {
     async fn get_ledger(&self, request: Request<v1::Empty>) -> GrpcResult<v1::LedgerInfo> {
         self.payer_or_reader(&request)?;
-        Ok(Response::new(self.service.ledger().into()))
+        let current_issuer = self.service.issuer().0.to_vec().into();
+        Ok(Response::new(v1::LedgerInfo { current_issuer, ..self.service.ledger().into() }))
     }
 
     async fn get_leaders(&self, request: Request<v1::Empty>) -> GrpcResult<v1::Leaders> {

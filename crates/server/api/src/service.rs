@@ -26,6 +26,11 @@ use crate::{Caller, Denied};
 pub trait Service: Send + Sync + 'static {
     fn ledger(&self) -> Ledger;
 
+    /// Who may mint now, as far as the node has heard.
+    fn issuer(&self) -> PublicKey {
+        self.ledger().issuer
+    }
+
     /// Each range's first prefix, ascending, and the URL of its leader, if that is known and takes requests.
     fn leaders(&self) -> Vec<(u32, Option<String>)> {
         Vec::new()

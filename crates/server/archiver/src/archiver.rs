@@ -8,7 +8,7 @@ use tokio::task::JoinHandle;
 use tollgate_archive::{Lookup, Mirror, Traffic};
 use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{PaymentId, Rotation};
 use tollgate_storage::Storage;
 use tollgate_topology::{ClientId, NodeId};
 
@@ -85,6 +85,14 @@ impl Archiver {
     /// Has the node check again that it reaches the stores which the others use.
     pub fn doubt(&self) {
         self.archive.stores.doubt();
+    }
+
+    /// It succeeds once every store has the rotation.
+    pub fn store_rotation(&self, rotation: Rotation) -> JoinHandle<tollgate_archive::Result<()>> {
+        let archive = self.archive.clone();
+        self.spawn(
+            async move { archive.stores.on_all(|store| store.store_rotation(&rotation)).await.map(drop) },
+        )
     }
 
     pub fn figures(&self) -> ArchiveFigures {

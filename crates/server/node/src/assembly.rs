@@ -299,6 +299,15 @@ impl<'a> Parts<'a> {
         };
         // It asks the file system, which must not hold up the mesh.
         self.archiver.spawn(watch.run());
+        let rotator = crate::rotator::Rotator {
+            id: self.id,
+            ledger: self.genesis.ledger,
+            view: self.view.subscribe(),
+            lanes: self.lanes.clone(),
+            archiver: self.archiver.clone(),
+        };
+        // Not on the archive's runtime: a store that hangs must not keep a stolen key in force.
+        tokio::spawn(rotator.run());
     }
 
     fn operator(&self) -> Operator {
@@ -308,6 +317,7 @@ impl<'a> Parts<'a> {
             identity: self.identity.clone(),
             challenge: tollgate_pki::Challenge::default(),
             cluster: ClusterId { ledger: self.genesis.ledger.id, epoch: self.genesis.epoch },
+            ledger: self.genesis.signing_ledger(),
             replication: self.genesis.replication,
             view: self.view.subscribe(),
             lanes: Box::new(self.lanes.clone()),

@@ -38,6 +38,7 @@ mod peer_views;
 mod place;
 pub mod released;
 mod restored;
+mod rotator;
 mod service;
 mod slowness;
 mod starting;

@@ -64,6 +64,10 @@ impl Service for PublicService {
         self.ledger
     }
 
+    fn issuer(&self) -> PublicKey {
+        tollgate_payment::Appointment::at(&self.ledger, &self.view.borrow().rotations.all, u64::MAX).issuer
+    }
+
     fn leaders(&self) -> Vec<(u32, Option<String>)> {
         let view = self.view.borrow().clone();
         let url = |leader| {

@@ -10,6 +10,7 @@ mod coalesce;
 mod console;
 mod guards;
 mod handles;
+mod issuers;
 mod metrics;
 mod operator;
 mod restartable;

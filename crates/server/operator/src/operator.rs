@@ -9,7 +9,7 @@ use tollgate_admission::Admission;
 use tollgate_archiver::{Archiver, feed::Feed};
 use tollgate_directory::View;
 use tollgate_mesh::Mesh;
-use tollgate_payment::Backend;
+use tollgate_payment::{Backend, Ledger};
 use tollgate_pki::{Challenge, Identity};
 use tollgate_storage::Storage;
 use tollgate_topology::NodeId;
@@ -25,6 +25,8 @@ pub struct Operator {
     pub identity: Identity,
     pub challenge: Challenge,
     pub cluster: ClusterId,
+    /// The one for which clients sign.
+    pub ledger: Ledger,
     pub replication: u8,
     pub view: watch::Receiver<Arc<View>>,
     pub lanes: Box<dyn AdminLanes>,

@@ -10,17 +10,17 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, LostNodes, NodeStats,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, Issuers, LostNodes, NodeStats,
     PROOF_HEADER, Removed, Statement, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
-    Alarm, AlarmKind, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, Settings,
-    WitnessError, WitnessLifecycle, WitnessStatus,
+    Alarm, AlarmKind, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, RotationStep,
+    Settings, WitnessError, WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{PaymentId, Rotation};
 use tollgate_topology::NodeId;
 use tollgate_trace::Span;
 
@@ -28,7 +28,7 @@ use crate::alarms::{names, waits};
 use crate::metrics::Snapshot;
 use crate::operator::Operator;
 use crate::restartable::Restart;
-use crate::{audit, coalesce, console, guards, restartable, witnesses};
+use crate::{audit, coalesce, console, guards, issuers, restartable, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
@@ -43,6 +43,7 @@ pub fn router(node: Arc<Operator>) -> Router {
     let for_admins = Router::new()
         .route("/v1/admin/status", get(status))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
+        .route("/v1/admin/issuers", get(list_issuers).post(rotate))
         .route("/v1/admin/settings", put(configure))
         .route("/v1/admin/nodes/{node}", delete(remove))
         .route("/v1/admin/nodes/{node}/drain", put(drain).delete(undrain))
@@ -152,6 +153,18 @@ async fn audit(node: ThisNode) -> Json<Audit> {
 
 async fn configure(node: ThisNode, headers: HeaderMap, settings: JsonParam<Settings>) -> Result {
     order(&node, &headers, DirectoryCommand::Configure(read(settings)?)).await
+}
+
+async fn list_issuers(node: ThisNode) -> Json<Issuers> {
+    Json(issuers::list(&node))
+}
+
+async fn rotate(node: ThisNode, headers: HeaderMap, rotation: JsonParam<Rotation>) -> Result {
+    let rotation = read(rotation)?;
+    issuers::check(&node, &rotation)?;
+    let number = rotation.appointment.number;
+    order(&node, &headers, DirectoryCommand::Rotate(RotationStep::Begin(rotation))).await?;
+    issuers::await_end(&node, number).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 async fn drain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result {

@@ -8,7 +8,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_client::wallet::read_key;
+use tollgate_client::wallet::{read_issuer, read_policy};
 use tollgate_durable::{create_folder, sync_name};
 use tollgate_node::config::NodeConfig;
 use tollgate_restore::{Founding, OldEpoch};
@@ -37,9 +37,12 @@ pub struct Args {
     /// The hash that `tollgate restore plan` printed
     #[arg(long, value_name = "HASH")]
     approve: String,
-    /// The issuer's secret key, which signs a plan that has a cover
+    /// The issuer's secret key, which signs a plan that has a cover. Repeat it for a policy
     #[arg(long, value_name = "FILE")]
-    issuer_key: Option<PathBuf>,
+    issuer_key: Vec<PathBuf>,
+    /// The issuer's policy, or a file that holds it, unless the issuer is one key
+    #[arg(long, value_name = "POLICY", value_parser = read_policy, requires = "issuer_key")]
+    issuer_policy: Option<tollgate_payment::Policy>,
     #[command(flatten)]
     files: Files,
     #[command(flatten)]
@@ -69,7 +72,9 @@ pub async fn run(args: Args) -> Result<()> {
     let usual_stores = if plan.is_drill() { Default::default() } else { stores.clone() };
     let mut cluster = NewCluster::lay_out(&args.cluster, plan.ledger, Some(usual_stores))?;
     let genesis = &mut cluster.genesis;
-    let issuer = args.issuer_key.as_deref().map(read_key).transpose()?;
+    let issuer = (!args.issuer_key.is_empty())
+        .then(|| read_issuer(&args.issuer_key, args.issuer_policy.clone()))
+        .transpose()?;
     // A reader needs no second store.
     stores.insert("archive_is_replicated".into(), true.into());
     let old = open_all(&NodeConfig::from_table(stores)?.required_archive()?)?;

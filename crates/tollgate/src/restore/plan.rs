@@ -45,7 +45,7 @@ pub struct Args {
     /// The peer address of an old witness. Repeat it for each [default: witnesses.toml in --admin-dir]
     #[arg(long = "witness", value_name = "HOST:PORT")]
     witnesses: Vec<String>,
-    /// The address or public key that may mint and redeem [default: from ledger.json in --admin-dir]
+    /// The address or public key of the founding issuer [default: from ledger.json in --admin-dir]
     #[arg(long, value_name = "KEY", value_parser = Address::parse_or_key)]
     issuer: Option<Address>,
     /// The old cluster's setting of that name. Without witnesses, it bounds the expiries of lost payments

@@ -6,13 +6,13 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
 use tollgate_admin_api::{PROOF_HEADER, Statement};
 use tollgate_client::Endpoint;
-use tollgate_payment::PaymentId;
+use tollgate_payment::{PaymentId, Rotation};
 use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, NodeStats, Removed, Settings,
-    WitnessList,
+    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, Issuers, NodeStats, Removed,
+    Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -118,6 +118,15 @@ impl Admin {
             }
             tokio::time::sleep(AUDIT_EVERY).await;
         }
+    }
+
+    pub async fn issuers(&self) -> Result<Issuers, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/issuers")).await
+    }
+
+    /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated.
+    pub async fn rotate(&self, rotation: &Rotation) -> Result<(), Error> {
+        act(self.request(Method::POST, "/v1/admin/issuers").json(rotation)).await
     }
 
     /// Starts to empty the node with this name or ID.

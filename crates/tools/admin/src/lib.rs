@@ -7,7 +7,7 @@ mod client;
 
 pub use client::{Admin, Error};
 pub use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, LostNodes, NodeStats,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, Issuers, LostNodes, NodeStats,
     OldClaimReport, Removed, WitnessList,
 };
 pub use tollgate_directory::{

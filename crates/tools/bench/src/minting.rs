@@ -6,14 +6,14 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use tollgate_bulk::mint_all;
 use tollgate_client::Endpoint;
-use tollgate_payment::{MAX_OUTPUTS, SecretKey};
+use tollgate_payment::{Issuer, MAX_OUTPUTS};
 
 use crate::{LoadPart, Stock};
 
 /// Creates the starting coins, or `part` of them while other machines do the rest. `progress` counts coins.
 pub async fn mint_stock(
     endpoints: &[Endpoint],
-    issuer: &SecretKey,
+    issuer: impl Into<Issuer>,
     stock: &Arc<Stock>,
     part: LoadPart,
     progress: &ProgressBar,
@@ -27,7 +27,7 @@ pub async fn mint_stock(
 /// adds none.
 pub async fn mint_idle_coins(
     endpoints: &[Endpoint],
-    issuer: &SecretKey,
+    issuer: impl Into<Issuer>,
     stock: &Arc<Stock>,
     part: LoadPart,
     idle_coins: u64,

@@ -77,7 +77,6 @@ impl Stock {
         seed: u64,
         issuer: &SecretKey,
     ) -> Result<Self> {
-        ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
         // An Ed25519 signature is deterministic, and this one is never shown. No payment has such a digest.
         let secret = Sha256::digest(issuer.sign(&ledger.id, SECRET_DOMAIN)).into();
         Self::with_secret(ledger, workload, coins, seed, Some(secret))

@@ -16,7 +16,7 @@ use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_client::{Client, ConnectionError, Endpoint, Present, Timeouts};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Ledger, Payment, PaymentId, SecretKey, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, SignedPayment, Verdict,
 };
 
 use crate::once::{ListVersion, MintService};
@@ -54,7 +54,7 @@ type RequestChunk = Vec<(MintRequest, ClientRequest<Bytes>)>;
 pub async fn mint_all(
     endpoints: &[Endpoint],
     ledger: Ledger,
-    issuer: &SecretKey,
+    issuer: impl Into<Issuer>,
     mints: impl Iterator<Item = Result<Payment>> + Send + 'static,
     progress: &ProgressBar,
 ) -> Result<()> {
@@ -70,7 +70,7 @@ pub struct Minter {
     feed: Option<(FeedReader, Present)>,
     client: Client,
     ledger: Ledger,
-    issuer: SecretKey,
+    issuer: Issuer,
     most_open: usize,
     /// When each answer of the last [`WINDOW`] came, repeated for its weight.
     recent: VecDeque<Instant>,
@@ -82,18 +82,20 @@ impl Minter {
     pub async fn connect(
         endpoints: &[Endpoint],
         ledger: Ledger,
-        issuer: &SecretKey,
+        issuer: impl Into<Issuer>,
         progress: &ProgressBar,
     ) -> Result<Self> {
-        ensure!(issuer.public() == ledger.issuer, "this key is not the issuer's, which is {}", ledger.issuer);
+        let (issuer, client) = (issuer.into(), Client::new(endpoints.to_vec())?.with_deadline(GIVE_UP_AFTER));
+        let current = client.issuer_expecting(issuer.owner()).await?;
+        ensure!(issuer.owner() == current, "this key is not the issuer's, which is {current}");
         let policy = Policy::balanced(endpoints, LINKS);
         Ok(Self {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
             endpoints: endpoints.to_vec(),
             feed: None,
-            client: Client::new(endpoints.to_vec())?.with_deadline(GIVE_UP_AFTER),
+            client,
             ledger,
-            issuer: issuer.clone(),
+            issuer,
             most_open: OPEN_MINTS_PER_ENDPOINT * endpoints.len(),
             recent: VecDeque::new(),
             progress: progress.clone(),
@@ -201,8 +203,13 @@ impl MintService for Minter {
         rung: Expiry,
         version: ListVersion,
     ) -> Result<Option<ListVersion>> {
-        // Only the issuer can know the key, so no other client can take the turn.
-        let key = PaymentId(Sha256::digest(self.issuer.sign(&self.ledger.id, &turn)).into());
+        let key = match self.issuer.keys.iter().find(|key| key.public() == self.issuer.owner()) {
+            // Only the issuer can know this, so no other client can take the turn.
+            Some(key) => Sha256::digest(key.sign(&self.ledger.id, &turn)),
+            // Imports that have different keys of one policy must agree on it, and share no secret.
+            None => Sha256::digest([&self.issuer.policy.encode()[..], &turn].concat()),
+        };
+        let key = PaymentId(key.into());
         let holder = self.client.reserve(key.with_expiry(rung), version).await?;
         if holder.is_none() {
             self.hurry_past(rung).await;
@@ -246,20 +253,27 @@ impl MintService for Minter {
 fn sign(
     mints: impl Iterator<Item = Result<Payment>>,
     ledger: Ledger,
-    issuer: &SecretKey,
+    issuer: &Issuer,
     chunks: Sender<RequestChunk>,
 ) -> Result<()> {
     let sign_one = |&(position, ref mint): &(usize, Payment)| {
-        let signed = mint.sign(&ledger, &[issuer]).expect("only the issuer signs a mint");
-        (MintRequest { position, coins: mint.output_count() }, ClientRequest::Submit(signed.bytes().clone()))
+        let signed = issuer.propose(ledger, mint.clone()).finish()?;
+        Ok((
+            MintRequest { position, coins: mint.output_count() },
+            ClientRequest::Submit(signed.bytes().clone()),
+        ))
     };
     let mut mints = mints.enumerate().map(|(position, mint)| Ok((position, mint?))).peekable();
     // A caller's mints are about equally wide, so the first of a batch stands for the rest.
     while let Some(first) = mints.peek() {
         let weight = first.as_ref().map_or(1, |(_, mint)| weight(mint.output_count()));
         let unsigned: Vec<_> = mints.by_ref().take(MINTS_SIGNED_AT_ONCE / weight).collect::<Result<_>>()?;
-        let signed: Vec<RequestChunk> =
-            unsigned.par_iter().map(sign_one).chunks(MINTS_PER_CHUNK / weight).collect();
+        let signed: Vec<RequestChunk> = unsigned
+            .par_iter()
+            .map(sign_one)
+            .chunks(MINTS_PER_CHUNK / weight)
+            .map(Result::from_iter)
+            .collect::<Result<_>>()?;
         signed.into_iter().try_for_each(|chunk| chunks.send(chunk))?;
     }
     Ok(())

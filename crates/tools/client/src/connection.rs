@@ -53,6 +53,13 @@ impl Connection {
         Ok(self.ledger_info().await?.try_into()?)
     }
 
+    /// A node of a release without rotations names only the founding issuer.
+    pub async fn issuer(&self) -> Result<tollgate_payment::PublicKey, ConnectionError> {
+        let info = self.ledger_info().await?;
+        let issuer = if info.current_issuer.is_empty() { &info.issuer } else { &info.current_issuer }.clone();
+        Ok(Ledger::try_from(v1::LedgerInfo { issuer, ..info })?.issuer)
+    }
+
     /// The node's clock, in Unix seconds.
     pub async fn time(&self) -> Result<u32, ConnectionError> {
         Ok(self.ledger_info().await?.time)

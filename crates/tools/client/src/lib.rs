@@ -18,6 +18,7 @@ mod endpoint;
 mod error;
 pub mod feed;
 pub mod index;
+mod issuer;
 mod leaders;
 mod lookup;
 mod present;

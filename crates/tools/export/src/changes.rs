@@ -7,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tollgate_archive::exports::{CoinRow, Stage, Stamp};
 use tollgate_archive::{Accepted, Segment, SegmentHeader, compute};
-use tollgate_payment::{Backend, Ledger, PaymentKind, SignedPayment, Verifier};
+use tollgate_payment::{Backend, Ledger, PaymentKind, Rotation, SignedPayment, Verifier};
 use tollgate_topology::Timestamp;
 
+use crate::issuers::check_terms;
 use crate::manifest::{Frontier, Highest, Manifest, Place, Run};
 use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
@@ -58,8 +59,9 @@ pub(crate) struct Sorter {
     pub source: Source,
     pub step: Step,
     pub sink: Sink,
-    /// If it is given, signatures are checked too.
+    /// If it is given, signatures are checked too, and issuers against the `rotations`.
     pub ledger: Option<Ledger>,
+    pub rotations: Arc<[Rotation]>,
 }
 
 impl Sorter {
@@ -112,7 +114,8 @@ impl Sorter {
                 }
                 payments.retain(|it| after < it.timestamp && it.timestamp <= to);
                 let ledger = ledger.map(|it| Ledger { id: self.source.signing_ledger(earliest), ..it });
-                let (rows, sums) = compute(move || rows_of(payments, ledger)).await?;
+                let rotations = self.rotations.clone();
+                let (rows, sums) = compute(move || rows_of(payments, ledger, &rotations)).await?;
                 totals += sums;
                 // If the receiver has gone, its error ends the share.
                 _ = batches.send(rows).await;
@@ -123,7 +126,11 @@ impl Sorter {
     }
 }
 
-fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinRow>, Totals), Violation> {
+fn rows_of(
+    payments: Vec<Accepted>,
+    ledger: Option<Ledger>,
+    rotations: &[Rotation],
+) -> Result<(Vec<CoinRow>, Totals), Violation> {
     let (mut rows, mut totals) = (Vec::with_capacity(4 * payments.len()), Totals::default());
     let mut unverified = Vec::new();
     for Accepted { id, signed, timestamp, .. } in payments {
@@ -145,7 +152,10 @@ fn rows_of(payments: Vec<Accepted>, ledger: Option<Ledger>) -> Result<(Vec<CoinR
             PaymentKind::Mint => totals.minted += u128::from(payment.output_sum()),
             PaymentKind::Redeem => totals.redeemed += u128::from(payment.input_sum() - payment.output_sum()),
         }
-        unverified.extend(ledger.map(|_| signed));
+        if let Some(ledger) = &ledger {
+            check_terms((ledger, rotations), payment, timestamp)?;
+            unverified.push(signed);
+        }
     }
     if let Some(ledger) = ledger {
         let verdicts = Verifier::new(ledger, Backend::fastest(), rand::random()).verify(&unverified);

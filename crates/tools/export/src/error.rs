@@ -38,6 +38,14 @@ pub enum Violation {
     Invalid { id: PaymentId, why: String },
     #[error("payment {0} has a wrong signature")]
     Forged(PaymentId),
+    #[error("payment {0} is signed by an issuer who could not mint at that time")]
+    NotIssuer(PaymentId),
+    #[error("payment {0} was accepted before the time that its policy names")]
+    TooEarly(PaymentId),
+    #[error(
+        "rotation {0} is not signed by the recovery owner, or the issuer that was given is not the founding one"
+    )]
+    ForgedRotation(u32),
     #[error("the unspent coins are {found}, but the payments add up to {expected}")]
     Unbalanced { found: Tally, expected: Tally },
     #[error("the latest export and its changes do not have the coins that the payments leave")]

@@ -114,7 +114,13 @@ impl Job {
         let sink = Sink { stores: source.stores.clone(), stamp: self.stamp(), limits };
         match &self.task {
             Task::Sort { step, shares } => {
-                let sorter = Sorter { source: source.clone(), step: step.clone(), sink, ledger: None };
+                let sorter = Sorter {
+                    source: source.clone(),
+                    step: step.clone(),
+                    sink,
+                    ledger: None,
+                    rotations: [].into(),
+                };
                 share.changes = Arc::new(sorter).sort(number, *shares).await?;
             }
             Task::Merge { ranges } => {

@@ -13,6 +13,7 @@ mod audit;
 mod changes;
 mod error;
 mod exporter;
+mod issuers;
 mod job;
 mod manifest;
 mod merge;

@@ -139,6 +139,10 @@ impl Request {
 
     async fn prepare_from(&self, base: Option<Manifest>) -> Result<Runs> {
         let Self { ref source, time, limits, ledger, .. } = *self;
+        let rotations: Arc<[_]> = match ledger {
+            Some(ledger) => source.rotations(ledger.issuer).await?.into(),
+            None => [].into(),
+        };
         let folder = TempDir::with_prefix_in("tollgate-sort-", &self.scratch).map_err(Error::Scratch)?;
         let store = Store::directory(folder.path())?;
         Archive::create(
@@ -157,7 +161,8 @@ impl Request {
         {
             let step = Step { from, to: cut.unwrap_or(time), is_first };
             let sink = Sink { stores: scratch.clone(), stamp: step.stamp(), limits };
-            let sorter = Arc::new(Sorter { source: source.clone(), step, sink, ledger });
+            let sorter =
+                Arc::new(Sorter { source: source.clone(), step, sink, ledger, rotations: rotations.clone() });
             let shares =
                 Vec::from_iter((0..limits.tasks).map(|it| spawn(sorter.clone().sort(it, limits.tasks))));
             sorter.step.apply(&mut tail, try_join_all(shares).await?);

@@ -12,7 +12,7 @@ use tollgate_archive::{
 };
 use tollgate_directory::{Genesis, Restored};
 use tollgate_export::StreamEnd;
-use tollgate_payment::{Input, LedgerId, SecretKey};
+use tollgate_payment::{Input, Issuer, LedgerId};
 use tollgate_topology::IdRange;
 
 use crate::closure::Survivor;
@@ -41,7 +41,11 @@ impl Plan {
                 genesis.shards.len(),
             ));
         }
-        genesis.restored = Some(Restored { losses: self.losses(old), drill: self.drill_ledger() });
+        genesis.restored = Some(Restored {
+            losses: self.losses(old),
+            drill: self.drill_ledger(),
+            rotations: self.rotations.clone(),
+        });
         (genesis.epoch, genesis.seal_period_s) = (self.epoch + 1, old.period_seconds());
     }
 
@@ -73,7 +77,7 @@ impl<'a> Founding<'a> {
     pub async fn prepare(
         (old, plan): (&'a OldEpoch, &'a Plan),
         genesis: &Genesis,
-        issuer: Option<&SecretKey>,
+        issuer: Option<&Issuer>,
         scratch: &Path,
     ) -> Result<Self> {
         ensure!(old.ledger() == plan.ledger.id, "the plan is for another ledger than the archive's");
@@ -81,15 +85,17 @@ impl<'a> Founding<'a> {
             plan.is_drill() || !old.is_drill().await?,
             "that archive is a drill's copy, and not the ledger"
         );
-        let signer = issuer.filter(|key| plan.is_covered && key.public() == plan.ledger.issuer);
+        let proof = issuer.filter(|_| plan.is_covered).map(|it| it.prove(&plan.ledger.id, &plan.digest()));
+        let proof = proof.filter(|it| it.authorizes(plan.issuer(), &plan.ledger.id, &plan.digest()));
         ensure!(
-            signer.is_some() || !plan.is_covered,
+            proof.is_some() || !plan.is_covered,
             "the cover makes money, so give the issuer's --issuer-key"
         );
 
         let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
-        let is_plan_stale =
-            !plan.is_drill() && plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held));
+        let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
+            || plan.rotations != old.rotations(plan.ledger.issuer).await?;
+        let is_plan_stale = has_changed && !plan.is_drill();
         let root = |range: IdRange| {
             let serials =
                 plan.streams.iter().filter(|it| it.held.range.overlaps(&range)).map(|it| it.held.serial);
@@ -110,7 +116,11 @@ impl<'a> Founding<'a> {
             ids_after: plan.ids_after,
             losses: plan.losses(old),
             cover: plan.cover().to_vec(),
-            cover_signature: signer.map(|key| hex::encode(key.sign(&plan.ledger.id, &plan.digest()))),
+            cover_signature: proof.map(|proof| match proof.policy().condition() {
+                tollgate_payment::Condition::Signed(_) => hex::encode(proof.signatures()[0].1),
+                _ => hex::encode(proof.encode()),
+            }),
+            rotations: plan.rotations.clone(),
             drill: plan.drill_ledger(),
             shards,
         };

@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tollgate_archive::{Accepted, Opening, OpeningShard, Store, StreamCursor, compute};
 use tollgate_directory::Genesis;
 use tollgate_export::{Limits, Source, Totals, Unspent};
-use tollgate_ledger::{OpeningState, OpeningTotals, Shard};
+use tollgate_ledger::{OpeningState, OpeningTotals, Shard, Tenure};
 use tollgate_multiraft::FoundingGroup;
 use tollgate_multiraft::disk::{Author, Disk, DiskJob, HistoryRecord};
 use tollgate_payment::Expiry;
@@ -48,9 +48,12 @@ pub async fn load(
     let opening = source.epoch().opening.clone().context("no restore has begun the archive's epoch")?;
     let has_our_shards =
         source.epoch().roots.iter().map(|it| it.range).eq(genesis.shards.iter().map(|it| it.range));
-    let has_our_losses = genesis.restored.as_ref().is_some_and(|it| it.losses == opening.losses);
+    let has_our_past = genesis
+        .restored
+        .as_ref()
+        .is_some_and(|it| (&it.losses, &it.rotations) == (&opening.losses, &opening.rotations));
     ensure!(
-        source.ledger() == genesis.ledger.id && has_our_shards && has_our_losses,
+        source.ledger() == genesis.ledger.id && has_our_shards && has_our_past,
         "the archive is not the one that this cluster was restored in"
     );
     let unspent = Unspent::at(&source, opening.time, scratch, limits).await?;
@@ -120,14 +123,10 @@ impl Loader {
         // Only the sums over all shards mean anything, so the first shard takes them.
         let sums = if number == 0 { self.unspent.totals() } else { Totals::default() };
         let (minted, redeemed) = (sums.minted + sums.covered, sums.redeemed);
-        let totals = OpeningTotals {
-            archived,
-            time: Timestamp(opening.time),
-            horizon,
-            minted,
-            redeemed,
-            tenure: Default::default(),
-        };
+        let tenure =
+            opening.rotations.last().map(|it| Tenure::of(&self.genesis.ledger, it)).unwrap_or_default();
+        let totals =
+            OpeningTotals { archived, time: Timestamp(opening.time), horizon, minted, redeemed, tenure };
         let mut state = OpeningState::new(totals, self.genesis.tag_key, history, Author(rand::random()));
 
         let mut coins = self.unspent.range(range);

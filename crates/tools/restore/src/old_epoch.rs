@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use tollgate_archive::{Accepted, Archive, ArchiveLimits, Error, Store, Tails};
 use tollgate_export::{Limits, Source, Unspent};
 use tollgate_multiraft::LastMarks;
-use tollgate_payment::{LedgerId, Payment, SignedPayment};
+use tollgate_payment::{LedgerId, Payment, PublicKey, Rotation, SignedPayment};
 use tollgate_topology::Timestamp;
 
 use crate::progress::step;
@@ -49,6 +49,17 @@ impl OldEpoch {
             archives.push(archive);
         }
         Ok(Self { names, stores, archives, source, followers: Vec::new() })
+    }
+
+    /// The issuer's rotations. A store that does not answer may be the only one with the last, so that is an error.
+    pub(crate) async fn rotations(&self, founding: PublicKey) -> Result<Vec<Rotation>> {
+        let lasts = try_join_all(self.archives.iter().map(|it| it.last_rotation(self.number()))).await?;
+        let all = self.source.rotations(founding).await?;
+        ensure!(
+            lasts.iter().all(|&last| last as usize <= all.len()),
+            "a store has stopped answering; try again"
+        );
+        Ok(all)
     }
 
     /// Makes a follower's store one more source of payments.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_archive::Hole;
 use tollgate_export::{StreamEnd, show_time};
-use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey};
+use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey, Rotation};
 use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
 use crate::ends::{End, Held};
@@ -22,6 +22,7 @@ use crate::{OldEpoch, Testimony, closure};
 /// What the operator has asked for.
 #[derive(Debug, Clone, Copy)]
 pub struct Choice {
+    /// The founding one.
     pub issuer: PublicKey,
     /// Keep no payment with a later timestamp.
     pub until: Option<u64>,
@@ -69,6 +70,9 @@ pub struct Plan {
     pub is_covered: bool,
     /// Otherwise, the survivors that descend from them.
     pub(crate) dropped: BTreeSet<PaymentId>,
+    /// All are kept, even those after the cut, so that going back in time revives no stolen key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) rotations: Vec<Rotation>,
 }
 
 /// The end of an old shard's stream.
@@ -116,6 +120,8 @@ impl Plan {
         }));
         let times = streams.iter().map(|it| it.watermark).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
+        let rotations = old.rotations(choice.issuer).await?;
+        let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
         let time = times.chain((!is_retired).then_some(choice.clock.0)).fold(latest, u64::max);
 
         let totals = old.unspent(cut, scratch).await?.totals();
@@ -138,6 +144,7 @@ impl Plan {
             unbacked: Vec::new(),
             is_covered: false,
             dropped: BTreeSet::new(),
+            rotations,
         };
         let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
             Stream { missing: Some(0), .. } => u64::MAX,
@@ -198,6 +205,11 @@ impl Plan {
             }
         });
         Ok(read.await.map(drop)?)
+    }
+
+    /// Who may mint in the restored ledger.
+    pub(crate) fn issuer(&self) -> PublicKey {
+        tollgate_payment::Appointment::latest(&self.ledger, &self.rotations).issuer
     }
 
     pub(crate) fn stream_of(&self, id: &PaymentId) -> &Stream {

@@ -9,7 +9,7 @@ use crate::{OldCluster, Plan};
 impl fmt::Display for Plan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { ledger, epoch, payments, survivors, carried, .. } = self;
-        writeln!(f, "Ledger {}, epoch {epoch}, with the issuer {}.", ledger.id, ledger.issuer)?;
+        writeln!(f, "Ledger {}, epoch {epoch}, with the issuer {}.", ledger.id, self.issuer())?;
         writeln!(
             f,
             "kept      {payments} payments up to the cut at {}, and {carried} later ones",

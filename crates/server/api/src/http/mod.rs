@@ -96,7 +96,7 @@ enum Failures {
     (status = 403, body = ApiError, description = "The credential lacks the `pay` scope."),
 ))]
 async fn get_ledger(_: Payer, State(service): Node) -> Json<LedgerReply> {
-    Json(service.ledger().into())
+    Json(LedgerReply::new(service.ledger(), service.issuer()))
 }
 
 /// Submit a payment, and wait for the verdict

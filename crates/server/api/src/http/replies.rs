@@ -19,9 +19,12 @@ pub struct LedgerReply {
     /// Part of every signed message.
     #[schema(value_type = String, pattern = "^[0-9a-f]{32}$")]
     id: LedgerId,
-    /// The key that signs mints and redemptions.
+    /// The founding issuer, which never changes.
     #[schema(value_type = text::Id32)]
     issuer: PublicKey,
+    /// Who signs mints and redemptions now, as far as this node has heard.
+    #[schema(value_type = text::Id32)]
+    current_issuer: PublicKey,
     /// The node's clock, in Unix seconds. It helps to choose an expiry, and is no promise.
     #[schema(value_type = u64)]
     time: u32,
@@ -32,11 +35,12 @@ pub struct LedgerReply {
     max_batch_bytes: usize,
 }
 
-impl From<Ledger> for LedgerReply {
-    fn from(Ledger { id, issuer }: Ledger) -> Self {
+impl LedgerReply {
+    pub fn new(Ledger { id, issuer }: Ledger, current_issuer: PublicKey) -> Self {
         Self {
             id,
             issuer,
+            current_issuer,
             time: Expiry::at(SystemTime::now()).0,
             max_inputs: MAX_INPUTS,
             max_outputs: MAX_OUTPUTS,

@@ -49,6 +49,7 @@ pub struct Fields {
     #[serde(default)]
     reference: Hex,
     /// One from each distinct owner, in the order of their first inputs. Then the issuer's, unless it is a transfer.
+    /// Send a payment that has proofs as `encoded`.
     signatures: Vec<Signature>,
 }
 

@@ -56,6 +56,7 @@ pub struct Verified {
 #[derive(PartialEq)]
 pub(crate) enum Content {
     Epoch(Epoch),
+    Rotation(tollgate_payment::Rotation),
     /// An origin, or the end of a segment, whose hash stands for all its records.
     Cursor(StreamCursor),
     Ids(Vec<AcceptedId>),
@@ -216,7 +217,9 @@ impl Archive {
         let Some(file) = self.store.get(name).await? else { return Ok(None) };
         let (name, ledger) = (name.to_owned(), self.ledger());
         compute(move || {
-            let content = if name.ends_with(".json") {
+            let content = if names::parse_rotation(&name).is_some() {
+                Content::Rotation(decode_json(&name, Some(ledger), &file)?)
+            } else if name.ends_with(".json") {
                 Content::Epoch(decode_json(&name, Some(ledger), &file)?)
             } else if !name.ends_with(".parquet") {
                 Content::Cursor(frame::decode(&name, ledger, &file)?)

@@ -58,7 +58,7 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
         Some(_) => Stock::new(ledger, &workload, options.coins, seed)?,
         None => {
             ensure_worthless(ledger.id, options.remote.worthless_ledger.as_deref())?;
-            Stock::guarded(ledger, &workload, options.coins, seed, &options.remote.issuer.key()?)?
+            Stock::guarded(ledger, &workload, options.coins, seed, &options.remote.issuer.read()?.keys[0])?
         }
     };
     let expiry = options.remote.import_expiry.map_or(stock.expiry(), Expiry);
@@ -156,19 +156,20 @@ impl<'a> BenchSession<'a> {
     /// Returns the seconds that it took.
     async fn import(&self, stock: &Arc<Stock>) -> Result<f64> {
         let issuer = match &self.cluster {
-            Some(cluster) => cluster.issuer()?,
-            None => self.options.remote.issuer.key()?,
+            Some(cluster) => (&cluster.issuer()?).into(),
+            None => self.options.remote.issuer.read()?,
         };
         let (part, started) = (self.options.remote.part, Instant::now());
         let coins = part.among(stock.coins());
         let what = format!("{} coins", whole(coins as f64));
-        mint_stock(&self.endpoints, &issuer, stock, part, &bar(&format!("Importing {what}"), coins)).await?;
+        mint_stock(&self.endpoints, issuer.clone(), stock, part, &bar(&format!("Importing {what}"), coins))
+            .await?;
         eprintln!("Imported {what} in {:.1} s.", started.elapsed().as_secs_f64());
         if let idle_coins @ 1.. = self.options.idle_coins {
             let (coins, started) = (part.among(idle_coins), Instant::now());
             let what = format!("{} idle coins", whole(coins as f64));
             let bar = bar(&format!("Importing {what}"), coins);
-            mint_idle_coins(&self.endpoints, &issuer, stock, part, idle_coins, &bar).await?;
+            mint_idle_coins(&self.endpoints, issuer, stock, part, idle_coins, &bar).await?;
             eprintln!("Imported {what} in {:.1} s.", started.elapsed().as_secs_f64());
         }
         Ok(started.elapsed().as_secs_f64())

@@ -118,7 +118,7 @@ impl Args {
     /// Returns how many of the rows had been minted before.
     async fn mint(&self, table: CoinTable, version: Version, coins_out: &Path) -> Result<u64> {
         let set = self.set.as_deref().context(NEEDS_A_SET)?;
-        let (issuer, client) = (self.issuer.key()?, self.connect.client()?);
+        let (issuer, client) = (self.issuer.read()?, self.connect.client()?);
         let (ledger, coins) = (client.ledger().await?, table.outputs.len() as u64);
         let mut rows = ImportRows::new(set, table.outputs)?;
         let cannot_write = || format!("cannot write the coin IDs to {}", coins_out.display());
@@ -126,7 +126,7 @@ impl Args {
         let draft = list.begin(&rows).await.with_context(cannot_write).context(NOTHING_IMPORTED)?;
 
         let progress = bar("Importing", coins);
-        let mut minter = Minter::connect(&self.connect.endpoints()?, ledger, &issuer, &progress).await?;
+        let mut minter = Minter::connect(&self.connect.endpoints()?, ledger, issuer, &progress).await?;
         let is_first_check = Cell::new(true);
         let approve = |rows: &ImportRows| {
             // The last row of a file that is still being written may have lost some digits of its amount.

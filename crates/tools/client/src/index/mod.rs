@@ -14,7 +14,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use thiserror::Error;
 use tokio::time::{Instant, sleep};
-use tollgate_payment::{Address, LedgerId, PaymentId, PaymentRequest};
+use tollgate_payment::{Address, Amount, Input, LedgerId, PaymentId, PaymentRequest};
 
 use self::replies::EntryPage;
 pub use self::replies::{Balance, Entry, OwnCoin, Webhook, Whole};
@@ -81,6 +81,17 @@ impl Index {
 
     pub async fn balance(&self, owner: Address) -> Result<Balance, IndexError> {
         self.get(owner, "balance", &fresh()).await
+    }
+
+    /// Few of the owner's coins that cover `amount`, or else its largest. Asking reserves nothing.
+    pub async fn coins_for(&self, owner: Address, amount: Amount) -> Result<Vec<Input>, IndexError> {
+        #[derive(Deserialize)]
+        struct Choice {
+            coins: Vec<OwnCoin>,
+        }
+        let Choice { coins } =
+            self.get(owner, "coins", &[fresh(), vec![("amount", amount.to_string())]].concat()).await?;
+        Ok(coins.iter().map(|it| Input { coin: it.coin, owner: owner.0, amount: it.amount }).collect())
     }
 
     /// The owner's payments, oldest first. `from` is a date, an RFC 3339 time or Unix microseconds.

@@ -6,11 +6,11 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_payment::{
-    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Output, Payee, Payment, PaymentId, PaymentRequest,
-    SecretKey,
+    Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
+    PaymentRequest, Policy, SecretKey,
 };
 
-use super::{Search, Wallet, WalletError, WalletEvent, read_key, statement};
+use super::{Search, Wallet, WalletError, WalletEvent, read_key, read_policy, statement};
 use crate::index::{Index, LOCAL_INDEX};
 use crate::{Client, CoinState, ConnectArgs, FoundPayment, PaymentState};
 
@@ -160,18 +160,33 @@ enum WalletCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct IssuerArgs {
-    /// The issuer's key [default: issuer.key in the admin folder]
+    /// The issuer's key. Repeat it for a policy [default: issuer.key in the admin folder]
     #[arg(long, env = "TOLLGATE_ISSUER_KEY", value_name = "FILE")]
-    issuer_key: Option<PathBuf>,
+    issuer_key: Vec<PathBuf>,
+    /// The issuer's policy, or a file that holds it, unless the issuer is one key
+    #[arg(long, env = "TOLLGATE_ISSUER_POLICY", value_name = "POLICY", value_parser = read_policy)]
+    issuer_policy: Option<Policy>,
     /// The folder of the cluster's secrets
     #[arg(long, env = "TOLLGATE_ADMIN_DIR", value_name = "FOLDER", default_value = "tollgate-data/admin")]
     admin_dir: PathBuf,
 }
 
 impl IssuerArgs {
-    pub fn key(&self) -> Result<SecretKey> {
-        let path = self.issuer_key.clone().unwrap_or_else(|| self.admin_dir.join("issuer.key"));
-        read_key(&path).context("the issuer's key is needed; name it with --issuer-key")
+    pub fn read(&self) -> Result<Issuer> {
+        let usual = [self.admin_dir.join("issuer.key")];
+        read_issuer(
+            if self.issuer_key.is_empty() { &usual } else { &self.issuer_key },
+            self.issuer_policy.clone(),
+        )
+    }
+}
+
+pub fn read_issuer(keys: &[PathBuf], policy: Option<Policy>) -> Result<Issuer> {
+    let keys: Result<Vec<SecretKey>, _> = keys.iter().map(|path| read_key(path)).collect();
+    match (policy, &keys.context("the issuer's key is needed; name it with --issuer-key")?[..]) {
+        (Some(policy), keys) => Ok(Issuer { policy, keys: keys.into() }),
+        (None, [key]) => Ok(key.into()),
+        (None, _) => anyhow::bail!("give one --issuer-key, or else --issuer-policy too"),
     }
 }
 
@@ -225,13 +240,13 @@ impl Args {
                 return paid(wallet.refund(&self.index()?, *payment, *amount, *to).await?, wallet);
             }
             WalletCommand::Mint { amount, to, issuer } => {
-                let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
+                let (issuer, mut wallet) = (issuer.read()?, self.open().await?);
                 let output = Output { owner: to.map_or(wallet.owner(), |to| to.0), amount: *amount };
-                return paid(wallet.mint(&issuer, output).await?, wallet);
+                return paid(wallet.mint(issuer, output).await?, wallet);
             }
             WalletCommand::Redeem { amount, issuer } => {
-                let (issuer, mut wallet) = (issuer.key()?, self.open().await?);
-                return paid(wallet.redeem(&issuer, *amount).await?, wallet);
+                let (issuer, mut wallet) = (issuer.read()?, self.open().await?);
+                return paid(wallet.redeem(issuer, *amount).await?, wallet);
             }
             WalletCommand::Pay { payee: Payee::Request(request), amount, reference } => {
                 ensure!(

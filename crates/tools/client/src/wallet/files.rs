@@ -1,14 +1,17 @@
 //! The wallet's files. Only their owner can read them, and they appear whole or not at all.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 use serde::{Serialize, de::DeserializeOwned};
 use tollgate_durable::{Draft, Readers};
-use tollgate_payment::SecretKey;
+use tollgate_payment::{Policy, SecretKey};
 
 use super::WalletError;
+
+/// Far above the largest proposal.
+const MAX_TEXT_BYTES: u64 = 4 << 20;
 
 /// Writes a new key, as 64 hexadecimal digits. It fails if the file exists.
 pub fn create_key(path: &Path) -> Result<SecretKey, WalletError> {
@@ -24,6 +27,32 @@ pub fn read_key(path: &Path) -> Result<SecretKey, WalletError> {
         hex::decode_to_slice(fs::read_to_string(path)?.trim(), &mut seed)
             .map_err(|_| io::Error::other("a key file holds 64 hexadecimal digits"))?;
         Ok(SecretKey::from_seed(&seed))
+    })
+}
+
+/// A small text that people pass around. Editors and shells on Windows save those with a byte order mark, or in UTF-16.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(MAX_TEXT_BYTES).read_to_end(&mut bytes)? as u64 == MAX_TEXT_BYTES {
+        return Err(io::Error::other("it is 4 MiB or larger"));
+    }
+    let wide = |rest: &[u8], unit: fn([u8; 2]) -> u16| {
+        String::from_utf16(&Vec::from_iter(rest.as_chunks().0.iter().copied().map(unit)))
+            .map_err(io::Error::other)
+    };
+    match &bytes[..] {
+        [0xff, 0xfe, rest @ ..] => wide(rest, u16::from_le_bytes),
+        [0xfe, 0xff, rest @ ..] => wide(rest, u16::from_be_bytes),
+        [0xef, 0xbb, 0xbf, rest @ ..] | rest => String::from_utf8(rest.into()).map_err(io::Error::other),
+    }
+}
+
+/// An argument that is a policy, or the name of a file that holds one.
+pub fn read_policy(argument: &str) -> Result<Policy, String> {
+    argument.parse().or_else(|invalid| match read_text(argument.as_ref()) {
+        Ok(text) => text.parse().map_err(|invalid| format!("in that file, {invalid}")),
+        Err(_) if argument.contains('(') || argument.starts_with("toll1") => Err(format!("{invalid}")),
+        Err(unreadable) => Err(format!("it is no policy, and cannot be read as a file: {unreadable}")),
     })
 }
 

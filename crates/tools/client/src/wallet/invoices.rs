@@ -119,7 +119,7 @@ impl Wallet {
             let draft = Draft { reference: name.as_bytes().into(), nonce: rand::random(), ..draft };
             self.holdings.keep([input]);
             self.holdings.found.insert(coin.coin);
-            self.send(draft, Some(&invoice_key)).await?;
+            self.send(draft, Some(super::Cosigner::Key(&invoice_key))).await?;
         }
         self.holdings.history.retain(|event| !is_receipt(event));
         Ok(())

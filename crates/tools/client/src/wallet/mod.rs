@@ -24,12 +24,12 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 use tollgate_payment::{
-    Address, Amount, CoinId, Draft, Input, InvalidPayment, Ledger, LedgerId, MAX_INPUTS, Output, Payment,
-    PaymentId, PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
+    Address, Amount, CoinId, Draft, Input, InvalidPayment, Issuer, Ledger, LedgerId, MAX_INPUTS, Output,
+    Payment, PaymentId, PublicKey, RejectReason, Rejection, SecretKey, SignError, SignedPayment,
 };
 
-pub use commands::{Args, IssuerArgs, run};
-pub use files::{create_key, read_key};
+pub use commands::{Args, IssuerArgs, read_issuer, run};
+pub use files::{create_key, read_key, read_policy, read_text};
 pub use search::Search;
 
 use crate::{Client, Error, feed::FeedError, index::IndexError};
@@ -185,6 +185,12 @@ impl Holdings {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Cosigner<'a> {
+    Key(&'a SecretKey),
+    Issuer(&'a Issuer),
+}
+
 /// Only one program at a time can have a wallet open.
 #[derive(Debug)]
 pub struct Wallet {
@@ -262,14 +268,26 @@ impl Wallet {
     }
 
     /// Takes `amount` of this wallet's money out of the ledger.
-    pub async fn redeem(&mut self, issuer: &SecretKey, amount: Amount) -> Result<Payment, WalletError> {
+    pub async fn redeem(
+        &mut self,
+        issuer: impl Into<Issuer>,
+        amount: Amount,
+    ) -> Result<Payment, WalletError> {
+        let issuer = &self.check_issuer(issuer.into()).await?;
         let draft = |inputs, change| Draft::redeem(inputs, Vec::from_iter(change));
         self.spend(amount.get().into(), Some(issuer), draft).await
     }
 
-    pub async fn mint(&mut self, issuer: &SecretKey, output: Output) -> Result<Payment, WalletError> {
+    pub async fn mint(&mut self, issuer: impl Into<Issuer>, output: Output) -> Result<Payment, WalletError> {
+        let issuer = &self.check_issuer(issuer.into()).await?;
+        self.send(Draft::mint(rand::random(), vec![output]), Some(Cosigner::Issuer(issuer))).await
+    }
+
+    /// Another issuer's payment would stay in doubt until it expired, and hold up the wallet.
+    async fn check_issuer(&self, issuer: Issuer) -> Result<Issuer, WalletError> {
         self.refuse_if_in_doubt()?;
-        self.send(Draft::mint(rand::random(), vec![output]), Some(issuer)).await
+        let current = self.client.issuer_expecting(issuer.owner()).await?;
+        if current == issuer.owner() { Ok(issuer) } else { Err(WalletError::NotIssuer(current)) }
     }
 
     /// Call this once the outcome of an accepted payment has been shown to the user. Until then, or until the wallet is
@@ -290,7 +308,7 @@ impl Wallet {
     async fn spend(
         &mut self,
         needed: u128,
-        issuer: Option<&SecretKey>,
+        issuer: Option<&Issuer>,
         draft: impl Fn(Vec<Input>, Option<Output>) -> Draft,
     ) -> Result<Payment, WalletError> {
         self.refuse_if_in_doubt()?;
@@ -298,7 +316,7 @@ impl Wallet {
             let (inputs, change) = self.choose(needed).await?;
             let change = change.map(|amount| Output { owner: self.owner(), amount });
             let coins_before = self.holdings.coins.len();
-            match self.send(draft(inputs, change), issuer).await {
+            match self.send(draft(inputs, change), issuer.map(Cosigner::Issuer)).await {
                 // A coin proved to be gone. A rejection is final, so it is safe to choose again.
                 Err(WalletError::Cluster(Error::Rejected(_))) if self.holdings.coins.len() < coins_before => {
                 }
@@ -320,7 +338,7 @@ impl Wallet {
 
     /// A new payment that expires at once probably got its expiry from a slow clock. The client has corrected for that,
     /// so the payment is signed once more.
-    async fn send(&mut self, draft: Draft, cosigner: Option<&SecretKey>) -> Result<Payment, WalletError> {
+    async fn send(&mut self, draft: Draft, cosigner: Option<Cosigner<'_>>) -> Result<Payment, WalletError> {
         match self.sign_and_send(draft.clone(), cosigner).await {
             Err(WalletError::Expired(_) | WalletError::Lost(_))
                 if draft.inputs.iter().all(|input| self.coins().contains(input)) =>
@@ -334,7 +352,7 @@ impl Wallet {
     async fn sign_and_send(
         &mut self,
         draft: Draft,
-        cosigner: Option<&SecretKey>,
+        cosigner: Option<Cosigner<'_>>,
     ) -> Result<Payment, WalletError> {
         let draft = draft.expiring(self.client.expiry().await?);
         let invoice_key = |event: &WalletEvent| match event {
@@ -344,8 +362,16 @@ impl Wallet {
             _ => None,
         };
         let invoice_keys: Vec<_> = self.holdings.history.iter().filter_map(invoice_key).collect();
-        let keys: Vec<_> = cosigner.into_iter().chain([&self.key]).chain(&invoice_keys).collect();
-        let signed = draft.seal()?.sign(&self.ledger, &keys)?;
+        let keys: Vec<_> = [&self.key].into_iter().chain(&invoice_keys).collect();
+        let signed = match cosigner {
+            Some(Cosigner::Key(key)) => draft.seal()?.sign(&self.ledger, &[&keys[..], &[key]].concat())?,
+            Some(Cosigner::Issuer(issuer)) => {
+                let mut proposal = issuer.propose(self.ledger, draft.seal()?);
+                keys.iter().for_each(|key| _ = proposal.sign(key));
+                proposal.finish()?
+            }
+            None => draft.seal()?.sign(&self.ledger, &keys)?,
+        };
         self.in_doubt = Some(signed.clone());
         self.save()?;
         self.conclude(signed).await

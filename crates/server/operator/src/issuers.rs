@@ -1,0 +1,51 @@
+//! Listing the ledger's issuers, and checking a rotation before and after the directory takes it.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use tollgate_admin_api::Issuers;
+use tollgate_api::ApiError;
+use tollgate_payment::{Appointment, Rotation};
+
+use crate::operator::Operator;
+
+const FINISHED_WITHIN: Duration = Duration::from_secs(10);
+
+pub fn list(node: &Operator) -> Issuers {
+    let rotations = node.view.borrow().rotations.clone();
+    Issuers { ledger: node.ledger, rotations: rotations.all, is_unfinished: rotations.is_unfinished }
+}
+
+/// An appointment never changes, so even an old view can judge the one that follows it.
+pub fn check(node: &Operator, rotation: &Rotation) -> Result<(), ApiError> {
+    let known = list(node).rotations;
+    let Some(earlier) = known.get(..rotation.appointment.number.saturating_sub(1) as usize) else {
+        return Err(unfinished("this node has not heard of the rotation before that one"));
+    };
+    if rotation.follows(&node.ledger.id, &Appointment::latest(&node.ledger, earlier)) {
+        return Ok(());
+    }
+    let why = "the rotation names a weak key, or is not signed for this ledger by the recovery owner";
+    Err(ApiError::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_signature", why))
+}
+
+pub async fn await_end(node: &Operator, number: u32) -> Result<(), ApiError> {
+    let mut views = node.view.clone();
+    _ = tokio::time::timeout(FINISHED_WITHIN, views.wait_for(|view| view.rotations.has_finished(number)))
+        .await;
+    let rotations = &views.borrow().rotations;
+    match rotations.unfinished().filter(|it| it.appointment.number == number).and_then(|it| it.since_us) {
+        _ if rotations.has_finished(number) => Ok(()),
+        Some(_) => Err(unfinished(
+            "the old issuer is stopped everywhere. The new one starts once every store of the archive and every shard answers",
+        )),
+        None => Err(unfinished(
+            "the rotation has begun, but the old issuer may still mint at a shard that has yet to answer. It goes on by itself",
+        )),
+    }
+}
+
+fn unfinished(why: &str) -> ApiError {
+    ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "rotation_unfinished", why)
+        .retry_after(Duration::from_secs(1))
+}

@@ -1,0 +1,162 @@
+//! A proposal's file, which goes from signer to signer. Whatever a signer is shown is worked out from the bytes that it signs.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tollgate_client::wallet::read_text;
+use tollgate_export::show_time;
+use tollgate_payment::{
+    Address, Appointment, Ledger, Payment, PaymentKind, Policy, Proof, Proposal, PublicKey, Rotation,
+    Signature, SignedPayment, Signer,
+};
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProposalFile {
+    pub ledger: Ledger,
+    subject: Subject,
+    /// One for each owner that must sign.
+    policies: Vec<Policy>,
+    signatures: BTreeMap<Signer, HexSignature>,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Subject {
+    Payment {
+        #[serde(with = "body")]
+        body: Payment,
+        issuer: PublicKey,
+    },
+    Rotation {
+        appointment: Appointment,
+        signer: PublicKey,
+    },
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct HexSignature(#[serde(with = "hex")] Signature);
+
+pub enum Complete {
+    Payment(SignedPayment),
+    Rotation(Rotation),
+}
+
+impl ProposalFile {
+    pub fn new(ledger: Ledger, subject: Subject, policies: Vec<Policy>) -> Self {
+        Self { ledger, subject, policies, signatures: BTreeMap::new() }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let read = || -> Result<Self> {
+            let mut file: Self = serde_json::from_str(&read_text(path)?)?;
+            std::mem::take(&mut file.signatures).into_iter().try_for_each(|(by, it)| file.add(by, it.0))?;
+            Ok(file)
+        };
+        read().with_context(|| format!("cannot read the proposal {}", path.display()))
+    }
+
+    pub fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("plain data") + "\n"
+    }
+
+    pub fn digest(&self) -> [u8; 32] {
+        match &self.subject {
+            Subject::Payment { body, .. } => body.digest(),
+            Subject::Rotation { appointment, .. } => appointment.digest(),
+        }
+    }
+
+    pub fn add(&mut self, signer: Signer, signature: Signature) -> Result<()> {
+        ensure!(
+            self.policies.iter().any(|policy| policy.signers().contains(&signer)),
+            "{signer} is not among the proposal's signers"
+        );
+        ensure!(
+            signer.has_signed(&self.ledger.id, &self.digest(), &signature),
+            "the signature of {signer} is not for this proposal"
+        );
+        self.signatures.insert(signer, HexSignature(signature));
+        Ok(())
+    }
+
+    pub fn merge(&mut self, copy: Self) -> Result<()> {
+        ensure!(
+            (copy.ledger, &copy.subject) == (self.ledger, &self.subject),
+            "the files are of different proposals"
+        );
+        copy.signatures.into_iter().try_for_each(|(signer, signature)| self.add(signer, signature.0))
+    }
+
+    pub fn complete(&self) -> Result<Complete> {
+        let (ledger, policies) = (self.ledger, self.policies.clone());
+        let signatures = self.signatures.iter().map(|(signer, signature)| (*signer, signature.0)).collect();
+        Ok(match self.subject {
+            Subject::Payment { ref body, issuer } => Complete::Payment(
+                Proposal { ledger, payment: body.clone(), issuer, policies, signatures }.finish()?,
+            ),
+            Subject::Rotation { appointment, signer } => {
+                let mut proofs = policies.into_iter().map(|policy| Proof::new(policy, &signatures));
+                let proof = proofs.find(|proof| proof.authorizes(signer, &ledger.id, &self.digest()));
+                let proof = proof.context("the recovery owner's policy needs more signatures")?.encode();
+                Complete::Rotation(Rotation { appointment, proof, since_us: None })
+            }
+        })
+    }
+}
+
+impl fmt::Display for ProposalFile {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let second = |time: u32| show_time(u64::from(time) * 1_000_000);
+        writeln!(f, "ledger     {}", self.ledger.id)?;
+        match &self.subject {
+            Subject::Payment { body, .. } => {
+                writeln!(f, "payment    {}", body.id())?;
+                body.inputs()
+                    .try_for_each(|it| writeln!(f, "spends     {} of {}", it.amount, Address(it.owner)))?;
+                let verb = if body.kind() == PaymentKind::Mint { "mints" } else { "pays" };
+                body.outputs()
+                    .try_for_each(|it| writeln!(f, "{verb:10} {} to {}", it.amount, Address(it.owner)))?;
+                if body.kind() == PaymentKind::Redeem {
+                    writeln!(f, "redeems    {}", body.input_sum() - body.output_sum())?;
+                }
+                if !body.reference().is_empty() {
+                    writeln!(f, "reference  {}", String::from_utf8_lossy(body.reference()).escape_debug())?;
+                }
+                writeln!(f, "expires    {}", second(body.expiry().0))?;
+            }
+            Subject::Rotation { appointment: Appointment { number, issuer, recovery }, .. } => {
+                writeln!(
+                    f,
+                    "rotation   {number}\nissuer     {}\nrecovery   {}",
+                    Address(*issuer),
+                    Address(*recovery)
+                )?;
+            }
+        }
+        self.signatures.keys().try_for_each(|signer| writeln!(f, "signed by  {signer}"))?;
+        match self.complete() {
+            Ok(Complete::Payment(signed)) if signed.payment().terms().not_before > 0 => {
+                write!(f, "It can be submitted from {} on.", second(signed.payment().terms().not_before))
+            }
+            Ok(_) => write!(f, "It can be submitted."),
+            Err(why) => write!(f, "It cannot be submitted yet: {why}."),
+        }
+    }
+}
+
+mod body {
+    use serde::{Deserializer, Serializer, de::Error};
+    use tollgate_payment::Payment;
+
+    pub fn serialize<S: Serializer>(payment: &Payment, to: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(payment.body(), to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Payment, D::Error> {
+        Payment::from_body(hex::deserialize::<_, Vec<u8>>(from)?.into()).map_err(D::Error::custom)
+    }
+}

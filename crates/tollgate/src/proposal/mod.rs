@@ -1,0 +1,138 @@
+//! `tollgate proposal`: payments and rotations whose signers are on several machines.
+
+mod drafting;
+mod file;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tollgate_client::wallet::read_key;
+use tollgate_client::{ConnectArgs, Error};
+use tollgate_payment::{Address, Rotation, Signature, SignedPayment, Signer};
+
+use self::file::{Complete, ProposalFile};
+use crate::folders::write_text;
+use crate::operate::connect;
+
+const EXAMPLE: &str = "\
+Example:
+  tollgate proposal pay <ADDRESS> 250 --from treasury.policy --out rent.json
+  tollgate proposal sign rent.json --key ann/key        # on each signer's machine
+  tollgate proposal submit rent.json";
+
+/// Gather signatures for a policy's payment, or to replace the issuer
+#[derive(clap::Subcommand)]
+#[command(after_help = EXAMPLE)]
+pub enum ProposalCommand {
+    #[command(flatten)]
+    Draft(Box<drafting::Drafting>),
+    /// Say what a proposal does, and who has signed it. It needs no cluster
+    Show {
+        /// The proposal
+        file: PathBuf,
+        /// Print only the 68 bytes that an outside signer must sign
+        #[arg(long)]
+        message: bool,
+    },
+    /// Add a signature to a proposal. It needs no cluster. Read the proposal with `show` first
+    Sign {
+        /// The proposal
+        file: PathBuf,
+        /// A secret key, such as `key` in a wallet's folder
+        #[arg(long, value_name = "FILE", required_unless_present = "signer", conflicts_with = "signer")]
+        key: Option<PathBuf>,
+        /// An outside signer's address, or its key as p256:HEX
+        #[arg(long, value_name = "KEY", requires = "signature")]
+        signer: Option<Signer>,
+        /// That signer's signature of `show --message`, as 64 bytes or in DER
+        #[arg(long, value_name = "FILE", requires = "signer")]
+        signature: Option<PathBuf>,
+    },
+    /// Carry out a proposal that has enough signatures. However often this is repeated, it happens once
+    Submit {
+        /// The proposal, or several copies with different signatures
+        #[arg(required = true, value_name = "FILE")]
+        files: Vec<PathBuf>,
+        /// How long to keep trying
+        #[arg(long, value_name = "SECONDS", default_value_t = 30)]
+        deadline: u32,
+        #[command(flatten)]
+        connect: ConnectArgs,
+    },
+}
+
+pub async fn run(command: ProposalCommand) -> Result<()> {
+    match command {
+        ProposalCommand::Draft(command) => drafting::run(*command).await?,
+        ProposalCommand::Show { file, message: false } => println!("{}", ProposalFile::read(&file)?),
+        ProposalCommand::Show { file, message: true } => {
+            let proposal = ProposalFile::read(&file)?;
+            let message = proposal.ledger.id.signed_message(&proposal.digest());
+            std::io::Write::write_all(&mut std::io::stdout(), &message)?;
+        }
+        ProposalCommand::Sign { file, key, signer, signature } => {
+            let mut proposal = ProposalFile::read(&file)?;
+            if let Some(key) = key.as_deref().map(read_key).transpose()? {
+                proposal
+                    .add(Signer::Ed25519(key.public()), key.sign(&proposal.ledger.id, &proposal.digest()))?;
+            }
+            if let Some((signer, path)) = signer.zip(signature) {
+                proposal.add(signer, read_signature(&path)?)?;
+            }
+            write_text(&file, &proposal.to_json())?;
+            println!("{proposal}");
+        }
+        ProposalCommand::Submit { files, deadline, connect } => {
+            let (mut proposal, deadline) =
+                (ProposalFile::read(&files[0])?, Duration::from_secs(deadline.into()));
+            files[1..].iter().try_for_each(|copy| proposal.merge(ProposalFile::read(copy)?))?;
+            match proposal.complete()? {
+                Complete::Payment(signed) => pay(&connect, &signed, deadline).await?,
+                Complete::Rotation(rotation) => {
+                    rotate(&connect, &rotation, Instant::now() + deadline).await?
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+fn read_signature(path: &Path) -> Result<Signature> {
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let from_der = || Some(p256::ecdsa::Signature::from_der(&bytes).ok()?.to_bytes().into());
+    bytes[..]
+        .try_into()
+        .ok()
+        .or_else(from_der)
+        .context("a signature's file holds 64 bytes, or an ECDSA signature in DER")
+}
+
+async fn pay(to: &ConnectArgs, signed: &SignedPayment, deadline: Duration) -> Result<()> {
+    match to.client()?.with_deadline(deadline).submit(signed).await {
+        outcome @ (Ok(()) | Err(Error::Rejected(_))) => outcome?,
+        open => open.context("the payment is in doubt; submit the same proposal again, and make no other")?,
+    }
+    println!("accepted {}", signed.id());
+    signed.payment().coins().for_each(|it| println!("  {}  {}  {}", it.coin, it.amount, Address(it.owner)));
+    Ok(())
+}
+
+async fn rotate(to: &ConnectArgs, rotation: &Rotation, deadline: Instant) -> Result<()> {
+    loop {
+        match connect(to).await?.rotate(rotation).await {
+            Ok(()) => break,
+            Err(refusal @ tollgate_admin::Error::Refused { retry: false, .. }) => return Err(refusal.into()),
+            Err(open) if Instant::now() >= deadline => {
+                return Err(open).context("the rotation has not finished; submit the same proposal again");
+            }
+            Err(_) => tokio::time::sleep(Duration::from_millis(500)).await,
+        }
+    }
+    let (issuer, recovery) = (Address(rotation.appointment.issuer), Address(rotation.appointment.recovery));
+    println!(
+        "rotation {} has finished\nissuer    {issuer}\nrecovery  {recovery}",
+        rotation.appointment.number
+    );
+    Ok(())
+}
