@@ -13,6 +13,8 @@ mod revoked;
 #[path = "shard/spool.rs"]
 mod spool;
 mod support;
+#[path = "shard/terms.rs"]
+mod terms;
 #[path = "shard/time.rs"]
 mod time;
 #[path = "shard/work.rs"]

@@ -46,6 +46,10 @@ impl Operator {
         self.ask_until_final(Admin::audit).await.context("auditing")
     }
 
+    pub async fn rotate(&self, rotation: &tollgate_payment::Rotation) -> Result<()> {
+        self.ask_until_final(async |admin| admin.rotate(rotation).await).await.context("replacing the issuer")
+    }
+
     pub async fn drain(&self, name: &str) -> Result<()> {
         self.ask_until_final(async |admin| admin.drain(name).await)
             .await

@@ -31,7 +31,12 @@ pub(crate) fn examples() -> Vec<SignedPayment> {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    examples().iter().map(|signed| signed.bytes().to_vec()).collect()
+    let policy = crate::policy::example();
+    let coin = Input { owner: policy.owner(), ..examples()[0].payment().spend(0) };
+    let issuer = tollgate_payment::Issuer { policy, keys: vec![key(1)] };
+    let with_proofs =
+        issuer.propose(ledger(), Draft::redeem(vec![coin], Vec::new()).seal().unwrap()).finish();
+    examples().iter().chain([&with_proofs.unwrap()]).map(|signed| signed.bytes().to_vec()).collect()
 }
 
 pub fn check(data: &[u8]) {

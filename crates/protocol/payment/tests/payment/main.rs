@@ -2,6 +2,7 @@
 
 mod addresses;
 mod decoding;
+mod policies;
 mod requests;
 mod rules;
 mod signatures;

@@ -14,6 +14,7 @@ mod heal;
 mod hot;
 mod http;
 mod index;
+mod issuer_rotation;
 mod kill_all;
 mod last_second;
 mod leader_kill;
@@ -78,6 +79,7 @@ pub const ALL: &[Scenario] = &[
     rolling_restart::SCENARIO,
     rolling_upgrade::SCENARIO,
     upgrade::SCENARIO,
+    issuer_rotation::SCENARIO,
     relays::SCENARIO,
     http::SCENARIO,
     scale_out::SCENARIO,

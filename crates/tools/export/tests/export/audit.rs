@@ -6,7 +6,10 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tollgate_archive::{Archive, ArchiveLimits, Depth, Lookup, Store};
 use tollgate_export::*;
-use tollgate_payment::{Draft, Expiry, Input, Ledger, Output, PaymentId, SecretKey};
+use tollgate_payment::{
+    Address, Appointment, Draft, Expiry, Input, Issuer, Ledger, Output, PaymentId, Policy, Proposal,
+    Rotation, SecretKey,
+};
 
 use crate::programs::run;
 use crate::support::*;
@@ -126,6 +129,41 @@ async fn a_forged_signature_and_a_false_issuer_are_found() {
     model.accept(payment.with_signatures(&[other.sign(&LEDGER, &payment.digest())]).unwrap());
     model.upload_all().await;
     assert_eq!(violation(audit(&model).await), Violation::Forged(payment.id()));
+}
+
+#[tokio::test]
+async fn a_mint_on_the_wrong_side_of_a_rotation_and_a_forged_rotation_are_found() {
+    for case in 0..8 {
+        let [is_after, is_by_new, is_forged] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut model, _) = sound_ledger().await;
+        let issuers = [&model.issuer, &model.owners[0]].map(Issuer::from);
+        let mint = Draft::mint(0, vec![model.output(5)]).seal().unwrap();
+        model.accept(issuers[usize::from(is_by_new)].propose(model.ledger(), mint.clone()).finish().unwrap());
+        model.upload_all().await;
+
+        let appointment = Appointment { number: 1, issuer: issuers[1].owner(), recovery: issuers[1].owner() };
+        let proof = issuers[usize::from(is_forged)].prove(&LEDGER, &appointment.digest()).encode();
+        let rotation = Rotation { appointment, proof, since_us: Some(model.now - u64::from(is_after)) };
+        model.archives().await[0].store_rotation(&rotation).await.unwrap();
+        match audit(&model).await {
+            found if is_forged => assert_eq!(violation(found), Violation::ForgedRotation(1)),
+            found if is_after != is_by_new => assert_eq!(violation(found), Violation::NotIssuer(mint.id())),
+            books => assert_eq!(books.unwrap().totals.payments, 41),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_spend_before_its_policy_allows_is_found() {
+    let (mut model, coin) = sound_ledger().await;
+    let (key, from) = (model.owners[0].clone(), model.now / SECOND + 3);
+    let policy: Policy = format!("all({}, after({from}))", Address(key.public())).parse().unwrap();
+    let parent = model.sign(&Draft::mint(0, vec![Output { owner: policy.owner(), amount: coin.amount }]));
+    let early = spend(parent.payment().spend(0)).seal().unwrap();
+    model.accept(parent);
+    model.accept(Proposal::new(model.ledger(), early.clone(), vec![policy]).sign(&key).finish().unwrap());
+    model.upload_all().await;
+    assert_eq!(violation(audit(&model).await), Violation::TooEarly(early.id()));
 }
 
 #[tokio::test]

@@ -157,7 +157,7 @@ impl Model {
         self.shards.len()
     }
 
-    async fn archives(&self) -> Vec<Archive> {
+    pub async fn archives(&self) -> Vec<Archive> {
         let open = |store: &Store| Archive::open(store.clone(), LEDGER, self.epoch, ArchiveLimits::default());
         futures::future::try_join_all(self.stores.iter().map(open)).await.unwrap()
     }

@@ -1,0 +1,137 @@
+//! A payment's home judges its terms: whether its time has come, and whether its issuer is the ledger's.
+
+use std::time::Duration;
+
+use tollgate_ledger::{Op, ShardReply, Tenure, Write};
+use tollgate_multiraft::StateMachine;
+use tollgate_payment::{
+    Address, Draft, Expiry, Input, Issuer, Ledger, LedgerId, Output, Payment, Policy, Proposal, RetryReason,
+    SecretKey,
+};
+use tollgate_topology::Timestamp;
+
+use crate::support::*;
+
+const START_S: u64 = 1_800_000_000;
+const DEADLINE_S: u64 = START_S + 20;
+const ACCEPTED: Option<ShardReply> = Some(ShardReply::Accepted);
+const TOO_EARLY: Option<ShardReply> = Some(ShardReply::Busy(RetryReason::TooEarly));
+const NOT_ISSUER: Option<ShardReply> = Some(ShardReply::Busy(RetryReason::NotIssuer));
+
+fn key(who: u8) -> SecretKey {
+    SecretKey::from_seed(&[who; 32])
+}
+
+fn ledger() -> Ledger {
+    Ledger { id: LedgerId([1; 16]), issuer: key(0).public() }
+}
+
+fn pass(leader: &mut TestLeader, seconds: std::ops::RangeInclusive<u64>) {
+    for second in seconds {
+        leader.wait(1000);
+        leader.read_clocks(second);
+        leader.round();
+    }
+}
+
+/// A coin on hold, with its capture and its reclaim.
+fn hold() -> (TestLeader, [Payment; 2]) {
+    let (mut leader, [shop, buyer]) = (TestLeader::new(), [1, 2].map(|who| Address(key(who).public())));
+    let policy: Policy =
+        format!("any(all({shop}, before({DEADLINE_S})), all({buyer}, after({DEADLINE_S})))").parse().unwrap();
+    let output = Output { owner: policy.owner(), ..mint(0).output(0) };
+    let parent = Draft::mint(0, vec![output]).seal().unwrap();
+    assert_eq!(leader.call(commit(&parent, 1)), ACCEPTED);
+    pass(&mut leader, START_S..=START_S);
+    let spend = |coin: Input, who, expiry: u64| {
+        let payment =
+            Draft::transfer(vec![coin], vec![output]).expiring(Expiry(expiry as u32)).seal().unwrap();
+        Proposal::new(ledger(), payment, vec![policy.clone()])
+            .sign(&key(who))
+            .finish()
+            .unwrap()
+            .into_payment()
+    };
+    (leader, [spend(parent.spend(0), 1, DEADLINE_S - 1), spend(parent.spend(0), 2, DEADLINE_S + 15)])
+}
+
+/// Every order of five steps, each of which sends one of the two, or lets 15 s pass.
+#[test]
+fn a_hold_has_one_winner_in_its_own_window_and_final_answers_stay() {
+    let mut winners = [0; 2];
+    for order in 0..3_usize.pow(5) {
+        let ((mut leader, payments), mut now, mut answers) = (hold(), START_S, [None; 2]);
+        for (ticket, step) in (0..5).map(|n| (2 + u64::from(n), order / 3_usize.pow(n) % 3)) {
+            let Some(payment) = payments.get(step) else {
+                pass(&mut leader, now + 1..=now + 15);
+                now += 15;
+                continue;
+            };
+            let reply = leader.call(commit(payment, ticket));
+            let answer = (reply != TOO_EARLY).then_some(reply == ACCEPTED);
+            if answers[step].is_none() && reply == ACCEPTED {
+                assert_eq!(leader.shard.state().watermark().seconds() >= DEADLINE_S, step == 1);
+                winners[step] += 1;
+            }
+            assert!(answers[step].is_none() || answers[step] == answer, "{order}: {reply:?}");
+            answers[step] = answer;
+        }
+        assert_ne!(answers, [Some(true); 2]);
+    }
+    assert!(winners[0] > 0 && winners[1] > 0);
+}
+
+#[test]
+fn an_early_reclaim_neither_waits_for_the_coin_nor_passes_a_dry_run() {
+    let (mut leader, [capture, reclaim]) = hold();
+    assert!(is_claimed(leader.call(claim(&capture, 2))));
+    let Op::Write(write) = commit(&reclaim, 3) else { unreachable!() };
+    assert_eq!([Op::Write, Op::DryRun].map(|kind| leader.call(kind(write.clone()))), [TOO_EARLY; 2]);
+}
+
+fn set_tenure(number: u32, since: Option<Timestamp>) -> Op {
+    let tenure = Box::new(Tenure { number, issuer: Some(key(number as u8).public()), since });
+    Op::Write(Write::SetTenure { at: 0, tenure })
+}
+
+fn mint_by(who: u8, nonce: u64) -> Op {
+    commit(Issuer::from(&key(who)).propose(ledger(), mint(nonce)).finish().unwrap().payment(), 2)
+}
+
+#[test]
+fn only_the_issuer_of_the_latest_step_mints_and_what_was_accepted_stays_so() {
+    let mut leader = TestLeader::new();
+    assert_eq!([0, 1].map(|who| leader.call(mint_by(who, who.into()))), [ACCEPTED, NOT_ISSUER]);
+
+    // This mint passes the leader's screening, and is behind the rotation in the log.
+    let calls = [set_tenure(1, None), mint_by(0, 2)].map(|op| leader.send(op, true));
+    leader.round();
+    let Some(ShardReply::Watermark { watermark, .. }) = leader.reply(calls[0]) else {
+        panic!("no watermark")
+    };
+    assert_eq!([leader.reply(calls[1]), leader.call(mint_by(1, 2))], [NOT_ISSUER, TOO_EARLY]);
+
+    leader.call(set_tenure(1, Some(watermark)));
+    leader.call(set_tenure(1, None));
+    let mints = [(0, 0), (0, 2), (1, 2), (0, 2)].map(|(who, nonce)| leader.call(mint_by(who, nonce)));
+    assert_eq!(mints, [ACCEPTED, NOT_ISSUER, ACCEPTED, ACCEPTED]);
+
+    leader.call(set_tenure(2, Some(Timestamp(watermark.0 + 1000))));
+    leader.call(set_tenure(1, Some(watermark)));
+    assert_eq!([1, 2].map(|who| leader.call(mint_by(who, 3))), [NOT_ISSUER, TOO_EARLY]);
+}
+
+#[test]
+fn a_rotation_reaches_followers_checkpoints_and_new_shards() {
+    let mut leader = TestLeader::new();
+    leader.call(set_tenure(1, Some(Timestamp::ZERO)));
+    let [mut follower, mut restored] = [(); 2].map(|()| TestLeader::new().shard);
+    leader.log.iter().for_each(|entry| follower.apply(Duration::ZERO, entry, false));
+    leader.shard.begin_capture();
+    std::iter::from_fn(|| leader.shard.capture_piece(1 << 20)).for_each(|it| restored.restore_piece(&it));
+    for shard in [follower, restored, leader.shard.split(1 << 16)] {
+        leader.shard = shard;
+        leader.shard.lead(Duration::ZERO, true);
+        assert_eq!([0, 1].map(|who| leader.call(mint_by(who, 1))), [NOT_ISSUER, ACCEPTED]);
+    }
+}
