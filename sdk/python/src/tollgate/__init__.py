@@ -24,6 +24,7 @@ from .errors import (
 from .index import Index
 from .keys import Ledger, SecretKey
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
+from .policy import Policy, p256_signer
 from .request import PaymentRequest
 from .webhooks import Event, verify_webhook
 
@@ -50,6 +51,7 @@ __all__ = [
     "Payment",
     "PaymentRequest",
     "Placement",
+    "Policy",
     "Record",
     "Rejected",
     "RequestError",
@@ -62,6 +64,7 @@ __all__ = [
     "Unavailable",
     "choose_coins",
     "format_address",
+    "p256_signer",
     "parse_address",
     "pay",
     "sweep_link",

@@ -109,12 +109,12 @@ class Client:
 
     @cached_property
     def ledger(self) -> Ledger:
-        """The identity of the ledger, which signing needs. It is fetched once and cached."""
+        """The identity of the ledger, which signing needs. It is cached, so a new issuer needs a new client."""
 
         def read(reply: Json) -> Ledger:
             match reply:
                 case {"id": str(ledger_id), "issuer": str(issuer)}:
-                    return Ledger(ledger_id, issuer)
+                    return Ledger(ledger_id, issuer, reply.get("current_issuer"))
             raise unexpected(reply)
 
         return self._look_up("/v1/ledger", read)

@@ -2,7 +2,7 @@
 
 import hmac
 import os
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
@@ -16,10 +16,13 @@ _INVOICE_DOMAIN = b"tollgate/invoice/v1"
 
 @dataclass(frozen=True)
 class Ledger:
-    """What one must know of a ledger to sign for it. It never changes."""
+    """What one must know of a ledger to sign for it."""
 
     id: str
     issuer: str
+    """The founding issuer. Like the ID, it never changes."""
+    current_issuer: str | None = field(default=None, compare=False)
+    """Who signs mints and redemptions, if a rotation may have replaced the founding issuer."""
 
     def signed_message(self, digest: bytes) -> bytes:
         namespace = _DOMAIN + bytes.fromhex(self.id)

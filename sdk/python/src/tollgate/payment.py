@@ -5,15 +5,17 @@ import re
 import secrets
 import struct
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import cached_property
 from typing import Self
 
-from .addresses import is_weak, parse_address
+from . import _proofs
+from .addresses import format_address, is_weak, parse_address
 from .errors import InvalidPayment
 from .keys import Ledger, SecretKey
+from .policy import Policy
 
 MAX_INPUTS = 2048
 MAX_OUTPUTS = 2048
@@ -153,6 +155,11 @@ class Payment:
         expiry = _or_default(expiry)
         return cls(Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), 0, reference, expiry=expiry)
 
+    @staticmethod
+    def decode(body: bytes) -> "Payment":
+        """Reads a `body`, as a signer on another machine does. Whatever follows it is ignored."""
+        return _decode_body(body)
+
     def __post_init__(self) -> None:
         if not 0 <= self.nonce < 2**64:
             raise InvalidPayment("malformed", "a nonce is from 0 to 2**64 - 1")
@@ -199,15 +206,39 @@ class Payment:
     def signers(self, ledger: Ledger) -> list[str]:
         """Who must sign, in order: each distinct owner as it first appears, then the issuer if it is needed."""
         owners = list(dict.fromkeys(coin.owner for coin in self.inputs))
-        return owners if self.kind == Kind.TRANSFER else [*owners, ledger.issuer]
+        return owners if self.kind == Kind.TRANSFER else [*owners, ledger.current_issuer or ledger.issuer]
 
-    def sign(self, ledger: Ledger, *keys: SecretKey) -> "SignedPayment":
-        """Signs with those of `keys` that are needed."""
-        by_owner = {key.public: key for key in keys}
-        signers = self.signers(ledger)
-        if missing := [signer for signer in signers if signer not in by_owner]:
+    def message(self, ledger: Ledger) -> bytes:
+        """The bytes that each signer signs."""
+        return ledger.signed_message(self.digest)
+
+    def sign(
+        self,
+        ledger: Ledger,
+        *keys: SecretKey,
+        policies: Iterable[Policy] = (),
+        signatures: Mapping[str, bytes] | None = None,
+    ) -> "SignedPayment":
+        """Signs with those of `keys` that are needed. Give the policy of each signer that is one.
+
+        `signatures` were made elsewhere, each by an address or a `p256_signer`. Those of P-256 may be in DER.
+        """
+        signers, by_owner = self.signers(ledger), {key.public: key for key in keys}
+        issuer = signers[-1] if self.kind != Kind.TRANSFER and signers[-1] != ledger.issuer else None
+        if not issuer and all(signer in by_owner for signer in signers):
+            return SignedPayment(
+                self, tuple(by_owner[signer].sign(ledger, self.digest) for signer in signers)
+            )
+
+        made = {key.address: key.sign(ledger, self.digest) for key in keys} | dict(signatures or {})
+        known = {policy.owner: policy for policy in policies}
+        addresses = {signer: format_address(signer) for signer in signers}
+        if missing := [signer for signer in signers if signer not in known and addresses[signer] not in made]:
             raise ValueError(f"no secret key was given for {missing[0]}")
-        return SignedPayment(self, tuple(by_owner[signer].sign(ledger, self.digest) for signer in signers))
+        if not issuer and all(address in made for address in addresses.values()):
+            return SignedPayment(self, tuple(made[addresses[signer]] for signer in signers))
+        needed = [known.get(signer) or Policy.parse(addresses[signer]) for signer in signers]
+        return SignedPayment.decode(self.body + _proofs.encode(needed, made, self.expiry, issuer))
 
     def _check_shape(self) -> None:
         if self.kind == Kind.MINT and (self.inputs or self.placement == Placement.FOLLOW):
@@ -238,8 +269,15 @@ class SignedPayment:
 
     payment: Payment
     signatures: tuple[bytes, ...]
+    """If it has proofs, these are only pieces of their encoding."""
 
     def __post_init__(self) -> None:
+        if self.signatures and self.signatures[0].startswith(_proofs.MARKER):
+            firsts: dict[str, int] = {}
+            for position, coin in enumerate(self.payment.inputs):
+                firsts.setdefault(coin.owner, position)
+            needs_issuer = self.payment.kind != Kind.TRANSFER
+            return _proofs.check(b"".join(self.signatures), firsts, needs_issuer, self.payment.expiry)
         expected = len({coin.owner for coin in self.payment.inputs}) + (self.payment.kind != Kind.TRANSFER)
         if [len(signature) for signature in self.signatures] != [_SIGNATURE_BYTES] * expected:
             raise InvalidPayment("signature_count", f"exactly {expected} signatures must follow the payment")
