@@ -1,4 +1,4 @@
-"""Runs the examples of docs/guide.md as they are written."""
+"""Runs the examples of docs/guide.md and docs/policies.md as they are written."""
 
 import os
 import re
@@ -9,9 +9,8 @@ from conftest import BINARY, ROOT, up
 
 
 def examples(language: str) -> str:
-    blocks = re.findall(
-        rf"^```{language}\n(.*?)^```", (ROOT / "docs/guide.md").read_text(), re.MULTILINE | re.DOTALL
-    )
+    text = "".join((ROOT / "docs" / page).read_text() for page in ("guide.md", "policies.md"))
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL)
     assert blocks
     return "\n".join(blocks)
 
