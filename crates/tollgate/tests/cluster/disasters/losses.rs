@@ -117,6 +117,23 @@ async fn a_cover_keeps_the_orphan_and_bars_its_parent() {
 }
 
 #[tokio::test]
+async fn only_the_latest_issuer_can_sign_a_cover() {
+    let disaster = Disaster::strike().await;
+    let (old, since_us) = (&disaster.old, Some(UNIX_EPOCH.elapsed().unwrap().as_micros() as u64));
+    let (committee, flags) = issuers::committee(old.local.dir(), [1, 3]);
+    let mut rotation = issuers::rotation(old.ledger, 1, &(&old.issuer).into(), &committee);
+    rotation.since_us = since_us;
+    let store = Store::directory(&old.local.archive_dirs()[1]).unwrap();
+    let archive = tollgate_archive::Archive::open(store, old.ledger.id, 0, Default::default()).await.unwrap();
+    archive.store_rotation(&rotation).await.unwrap();
+
+    let (plan, flags) = (disaster.plan("--retire --cover"), Vec::from_iter(flags.iter().map(String::as_str)));
+    assert_says(plan.refusal(&["--issuer-key", old.local.issuer_path().to_str().unwrap()]), "--issuer-key");
+    assert_says(plan.refusal(&flags[..2]), "--issuer-key");
+    assert_eq!(disaster.restore(&plan, &flags).await.audit().await.unspent, 120);
+}
+
+#[tokio::test]
 async fn a_gap_or_damage_retires_nothing_and_a_drill_changes_nothing() {
     let disaster = Disaster::strike().await;
     let (folder, stores) = (disaster.old.local.dir(), disaster.old.local.archive_dirs());

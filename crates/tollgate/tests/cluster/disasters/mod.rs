@@ -5,6 +5,7 @@ mod disks;
 mod following;
 mod given_up;
 mod going_back;
+mod issuers;
 mod losses;
 mod mishaps;
 mod old_archives;

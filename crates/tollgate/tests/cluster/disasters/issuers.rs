@@ -1,0 +1,81 @@
+//! A rotation of the issuer holds for imports, in a drill, and after going back to a time before it.
+
+use std::{fs, time::Duration};
+
+use tollgate_payment::{Address, Appointment, Draft, Issuer, Ledger, Rotation};
+
+use super::*;
+
+fn key(who: u8) -> SecretKey {
+    SecretKey::from_seed(&[who; 32])
+}
+
+/// Any two of the keys 1, 2 and 3. It writes them into `folder`, and returns the flags that name two.
+pub fn committee(folder: &Path, signers: [u8; 2]) -> (Issuer, Vec<String>) {
+    let [a, b, c] = [1, 2, 3].map(|who| Address(key(who).public()));
+    let policy = format!("at_least(2, {a}, {b}, {c})");
+    let issuer = Issuer { policy: policy.parse().unwrap(), keys: signers.map(key).into() };
+    let mut flags = vec![format!("--issuer-policy={policy}")];
+    for who in signers {
+        let path = folder.join(format!("{who}.key"));
+        fs::write(&path, hex::encode([who; 32])).unwrap();
+        flags.push(format!("--issuer-key={}", path.display()));
+    }
+    (issuer, flags)
+}
+
+pub fn rotation(ledger: Ledger, number: u32, old: &Issuer, new: &Issuer) -> Rotation {
+    let appointment = Appointment { number, issuer: new.owner(), recovery: new.owner() };
+    Rotation { appointment, proof: old.prove(&ledger.id, &appointment.digest()).encode(), since_us: None }
+}
+
+fn run(cluster: &TestCluster, words: &str, flags: &[String]) -> Result<String, String> {
+    let mut command = cluster.local.command();
+    command.current_dir(cluster.local.dir()).args(words.split_whitespace()).args(flags);
+    let (output, text) = (command.output().unwrap(), |bytes| String::from_utf8(bytes).unwrap());
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[tokio::test]
+async fn a_rotation_holds_for_imports_and_drills_and_after_going_back_in_time() {
+    let mut old = TestCluster::start_as(spec(3)).await;
+    let (folder, stores, founder) =
+        (old.local.dir().to_owned(), old.local.archive_dirs(), Issuer::from(&old.issuer));
+    let import = |rows: u64, flags: &[String]| {
+        let rows = String::from_iter((1..=rows).map(|it| format!("{},{it}\n", Address(key(9).public()))));
+        fs::write(folder.join("rows.csv"), format!("owner,amount\n{rows}")).unwrap();
+        run(&old, "import rows.csv --set opening", flags)
+    };
+    import(2, &[]).unwrap();
+    let (before, (new_issuer, flags)) =
+        (UNIX_EPOCH.elapsed().unwrap().as_micros(), committee(&folder, [1, 2]));
+    old.admin(0).rotate(&rotation(old.ledger, 1, &founder, &new_issuer)).await.unwrap();
+    assert_says(import(3, &[]).unwrap_err(), "not the issuer's");
+    import(3, &flags).unwrap();
+    import(4, &committee(&folder, [3, 2]).1).unwrap();
+    assert_eq!(old.audit().await.minted, 10);
+    wait_until_archived(&stores).await;
+
+    let drill =
+        start(Plan::make(&folder, "--drill").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert!(drill.admin(0).rotate(&rotation(old.ledger, 2, &new_issuer, &founder)).await.is_err());
+    drill.admin(0).rotate(&rotation(drill.ledger, 2, &new_issuer, &founder)).await.unwrap();
+    let coin = drill.coins(1).await[0];
+    wait_until_archived(&drill.local.archive_dirs()).await;
+    assert_says(run(&drill, "audit --offline", &[]).unwrap(), "2: from");
+
+    old.local.kill_all();
+    fs::remove_dir_all(stores[0].join("epochs/000000/issuers")).unwrap();
+    let next = going_back::found_the_next(&mut old, &format!("--retire --until {before}"));
+    let new = start(next, &old.issuer, &old.alice).await;
+    assert_eq!(new.audit().await.minted, 3);
+    let output = tollgate_payment::Output { owner: coin.owner, amount: coin.amount };
+    let expiry = new.via(0).expiry().await.unwrap();
+    let [valid, stale] = [&new_issuer, &founder].map(|issuer| {
+        let mint = Draft::mint(rand::random(), vec![output]).expiring(expiry).seal().unwrap();
+        issuer.propose(new.ledger, mint).finish().unwrap()
+    });
+    new.via(0).submit(&valid).await.unwrap();
+    let refusal = new.via(0).with_deadline(Duration::from_secs(3)).submit(&stale).await.unwrap_err();
+    assert_says(refusal.to_string(), "is not the issuer now");
+}
