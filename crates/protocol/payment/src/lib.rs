@@ -37,7 +37,7 @@ pub use messages::{
 pub use packing::{Packer, Unpacker};
 pub use payment::{
     Header, Input, MAX_INPUTS, MAX_OUTPUTS, MAX_REFERENCE_BYTES, Output, Payment, PaymentKind, Placement,
-    owners_in,
+    owners_in, slot_of,
 };
 pub use policy::{
     Condition, InvalidPolicy, MAX_POLICY_DEPTH, MAX_POLICY_KEYS, MAX_POLICY_PARTS, Policy, Signer,

@@ -340,6 +340,14 @@ impl Header {
     }
 }
 
+/// The [slot](PaymentId::slot) of a submission, or none if it is malformed. It hashes only a payment that scatters.
+pub fn slot_of(bytes: &[u8]) -> Option<u16> {
+    let body = &bytes[..body_length(bytes).ok()?];
+    let follows = body[2] == Placement::Follow as u8;
+    let slot = if follows { *body[HEADER_BYTES..].first_chunk()? } else { field(&Sha256::digest(body), 0) };
+    Some(u16::from_be_bytes(slot))
+}
+
 /// The owners of a submission's inputs and then of its outputs, or none if it is malformed. Unlike decoding, this
 /// hashes nothing.
 pub fn owners_in(bytes: &[u8]) -> impl Iterator<Item = PublicKey> {

@@ -183,7 +183,12 @@ impl Tollgate for Grpc {
             first_prefix,
             url: url.unwrap_or_default(),
         };
-        Ok(Response::new(v1::Leaders { ranges: self.service.leaders().into_iter().map(range).collect() }))
+        let (columns, urls) = self.service.grid();
+        Ok(Response::new(v1::Leaders {
+            ranges: self.service.leaders().into_iter().map(range).collect(),
+            grid_urls: urls.into_iter().map(Option::unwrap_or_default).collect(),
+            grid_columns: columns as u32,
+        }))
     }
 
     async fn submit(&self, request: Request<v1::SubmitRequest>) -> GrpcResult<v1::Verdict> {

@@ -36,6 +36,11 @@ pub trait Service: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// The number of columns in the grid of nodes, and row by row each node's URL, if it takes requests.
+    fn grid(&self) -> (usize, Vec<Option<String>>) {
+        (0, Vec::new())
+    }
+
     /// How late the node runs, in microseconds. Each batch of answers says so, and clients choose endpoints by it.
     fn slowness_us(&self) -> u32 {
         0

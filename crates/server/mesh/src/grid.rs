@@ -38,6 +38,15 @@ impl Grid {
         corners.into_iter().flatten()
     }
 
+    pub fn columns(&self) -> usize {
+        self.width
+    }
+
+    /// Row by row.
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
     pub(crate) fn contains(&self, node: NodeId) -> bool {
         self.place(node).is_some()
     }

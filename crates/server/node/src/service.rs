@@ -13,13 +13,15 @@ use tollgate_archiver::{Archiver, find_record};
 use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
+use tollgate_mesh::Grid;
 use tollgate_operator::{Readiness, Tokens};
 use tollgate_payment::{ClientRequest, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
-use tollgate_topology::{ClientId, Scope, Scopes};
+use tollgate_topology::{ClientId, NodeId, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
 use crate::lanes::Lanes;
 use crate::tokens::Access;
+use crate::upkeep::mesh_members;
 
 pub struct PublicService {
     pub ledger: Ledger,
@@ -59,6 +61,11 @@ impl PublicService {
     }
 }
 
+fn url_of(view: &View, node: NodeId) -> Option<String> {
+    let profile = &view.node(node)?.profile;
+    profile.role.validates().then(|| profile.api_address.clone())
+}
+
 impl Service for PublicService {
     fn ledger(&self) -> Ledger {
         self.ledger
@@ -70,15 +77,18 @@ impl Service for PublicService {
 
     fn leaders(&self) -> Vec<(u32, Option<String>)> {
         let view = self.view.borrow().clone();
-        let url = |leader| {
-            let profile = &view.node(leader)?.profile;
-            profile.role.validates().then(|| profile.api_address.clone())
-        };
+        let url = |leader| url_of(&view, leader);
         view.shards
             .routes()
             .iter()
             .map(|route| (route.range.first, route.serving_node().and_then(url)))
             .collect()
+    }
+
+    fn grid(&self) -> (usize, Vec<Option<String>>) {
+        let view = self.view.borrow().clone();
+        let grid = Grid::new(mesh_members(&view).map(|node| node.id));
+        (grid.columns(), grid.nodes().iter().map(|&node| url_of(&view, node)).collect())
     }
 
     fn slowness_us(&self) -> u32 {

@@ -23,6 +23,15 @@ use crate::{footprint::Footprint, lanes::Lanes, peer_views::DirectorySearch, tok
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
+
+/// The nodes that are dialled, and that make up the grid. A replaced node is among them for as long as it has replicas,
+/// since its disk may come back. If its successor answers at that address instead, the handshake fails.
+pub fn mesh_members(view: &View) -> impl Iterator<Item = &NodeRecord> {
+    let holders = HashSet::<_>::from_iter(view.routes().flat_map(|route| route.membership.nodes()));
+    view.nodes.iter().filter(move |it| {
+        !it.lifecycle.is_retired() || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
+    })
+}
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(3);
 const SAVE_VIEW_EVERY: Duration = Duration::from_secs(1);
 
@@ -87,14 +96,7 @@ impl ViewFollower {
         if view.node(self.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
             process::die("it has been removed from the cluster");
         }
-        // A replaced node is dialled for as long as it has replicas, since its disk may come back. If its successor
-        // answers at that address instead, the handshake fails.
-        let holders = HashSet::<_>::from_iter(view.routes().flat_map(|route| route.membership.nodes()));
-        let members = view.nodes.iter().filter(|it| {
-            !it.lifecycle.is_retired()
-                || (it.lifecycle == NodeLifecycle::Replaced && holders.contains(&it.id))
-        });
-        self.mesh.set_addresses(members.map(|it| (it.id, self.search.address_of(it))));
+        self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
         self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
             id: it.id,
             name: it.profile.name.clone(),

@@ -102,7 +102,8 @@ impl Client {
         if endpoints.is_empty() {
             return Err(ConfigError::NoEndpoints);
         }
-        let policy = Policy::Balanced { order: (0..endpoints.len()).collect(), links };
+        let seat = (links > 1).then(rand::random);
+        let policy = Policy::Balanced { order: (0..endpoints.len()).collect(), links, seat };
         let shared = ClientState {
             calls: Calls::spawn(Dispatcher::new(endpoints.clone(), policy, timeouts.patience)),
             endpoints: endpoints.into_iter().map(|endpoint| (endpoint, OnceCell::new())).collect(),

@@ -71,7 +71,11 @@ impl Connection {
 
     /// Each range of IDs, with the endpoint that leads it as far as this node knows.
     pub async fn leaders(&self) -> Result<Vec<v1::RangeLeader>, ConnectionError> {
-        Ok(self.grpc.clone().get_leaders(self.request(v1::Empty {})).await?.into_inner().ranges)
+        Ok(self.leaders_and_grid().await?.ranges)
+    }
+
+    pub(crate) async fn leaders_and_grid(&self) -> Result<v1::Leaders, ConnectionError> {
+        Ok(self.grpc.clone().get_leaders(self.request(v1::Empty {})).await?.into_inner())
     }
 
     pub async fn payment(&self, id: PaymentId) -> Result<PaymentLookup, ConnectionError> {

@@ -143,12 +143,13 @@ fn even_share(
     links: Option<usize>,
 ) -> Policy {
     let (thread, threads) = (part.nth(0) as usize, part.count() as usize);
-    let usual = (LINKS_PER_NODE * nodes).div_ceil(threads).max(USUAL_LINKS);
+    // Rounding up would give a few nodes a third more to validate than the rest.
+    let usual = (LINKS_PER_NODE * nodes / threads).max(USUAL_LINKS);
     let links = links.unwrap_or(usual).min(endpoints.len());
     let mut order = spread_order(endpoints, &mut Xoshiro256PlusPlus::seed_from_u64(seed));
     order.rotate_left(thread * endpoints.len() / threads);
     order[links..].shuffle(&mut rand::rng());
-    Policy::Balanced { order, links }
+    Policy::Balanced { order, links, seat: Some(thread as f64 / threads as f64) }
 }
 
 fn exchange<'a>(
@@ -162,18 +163,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_node_gets_three_or_four_links() {
+    fn no_node_gets_more_than_three_links_or_fewer_than_two() {
         for (nodes, threads) in [(6, 5), (15, 8), (63, 16), (240, 32)] {
             let endpoints =
                 Vec::from_iter((0..nodes).map(|n| Endpoint::new(&format!("http://n{n}")).unwrap()));
             let mut counts = vec![0; nodes];
             for part in LoadPart::WHOLE.divide(threads) {
-                let Policy::Balanced { order, links } = even_share(&endpoints, part, 7, nodes, None) else {
+                let Policy::Balanced { order, links, .. } = even_share(&endpoints, part, 7, nodes, None) else {
                     panic!()
                 };
                 order[..links].iter().for_each(|&node| counts[node] += 1);
             }
-            assert!(counts.iter().all(|count| (3..=4).contains(count)), "{counts:?}");
+            assert!(counts.iter().all(|count| (2..=3).contains(count)), "{counts:?}");
         }
     }
 }

@@ -101,6 +101,12 @@ impl Balancer {
         }
     }
 
+    /// Changes the order of preference, and how many endpoints are used. Those that rest go on resting.
+    pub fn prefer(&mut self, order: Vec<usize>, links: usize) {
+        assert!(order.len() == self.order.len() && (1..=order.len()).contains(&links));
+        (self.order, self.links) = (order, links);
+    }
+
     pub fn links(&self) -> usize {
         self.links
     }

@@ -1,8 +1,9 @@
 //! Getting a final answer to each of very many requests, without making a cluster's trouble worse.
 //!
 //! A [`Dispatcher`] follows the rules for clients in docs/protocol.md. It holds calls in a `backlog`, and sends them in
-//! batches over a `pool` of a few `link`s. The `balancer` says which endpoint is the quickest, and a `window` how much
-//! each may be sent. Every request is safe to repeat, so after a `retry` or a broken link it is simply sent again.
+//! batches over a `pool` of a few `link`s. The `balancer` says which endpoint is the quickest, the `router` which is
+//! the nearest to a request's home, and a `window` how much each may be sent. Every request is safe to repeat, so after
+//! a `retry` or a broken link it is simply sent again.
 //!
 //! It needs no future for each call, so one thread can drive hundreds of thousands a second: the owner calls
 //! [`Dispatcher::collect`] and [`Dispatcher::dispatch`] in turn. A [`Client`](crate::Client) does that in a task.
@@ -11,6 +12,7 @@ mod backlog;
 mod balancer;
 mod link;
 mod pool;
+mod router;
 mod window;
 
 use std::collections::BTreeMap;
@@ -28,6 +30,7 @@ pub use self::balancer::spread_order;
 pub(crate) use self::link::open_stream;
 use self::link::{LinkEvent, LinkId};
 use self::pool::Pool;
+use self::router::Division;
 use self::window::BatchNumber;
 use crate::{ConnectionError, Endpoint, TryError};
 
@@ -37,8 +40,8 @@ const FULL_BATCH_REQUESTS: usize = 256;
 const FULL_BATCH_BYTES: usize = 256 << 10;
 /// After a batch, the next gathers for this share of the typical latency, up to a limit. A client that sends less
 /// often than that never waits.
-const GATHER_ONE_IN: u32 = 16;
-const LONGEST_GATHERING: Duration = Duration::from_millis(2);
+const GATHER_ONE_IN: u32 = 8;
+const LONGEST_GATHERING: Duration = Duration::from_millis(4);
 const TEND_EVERY: Duration = Duration::from_millis(20);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -57,11 +60,14 @@ pub(crate) fn backoff(failures: u32) -> Duration {
     Duration::from_millis(500.min(5 << failures.clamp(1, 8).saturating_sub(1)))
 }
 
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq)]
 pub enum Policy {
     /// Follows the rules for clients, over this many endpoints at once. `order` has every position in the list of
     /// endpoints once, the preferred ones first.
-    Balanced { order: Vec<usize>, links: usize },
+    ///
+    /// With a `seat`, the client routes while it is busy, and then chooses its links by the grid of nodes. The seat is
+    /// from 0 to 1, and clients whose seats are evenly spread give all nodes equally many links.
+    Balanced { order: Vec<usize>, links: usize, seat: Option<f64> },
     /// For testing a cluster, and never for an application. Each batch goes to the next endpoint that is up, however
     /// slow it is. There is no window, and all that was refused comes back as soon as its delay has passed.
     InTurn,
@@ -70,7 +76,7 @@ pub enum Policy {
 impl Policy {
     /// Balances over endpoints that are drawn at random, from different zones if those are known.
     pub fn balanced(endpoints: &[Endpoint], links: usize) -> Self {
-        Self::Balanced { order: spread_order(endpoints, &mut rand::rng()), links }
+        Self::Balanced { order: spread_order(endpoints, &mut rand::rng()), links, seat: Some(rand::random()) }
     }
 }
 
@@ -131,6 +137,8 @@ pub struct Dispatcher<P> {
     backlogs: [Backlog; KINDS],
     replies: Vec<Reply<P>>,
     gathers_until: Instant,
+    /// Where the last call was routed.
+    last_endpoint: usize,
     tend_at: Instant,
     purge_at: Instant,
     /// How many links in a row have been denied access.
@@ -157,6 +165,17 @@ enum Detour {
     From(usize),
 }
 
+impl Detour {
+    /// The endpoint to keep away from, if the request before it goes to `last`.
+    fn avoids(self, last: usize) -> Option<usize> {
+        match self {
+            Self::Never => None,
+            Self::Always => Some(last),
+            Self::From(endpoint) => Some(endpoint),
+        }
+    }
+}
+
 impl<P: Purpose> Dispatcher<P> {
     /// A link is given up when it has owed an answer for `patience`. Call this inside a Tokio runtime, on which the
     /// links will run. They are opened when there is something to send.
@@ -171,6 +190,7 @@ impl<P: Purpose> Dispatcher<P> {
             calls_made: 0,
             replies: Vec::new(),
             gathers_until: now,
+            last_endpoint: 0,
             tend_at: now,
             purge_at: now,
             denials: 0,
@@ -234,7 +254,7 @@ impl<P: Purpose> Dispatcher<P> {
         if now >= self.tend_at {
             self.tend(now);
         }
-        if now >= self.gathers_until || self.due() >= FULL_BATCH_REQUESTS {
+        if now >= self.gathers_until || self.due() >= FULL_BATCH_REQUESTS * self.pool.fan_out() {
             let mut chosen = None;
             (0..KINDS).for_each(|kind| self.send_due(now, kind, &mut chosen));
             self.pool.flush_all();
@@ -279,6 +299,7 @@ impl<P: Purpose> Dispatcher<P> {
                 self.fail(endpoint, ConnectionError::silent());
             }
         }
+        self.pool.tend_router(now, self.calls_made);
         self.pool.tend(now);
         self.tend_at = now + TEND_EVERY;
         if now >= self.purge_at {
@@ -296,34 +317,77 @@ impl<P: Purpose> Dispatcher<P> {
 
     /// Fills the batch for the `chosen` endpoint, and chooses again when that batch or its window is full.
     fn send_due(&mut self, now: Instant, kind: Kind, chosen: &mut Option<usize>) {
-        let (pool, backlog) = (&mut self.pool, &mut self.backlogs[kind]);
-        while let Some(key) = backlog.peek() {
-            let call = &mut self.calls[key];
-            if call.purpose.is_abandoned() {
-                backlog.pop();
-                self.calls.remove(key);
-                continue;
-            }
+        self.send_held(now, kind);
+        if let Some(division) = self.pool.division(now, kind, &self.backlogs[kind]) {
+            return self.route_due(now, kind, division);
+        }
+        while let Some(key) = self.next_due(kind) {
+            let pool = &mut self.pool;
             *chosen = chosen.filter(|&it| pool.has_room(now, kind, it)).or_else(|| pool.choose(now, kind));
             let Some(mut endpoint) = *chosen else { break };
-            if call.detour == Detour::Always || call.detour == Detour::From(endpoint) {
+            if self.calls[key].detour.avoids(endpoint) == Some(endpoint) {
                 endpoint = pool.best(now, kind, *chosen).unwrap_or(endpoint);
             }
-            backlog.pop();
-            let peer = &mut pool.peers[endpoint];
-            call.out = Some((endpoint, peer.windows[kind].send(now), now));
-            peer.outbox.0.push((key as Tag, call.request.clone()));
-            if let ClientRequest::Submit(payment) = &call.request {
-                peer.outbox.1 += payment.len();
+            self.backlogs[kind].pop();
+            self.send(now, key, endpoint);
+            chosen.take_if(|_| self.pool.peers[endpoint].outbox.0.is_empty());
+        }
+    }
+
+    /// Chooses an endpoint for each call.
+    fn route_due(&mut self, now: Instant, kind: Kind, mut division: Division) {
+        while let Some(key) = self.next_due(kind) {
+            let Call { request, detour, .. } = &self.calls[key];
+            let Some(endpoint) = division.choose(request, detour.avoids(self.last_endpoint)) else { break };
+            self.backlogs[kind].pop();
+            self.last_endpoint = endpoint;
+            match self.pool.has_room(now, kind, endpoint) {
+                true => self.send(now, key, endpoint),
+                false => self.backlogs[kind].hold(endpoint, key),
             }
-            if peer.outbox.0.len() >= FULL_BATCH_REQUESTS || peer.outbox.1 >= FULL_BATCH_BYTES {
-                pool.flush(endpoint);
-                *chosen = None;
+            if !self.pool.can_take(now, kind, endpoint, self.backlogs[kind].held_for(endpoint)) {
+                division.note_full(endpoint);
             }
-            if pool.is_balanced && self.gathers_until <= now {
-                self.gathers_until =
-                    now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+        }
+    }
+
+    fn send_held(&mut self, now: Instant, kind: Kind) {
+        self.backlogs[kind].release_held(|it| self.pool.is_awaited(now, it));
+        while let Some((key, endpoint)) = self.backlogs[kind].pop_held(|it| self.pool.has_room(now, kind, it))
+        {
+            match self.calls[key].purpose.is_abandoned() {
+                true => _ = self.calls.remove(key),
+                false => self.send(now, key, endpoint),
             }
+        }
+    }
+
+    /// The key of the next call in line that somebody waits for.
+    fn next_due(&mut self, kind: Kind) -> Option<usize> {
+        loop {
+            let key = self.backlogs[kind].peek()?;
+            if !self.calls[key].purpose.is_abandoned() {
+                return Some(key);
+            }
+            self.backlogs[kind].pop();
+            self.calls.remove(key);
+        }
+    }
+
+    /// Adds the call to the endpoint's batch, which leaves if it is then full.
+    fn send(&mut self, now: Instant, key: usize, endpoint: usize) {
+        let (call, pool) = (&mut self.calls[key], &mut self.pool);
+        let peer = &mut pool.peers[endpoint];
+        call.out = Some((endpoint, peer.windows[kind_of(&call.request)].send(now), now));
+        peer.outbox.0.push((key as Tag, call.request.clone()));
+        if let ClientRequest::Submit(payment) = &call.request {
+            peer.outbox.1 += payment.len();
+        }
+        if peer.outbox.0.len() >= FULL_BATCH_REQUESTS || peer.outbox.1 >= FULL_BATCH_BYTES {
+            pool.flush(endpoint);
+        }
+        if pool.is_balanced && self.gathers_until <= now {
+            self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
         }
     }
 

@@ -4,8 +4,10 @@ use std::time::{Duration, Instant};
 
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
 
+use super::backlog::Backlog;
 use super::balancer::Balancer;
 use super::link::{Batch, Link, LinkEvent, LinkId};
+use super::router::{Candidate, Division, Router};
 use super::window::Window;
 use super::{KINDS, Kind, Policy};
 use crate::Endpoint;
@@ -29,6 +31,7 @@ pub(super) struct Pool {
     pub peers: Vec<Peer>,
     pub balancer: Balancer,
     pub is_balanced: bool,
+    router: Option<Router>,
     /// The endpoints that get new batches, if they are up.
     in_use: Vec<usize>,
     last_chosen: usize,
@@ -69,9 +72,9 @@ impl Pool {
     ) -> Self {
         let (now, count) = (Instant::now(), endpoints.len());
         let is_balanced = policy != Policy::InTurn;
-        let (order, links) = match policy {
-            Policy::Balanced { order, links } => (order, links.min(count)),
-            Policy::InTurn => (Vec::from_iter(0..count), count),
+        let (order, links, seat) = match policy {
+            Policy::Balanced { order, links, seat } => (order, links.min(count), seat.filter(|_| count > 1)),
+            Policy::InTurn => (Vec::from_iter(0..count), count, None),
         };
         assert_eq!(order.len(), count, "the order lists every endpoint");
         let peer = |_| Peer {
@@ -88,6 +91,7 @@ impl Pool {
             endpoints,
             peers: (0..count).map(peer).collect(),
             last_chosen: if is_balanced { order[0] } else { rand::random_range(0..count) },
+            router: seat.map(|seat| Router::new(now, seat, (order.clone(), links))),
             balancer: Balancer::new(now, order, links),
             is_balanced,
             in_use: Vec::new(),
@@ -138,6 +142,41 @@ impl Pool {
         }
     }
 
+    /// Starts or stops routing, by how busy the client is.
+    pub fn tend_router(&mut self, now: Instant, calls_made: u64) {
+        let _inside = self.runtime.enter();
+        if let Some((order, links)) =
+            self.router.as_mut().and_then(|it| it.tend(now, calls_made, &self.endpoints))
+        {
+            self.balancer.prefer(order, links);
+        }
+    }
+
+    /// Among how many batches the requests of one moment are divided.
+    pub fn fan_out(&self) -> usize {
+        self.router.as_ref().and_then(Router::layout).map_or(1, |_| self.balancer.links())
+    }
+
+    /// `None` unless the client routes.
+    pub fn division(&self, now: Instant, kind: Kind, backlog: &Backlog) -> Option<Division> {
+        let layout = self.router.as_ref()?.layout()?.clone();
+        let takers = self.up().filter(|&it| self.can_take(now, kind, it, backlog.held_for(it)));
+        Some(Division::new(layout, takers.map(|it| self.candidate(now, it)).collect()))
+    }
+
+    /// Whether a client that routes may send the endpoint a call, or hold one for it beside those that are `held`.
+    ///
+    /// After a stall every window is full. If each call then went wherever a place came free, it would cost the cluster
+    /// more hops just when that has no time to spare. So calls may wait for about half a round trip.
+    pub fn can_take(&self, now: Instant, kind: Kind, endpoint: usize, held: usize) -> bool {
+        self.has_room(now, kind, endpoint)
+            || 2 * held < self.peers[endpoint].windows[kind].load() && self.is_awaited(now, endpoint)
+    }
+
+    pub fn is_awaited(&self, now: Instant, endpoint: usize) -> bool {
+        self.up().any(|it| it == endpoint) && !self.balancer.is_shunned(now, endpoint)
+    }
+
     /// Whether some endpoint in use, or about to be, has not refused lately.
     pub fn has_unshunned(&self, now: Instant) -> bool {
         let may_serve = |it: usize| self.peers[it].is_up || self.peers[it].failures == 0;
@@ -172,17 +211,22 @@ impl Pool {
     }
 
     pub fn best(&self, now: Instant, kind: Kind, except: Option<usize>) -> Option<usize> {
-        let rank = |it: usize| {
-            if !self.is_balanced {
-                return (it <= self.last_chosen, it as f64);
-            }
-            let load = (self.peers[it].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64;
-            let cost = (self.balancer.latency(now, it) + LATENCY_OFFSET_S) * load;
-            (self.balancer.is_shunned(now, it), if it == self.last_chosen { LOYALTY * cost } else { cost })
+        let rank = |Candidate { endpoint, is_shunned, latency_s, load }| match self.is_balanced {
+            true => (is_shunned, latency_s * load * if endpoint == self.last_chosen { LOYALTY } else { 1.0 }),
+            false => (endpoint <= self.last_chosen, endpoint as f64),
         };
         let candidates = self.up().filter(|&it| Some(it) != except && self.has_room(now, kind, it));
-        let ranked = candidates.map(|it| (rank(it), it));
+        let ranked = candidates.map(|it| (rank(self.candidate(now, it)), it));
         ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, it)| it)
+    }
+
+    fn candidate(&self, now: Instant, endpoint: usize) -> Candidate {
+        Candidate {
+            endpoint,
+            is_shunned: self.balancer.is_shunned(now, endpoint),
+            latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
+            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64,
+        }
     }
 
     pub fn flush(&mut self, endpoint: usize) {

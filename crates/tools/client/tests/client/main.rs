@@ -3,6 +3,7 @@
 mod balance;
 mod calls;
 mod restore;
+mod routing;
 mod sweep;
 mod wallet;
 
@@ -57,6 +58,8 @@ struct StubLedger {
     unspent: HashMap<CoinId, Output>,
     /// The ledger's time, in Unix seconds.
     time: u32,
+    /// The URL of the leader for each first byte of an ID.
+    leaders: Vec<Option<String>>,
 }
 
 impl StubLedger {
@@ -181,6 +184,14 @@ struct StubNode {
 impl Service for StubNode {
     fn ledger(&self) -> Ledger {
         ledger()
+    }
+
+    fn leaders(&self) -> Vec<(u32, Option<String>)> {
+        (0..).step_by(1 << 24).zip(self.grid().1).collect()
+    }
+
+    fn grid(&self) -> (usize, Vec<Option<String>>) {
+        (2, self.ledger_state.lock().leaders.clone())
     }
 
     fn authenticate(&self, token: Option<&str>) -> Result<Caller, Denied> {

@@ -1,0 +1,262 @@
+//! Routing: a busy client sends each request to the leader of its home, or to a node that reaches that leader without a
+//! relay.
+//!
+//! That divides each batch among all the client's links. A packet costs a small node more than a hop saves it, so a
+//! client routes only while every link still gets several requests at a time. See journal/decisions/routing.md.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use tollgate_payment::{ClientRequest, slot_of};
+
+use crate::Endpoint;
+use crate::leaders::{GridPlace, Layout, Leaders};
+
+/// A client routes once it makes so many calls a second for each link that this takes, and stops at half as many.
+const CALLS_PER_LINK_PER_S: f64 = 1500.0;
+const MEASURE_OVER: Duration = Duration::from_millis(250);
+/// The measured rate falls only with this time constant, so that a stall does not change a client's links.
+const FORGET_OVER_S: f64 = 4.0;
+/// In a cluster of no more nodes than this, a client that routes has a link to each.
+const SMALL_CLUSTER: usize = 9;
+/// What an endpoint's cost is multiplied by, for each number of hops between it and the home's leader.
+const HOP_FACTORS: [f64; 3] = [1.0, 4.0, 16.0];
+
+/// Decides whether a client routes, and over which links.
+pub(super) struct Router {
+    /// See [`Policy::Balanced`](super::Policy::Balanced).
+    seat: f64,
+    unrouted: Preference,
+    leaders: Option<Arc<Leaders>>,
+    /// `None` while the client does not route.
+    layout: Option<Arc<Layout>>,
+    calls_per_s: f64,
+    /// When the rate was last measured, and the calls made by then.
+    measured: (Instant, u64),
+}
+
+/// Every endpoint in order of preference, and how many to use at once.
+pub(super) type Preference = (Vec<usize>, usize);
+
+impl Router {
+    pub fn new(now: Instant, seat: f64, unrouted: Preference) -> Self {
+        Self { seat, unrouted, leaders: None, layout: None, calls_per_s: 0.0, measured: (now, 0) }
+    }
+
+    pub fn layout(&self) -> Option<&Arc<Layout>> {
+        self.layout.as_ref()
+    }
+
+    /// Returns the links to keep, if they have changed. Call it inside a Tokio runtime.
+    pub fn tend(&mut self, now: Instant, calls_made: u64, endpoints: &[Endpoint]) -> Option<Preference> {
+        if !self.measure(now, calls_made) {
+            return None;
+        }
+        let layout = self
+            .can_fill(self.unrouted.1)
+            .then(|| self.leaders.get_or_insert_with(|| Leaders::follow(endpoints)).layout());
+        self.adopt(layout, endpoints)
+    }
+
+    fn measure(&mut self, now: Instant, calls_made: u64) -> bool {
+        let (since, earlier) = self.measured;
+        if now < since + MEASURE_OVER {
+            return false;
+        }
+        let seconds = (now - since).as_secs_f64();
+        let remembered = self.calls_per_s * (-seconds / FORGET_OVER_S).exp();
+        self.calls_per_s = remembered.max((calls_made - earlier) as f64 / seconds);
+        self.measured = (now, calls_made);
+        true
+    }
+
+    fn can_fill(&self, links: usize) -> bool {
+        let share = if self.layout.is_some() { 0.5 } else { 1.0 };
+        self.calls_per_s >= share * CALLS_PER_LINK_PER_S * links as f64
+    }
+
+    fn adopt(&mut self, layout: Option<Arc<Layout>>, endpoints: &[Endpoint]) -> Option<Preference> {
+        let is_of_use = |layout: &Arc<Layout>| self.links_for(layout).is_some_and(|it| self.can_fill(it));
+        let layout = layout.filter(is_of_use);
+        let earlier = std::mem::replace(&mut self.layout, layout);
+        if earlier.as_ref().map(|it| &it.places) == self.layout.as_ref().map(|it| &it.places) {
+            return None;
+        }
+        let Some(layout) = &self.layout else { return Some(self.unrouted.clone()) };
+        let (mut order, links) = (along_diagonals(layout, endpoints), self.links_for(layout)?);
+        let first = (self.seat * order.len() as f64) as usize % order.len();
+        order.rotate_left(first);
+        order.extend((0..endpoints.len()).filter(|&it| layout.places[it].is_none()));
+        order[links..].shuffle(&mut rand::rng());
+        Some((order, links))
+    }
+
+    /// `None` if the cluster knows too few of the endpoints by their URLs.
+    fn links_for(&self, layout: &Layout) -> Option<usize> {
+        let wanted = if layout.nodes <= SMALL_CLUSTER { layout.nodes } else { layout.columns };
+        let (usual, known) = (self.unrouted.1, layout.places.iter().flatten().count());
+        (known >= usual).then(|| wanted.clamp(usual, known))
+    }
+}
+
+/// The endpoints that are in the grid, in an order in which any stretch lies in as many rows and columns as it can.
+/// Zones often take turns in the grid, and then fill its diagonals in one direction. So this takes the other.
+fn along_diagonals(layout: &Layout, endpoints: &[Endpoint]) -> Vec<usize> {
+    let rows = layout.nodes.div_ceil(layout.columns) as i64;
+    let order = |slope: i64| {
+        let mut order = Vec::from_iter((0..endpoints.len()).filter(|&it| layout.places[it].is_some()));
+        let diagonal = |at: GridPlace| (i64::from(at.row) - slope * i64::from(at.column)).rem_euclid(rows);
+        order.sort_by_key(|&it| layout.places[it].map(|place| (diagonal(place), place.column)));
+        order
+    };
+    let changes_of_zone = |order: &Vec<usize>| {
+        order.windows(2).filter(|pair| endpoints[pair[0]].zone() != endpoints[pair[1]].zone()).count()
+    };
+    std::cmp::max_by_key(order(-1), order(1), changes_of_zone)
+}
+
+/// An endpoint that can take a request, as the pool sees it.
+pub(super) struct Candidate {
+    pub endpoint: usize,
+    pub is_shunned: bool,
+    /// Its cost is the product of these two.
+    pub latency_s: f64,
+    pub load: f64,
+}
+
+/// Divides the requests that are due at one moment among the endpoints.
+pub(super) struct Division {
+    layout: Arc<Layout>,
+    candidates: Vec<Candidate>,
+}
+
+impl Division {
+    pub fn new(layout: Arc<Layout>, candidates: Vec<Candidate>) -> Self {
+        Self { layout, candidates }
+    }
+
+    /// The cheapest endpoint for the request, given its distance from the home. It is `avoid` only if no other is left.
+    pub fn choose(&mut self, request: &ClientRequest<Bytes>, avoid: Option<usize>) -> Option<usize> {
+        let leader = home_prefix(request).and_then(|prefix| self.layout.leader_of(prefix));
+        let rank = |it: &Candidate| {
+            let ends = self.layout.places[it.endpoint].zip(leader);
+            let cost = it.latency_s * it.load * HOP_FACTORS[ends.map_or(2, |(from, to)| from.hops_to(to))];
+            // Positive numbers have the order of their bits.
+            (Some(it.endpoint) == avoid, it.is_shunned, cost.to_bits())
+        };
+        let chosen = self.candidates.iter_mut().min_by_key(|it| rank(it))?;
+        chosen.load += 1.0;
+        Some(chosen.endpoint)
+    }
+
+    pub fn note_full(&mut self, endpoint: usize) {
+        self.candidates.retain(|it| it.endpoint != endpoint);
+    }
+}
+
+/// A payment's slot stands for its prefix, which saves hashing it. Only a very hot slot lies on several shards.
+fn home_prefix(request: &ClientRequest<Bytes>) -> Option<u32> {
+    match request {
+        ClientRequest::Submit(payment) => slot_of(payment).map(|slot| u32::from(slot) << 16),
+        ClientRequest::Status(id) => Some(id.prefix()),
+        ClientRequest::Coin(input) => Some(input.coin.payment.prefix()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tollgate_payment::PaymentId;
+    use tollgate_proto::v1;
+
+    use super::*;
+
+    /// Node `n` leads the IDs whose first byte is `n`.
+    fn cluster(nodes: u32) -> (Vec<Endpoint>, Arc<Layout>) {
+        let grid_urls = Vec::from_iter((0..nodes).map(|n| format!("http://node{n}")));
+        let endpoint = |(url, n): (&String, u32)| Endpoint::new(url).unwrap().in_zone((n % 3).to_string());
+        let endpoints = Vec::from_iter(grid_urls.iter().zip(0..).map(endpoint));
+        let range = |(url, n): (&String, u32)| v1::RangeLeader { first_prefix: n << 24, url: url.clone() };
+        let ranges = grid_urls.iter().zip(0..).map(range).collect();
+        let leaders = v1::Leaders { ranges, grid_urls, grid_columns: (nodes - 1).isqrt() + 1 };
+        let layout = Layout::new(&leaders, &endpoints);
+        (endpoints, layout.into())
+    }
+
+    fn router(nodes: u32, seat: f64, calls_per_s: f64) -> Router {
+        Router { calls_per_s, ..Router::new(Instant::now(), seat, ((0..nodes as usize).collect(), 3)) }
+    }
+
+    fn division(layout: &Arc<Layout>, links: &[usize], latency_s: impl Fn(usize) -> f64) -> Division {
+        let candidate = |&endpoint: &usize| Candidate {
+            endpoint,
+            is_shunned: false,
+            latency_s: latency_s(endpoint),
+            load: 200.0,
+        };
+        Division::new(layout.clone(), links.iter().map(candidate).collect())
+    }
+
+    fn led_by(node: usize) -> ClientRequest<Bytes> {
+        ClientRequest::Status(PaymentId([node as u8; 32]))
+    }
+
+    #[test]
+    fn a_busy_client_reaches_the_leaders_of_a_small_cluster_and_needs_no_relay_in_a_large_one() {
+        for (nodes, links, hops) in [(6, 6, 0), (9, 9, 0), (54, 8, 1), (60, 8, 1), (99, 10, 1), (240, 16, 1)]
+        {
+            let (endpoints, layout) = cluster(nodes);
+            let mut too_far = 0;
+            for seat in (0..16).map(|n| f64::from(n) / 16.0) {
+                let (order, used) = router(nodes, seat, 1e5).adopt(Some(layout.clone()), &endpoints).unwrap();
+                assert_eq!((used, order.len()), (links, endpoints.len()));
+                assert!(BTreeSet::from_iter(order[..links].iter().map(|it| it % 3)).len() > 1, "{order:?}");
+                let mut division = division(&layout, &order[..links], |_| 0.05);
+                for leader in 0..nodes as usize {
+                    let chosen = division.choose(&led_by(leader), None).unwrap();
+                    let [from, to] = [chosen, leader].map(|it| layout.places[it].unwrap());
+                    too_far += u32::from(from.hops_to(to) > hops);
+                }
+            }
+            // A short last row leaves gaps in the diagonals.
+            assert!(too_far <= 16 * nodes / 500, "{too_far} of {nodes}");
+        }
+    }
+
+    #[test]
+    fn a_leader_is_passed_over_if_it_is_slow_or_full_or_has_just_failed_the_request() {
+        let (_, layout) = cluster(6);
+        let mut division = division(&layout, &[0, 1, 2, 3, 4, 5], |it| if it == 0 { 0.25 } else { 0.05 });
+        assert_ne!(division.choose(&led_by(0), None), Some(0));
+        assert_eq!(division.choose(&led_by(1), None), Some(1));
+        assert_ne!(division.choose(&led_by(1), Some(1)), Some(1));
+        (1..6).for_each(|it| division.note_full(it));
+        assert_eq!(division.choose(&led_by(1), Some(0)), Some(0));
+    }
+
+    #[test]
+    fn a_client_routes_only_while_it_is_busy_and_a_stall_does_not_end_that() {
+        let ((endpoints, layout), mut router) = (cluster(6), router(6, 0.0, 0.0));
+        let (mut now, mut calls) = (Instant::now(), 0);
+        let mut links_after = |seconds, calls_per_s| {
+            (now, calls) = (now + Duration::from_secs(seconds), calls + seconds * calls_per_s);
+            router.measure(now, calls);
+            router.adopt(Some(layout.clone()), &endpoints).map(|(_, links)| links)
+        };
+        assert_eq!(links_after(1, 1000), None);
+        assert_eq!(links_after(1, 20_000), Some(6));
+        assert_eq!(links_after(3, 0), None);
+        assert_eq!(links_after(30, 100), Some(3));
+    }
+
+    #[test]
+    fn a_client_that_knows_the_nodes_by_other_names_does_not_route() {
+        let endpoints = Vec::from_iter((0..6).map(|n| Endpoint::new(&format!("http://proxy{n}")).unwrap()));
+        let leaders = v1::Leaders { grid_urls: vec!["http://node0".into()], ..Default::default() };
+        let layout = Layout::new(&leaders, &endpoints);
+        assert_eq!(router(6, 0.0, 1e5).adopt(Some(layout.into()), &endpoints), None);
+    }
+}
