@@ -173,8 +173,8 @@ impl Stock {
         Draft::mint(nonce, outputs.collect()).expiring(self.expiry)
     }
 
-    pub(crate) fn secret(&self) -> Option<[u8; 32]> {
-        self.secret
+    pub(crate) fn is_guarded(&self) -> bool {
+        self.secret.is_some()
     }
 
     pub(crate) fn seed(&self) -> u64 {

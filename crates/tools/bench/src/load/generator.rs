@@ -72,7 +72,7 @@ impl PaymentGenerator {
         let merchants = Zipf::new(stock.owners().into(), workload.merchant_zipf);
         Self {
             merchants: merchants.expect("the workload was checked"),
-            signer: Signer::new(&mut random, stock.secret()),
+            signer: Signer::new(&mut random, stock.is_guarded()),
             random,
             workload,
             stock,
