@@ -128,6 +128,13 @@ impl Workload {
         Ok(workload)
     }
 
+    /// About how much memory a payment takes while it waits to be sent.
+    pub fn bytes_signed_ahead(&self) -> f64 {
+        let (bookkeeping, header, input, output, signature) = (88.0, 20.0, 74.0, 40.0, 64.0);
+        let records = input * self.inputs.mean() + output * self.outputs.mean();
+        bookkeeping + header + records + signature * (1.0 + self.two_owners)
+    }
+
     fn check(&self) -> Result<()> {
         self.inputs.check("inputs", MAX_INPUTS)?;
         self.outputs.check("outputs", MAX_OUTPUTS)?;
@@ -164,6 +171,11 @@ impl Workload {
 impl Counts {
     pub(crate) fn most(&self) -> u32 {
         self.0.iter().map(|band| band.count.bounds().1).max().unwrap_or(0)
+    }
+
+    fn mean(&self) -> f64 {
+        let middle = |(least, most)| f64::from(least + most) / 2.0;
+        self.0.iter().map(|band| band.share * middle(band.count.bounds())).sum()
     }
 
     pub(crate) fn draw(&self, random: &mut impl Rng) -> u32 {

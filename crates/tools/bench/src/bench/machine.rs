@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use procfs::{CpuInfo, Current, LoadAverage};
-use rustix::process::{Resource, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::Backend;
@@ -47,13 +46,6 @@ pub fn is_in_memory(folder: &Path) -> bool {
 /// What this process has used so far.
 pub fn own_cpu() -> Duration {
     read(ClockId::ProcessCPUTime)
-}
-
-/// Hundreds of gateways can need more sockets than the usual soft limit allows.
-pub fn allow_many_connections() {
-    let mut limit = getrlimit(Resource::Nofile);
-    limit.current = limit.maximum;
-    let _ = setrlimit(Resource::Nofile, limit);
 }
 
 /// The reference cost of a signature: one unbatched `verify_strict` of `ed25519-dalek`, including decoding the key.

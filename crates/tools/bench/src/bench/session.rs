@@ -34,6 +34,12 @@ const TRACES_WITHIN: Duration = Duration::from_secs(5);
 const LOG_EVERY_S: u64 = 10;
 /// About half of what a thread can send on a slow processor, so that it soon catches up after a stall.
 const RATE_PER_THREAD: u64 = 40_000;
+/// The same for a thread whose payments are already signed.
+const SIGNED_RATE_PER_THREAD: u64 = 170_000;
+/// Payments are signed ahead only if they fit in this share of the memory.
+const MEMORY_ONE_IN: u64 = 4;
+/// And only if they last this long, since it is only estimated when the signing will end.
+const SHORTEST_LIFETIME_S: u64 = 240;
 const MOST_THREADS: u64 = 8;
 /// A second's outputs, about two for each payment, must fit in half of the coins.
 const FEWEST_COINS_PER_RATE: u64 = 5;
@@ -49,7 +55,8 @@ struct BenchSession<'a> {
 pub async fn run(options: &BenchOptions) -> Result<Results> {
     let workload = Workload::find(&options.workload)?;
     let (machine, reference_verify_us) = (Machine::this_one(), machine::reference_verify_us());
-    machine::allow_many_connections();
+    // Hundreds of gateways can need more sockets than the usual soft limit allows.
+    tollgate_process::allow_many_files();
     let mut session = BenchSession::open(options).await?;
 
     let ledger = Client::new(session.endpoints.clone())?.ledger().await?;
@@ -63,7 +70,8 @@ pub async fn run(options: &BenchOptions) -> Result<Results> {
     };
     let expiry = options.remote.import_expiry.map_or(stock.expiry(), Expiry);
     let stock = Arc::new(stock.expiring(expiry));
-    let mut load = Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options))?;
+    let mut load =
+        Load::new(workload.clone(), stock.clone(), options.remote.part, threads(options, &workload))?;
     let notes = options.remote.resume.as_deref();
     let import_s = match notes.filter(|notes| notes.exists()) {
         Some(notes) => resume(&mut load, notes).map(|()| None)?,
@@ -188,7 +196,7 @@ impl<'a> BenchSession<'a> {
                 );
             }
             let run;
-            (load, run) = self.measure(load, self.plan(rate, results.runs.len() as u64)).await?;
+            (load, run) = self.measure(load, self.plan(rate, results)).await?;
             eprintln!("{}", Figures::of(&run));
             results.runs.push(run);
             // Save now, so that this run's results survive if a later run fails.
@@ -210,11 +218,12 @@ impl<'a> BenchSession<'a> {
         capacity::next_rate(tried).filter(|_| self.options.capacity && results.violations() == 0)
     }
 
-    fn plan(&self, rate: u64, earlier_runs: u64) -> Plan {
+    fn plan(&self, rate: u64, results: &Results) -> Plan {
         let BenchOptions { seconds, warm_up, ref remote, .. } = *self.options;
-        let after_first_s = earlier_runs * (warm_up + seconds + remote.pause);
+        let after_first_s = results.runs.len() as u64 * (warm_up + seconds + remote.pause);
         let plan = Plan {
             warm_up_s: warm_up,
+            signs_ahead: signs_ahead(self.options, &results.setup.workload_definition, rate),
             lifetime: Duration::from_secs(self.options.expire_after),
             sampling: Sampling::one_in(self.options.trace_one_in),
             start_at: remote.start_at.map(|first| UNIX_EPOCH + Duration::from_secs(first + after_first_s)),
@@ -232,6 +241,9 @@ impl<'a> BenchSession<'a> {
         let witnesses =
             first.witnesses().await.map_or(0, |all| all.witnesses.iter().filter(|it| it.up).count());
         let conduct = Conduct::Sdk { nodes, links: self.options.links.map(usize::from) };
+        if plan.signs_ahead {
+            eprintln!("Signing {} payments.", whole((rate * (warm_up_s + seconds)) as f64));
+        }
         let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
         let start = run.window_starts();
         let unix_time_s =
@@ -292,12 +304,23 @@ impl<'a> BenchSession<'a> {
     }
 }
 
+/// Signing ahead leaves a local cluster the cores that signing would take. On a load machine it would gain nothing.
+fn signs_ahead(options: &BenchOptions, workload: &Workload, rate: u64) -> bool {
+    let bytes = (rate * (options.warm_up + options.seconds)) as f64 * workload.bytes_signed_ahead();
+    options.connect.endpoints.is_empty()
+        && options.expire_after >= SHORTEST_LIFETIME_S
+        && bytes <= (tollgate_process::limits::memory_bytes() / MEMORY_ONE_IN) as f64
+}
+
 /// Each thread sends a batch every millisecond or two, so more of them than the rate needs only make packets.
-fn threads(options: &BenchOptions) -> usize {
+fn threads(options: &BenchOptions, workload: &Workload) -> usize {
     let shares_the_machine = options.connect.endpoints.is_empty();
     let room = if shares_the_machine { machine::cores() / 4 } else { machine::cores() * 3 / 4 };
     let needed = match options.rate.iter().max() {
-        Some(rate) if !options.capacity && options.remote.resume.is_none() => rate.div_ceil(RATE_PER_THREAD),
+        Some(rate) if !options.capacity && options.remote.resume.is_none() => {
+            let is_light = signs_ahead(options, workload, *rate) && workload.gateways.is_none();
+            rate.div_ceil(if is_light { SIGNED_RATE_PER_THREAD } else { RATE_PER_THREAD })
+        }
         _ => MOST_THREADS,
     };
     options.threads.map_or(room.min(needed.min(MOST_THREADS) as usize).max(1), usize::from)

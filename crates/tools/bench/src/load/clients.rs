@@ -13,6 +13,7 @@ use tollgate_client::dispatch::{Dispatcher, Policy, Reply, Setbacks, Try, USUAL_
 use tollgate_client::{Endpoint, Timeouts};
 use tollgate_payment::{ClientRequest, ClientResponse};
 
+use super::network::OwnNetwork;
 use super::tracker::RequestRole;
 use crate::{LoadPart, Workload};
 
@@ -59,11 +60,31 @@ pub(super) struct Clients {
     dispatchers: Vec<Dispatcher<RequestRole>>,
     weights: WeightedIndex<f64>,
     random: Xoshiro256PlusPlus,
+    /// `None` if the links run on the process's runtime.
+    network: Option<OwnNetwork>,
 }
 
 impl Clients {
     /// The clients of the thread that sends `part` of the load. Every thread of every machine has the same `seed`.
-    pub async fn connect(
+    /// Call it on that thread, which must be one of a runtime's blocking threads.
+    pub fn connect(
+        endpoints: &[Endpoint],
+        workload: &Workload,
+        share: (LoadPart, u64),
+        conduct: Conduct,
+        observer: Option<Observer>,
+    ) -> std::io::Result<Self> {
+        let connecting = Self::open_links(endpoints, workload, share, conduct, observer);
+        // The packets of gateways, and of clients that never gather, are too much work for one thread.
+        if workload.gateways.is_some() || matches!(conduct, Conduct::InTurn) {
+            return Ok(tokio::runtime::Handle::current().block_on(connecting));
+        }
+        let network = OwnNetwork::new()?;
+        let clients = network.block_on(connecting);
+        Ok(Self { network: Some(network), ..clients })
+    }
+
+    async fn open_links(
         endpoints: &[Endpoint],
         workload: &Workload,
         (part, seed): (LoadPart, u64),
@@ -95,6 +116,7 @@ impl Clients {
             dispatchers: join_all(clients.into_iter().map(connect)).await,
             weights,
             random: rand::make_rng(),
+            network: None,
         }
     }
 
@@ -102,7 +124,12 @@ impl Clients {
     pub fn unconnected() -> Self {
         let nowhere = vec![Endpoint::new("http://127.0.0.1:1").unwrap()];
         let dispatchers = vec![Dispatcher::new(nowhere, Policy::InTurn, Timeouts::default().patience)];
-        Self { dispatchers, weights: WeightedIndex::new([1.0]).unwrap(), random: rand::make_rng() }
+        Self {
+            dispatchers,
+            weights: WeightedIndex::new([1.0]).unwrap(),
+            random: rand::make_rng(),
+            network: None,
+        }
     }
 
     /// The client that makes the next request.
@@ -121,6 +148,13 @@ impl Clients {
 
     pub fn dispatch(&mut self) {
         self.dispatchers.iter_mut().for_each(Dispatcher::dispatch);
+    }
+
+    pub fn wait_until(&self, time: Instant) {
+        match &self.network {
+            Some(network) => network.run_until(time).expect("a timer that exists can be set"),
+            None => std::thread::sleep(time - Instant::now()),
+        }
     }
 
     /// How often a payment has been told to retry since the last call.
@@ -169,7 +203,8 @@ mod tests {
                 Vec::from_iter((0..nodes).map(|n| Endpoint::new(&format!("http://n{n}")).unwrap()));
             let mut counts = vec![0; nodes];
             for part in LoadPart::WHOLE.divide(threads) {
-                let Policy::Balanced { order, links, .. } = even_share(&endpoints, part, 7, nodes, None) else {
+                let Policy::Balanced { order, links, .. } = even_share(&endpoints, part, 7, nodes, None)
+                else {
                     panic!()
                 };
                 order[..links].iter().for_each(|&node| counts[node] += 1);

@@ -7,10 +7,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use hashbrown::HashSet;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use rand_distr::Zipf;
+use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 use thiserror::Error;
 use tollgate_payment::{Amount, Draft, Expiry, Output, Payment, PaymentId, Signature};
@@ -27,6 +28,7 @@ const YOUNGEST_FRESH_S: f64 = 0.1;
 const MOST_FRESH_DRAWS: u32 = 64;
 /// A fresh spend that finds no fitting output is made up for by a later payment.
 const MOST_FRESH_OWED: u32 = 64;
+const BLOCK_BYTES: usize = 64 << 10;
 
 #[derive(Debug, Error)]
 #[error("the workload has run out of coins; start with more")]
@@ -34,10 +36,33 @@ pub struct OutOfCoins;
 
 /// One planned payment, and what is sent along with it.
 pub(super) struct PlannedPayment {
+    /// With its signatures.
     pub payment: Payment,
-    pub submission: Bytes,
-    pub rival: Option<Bytes>,
-    pub forgery: Option<Bytes>,
+    pub rival: Option<Box<Payment>>,
+    pub forgery: Option<Box<Payment>>,
+    pub drawn: Drawn,
+}
+
+/// What a payment does not show of how its inputs were drawn.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Drawn {
+    fresh: bool,
+    short: bool,
+}
+
+impl PlannedPayment {
+    pub fn count_in(&self, mix: &mut SentMix) {
+        let Self { payment, rival, forgery, drawn } = self;
+        mix.payments += 1;
+        mix.inputs += u64::from(payment.input_count());
+        mix.outputs += u64::from(payment.output_count());
+        mix.signatures +=
+            ((payment.submission().len() - payment.body().len()) / size_of::<Signature>()) as u64;
+        mix.fresh_spends += u64::from(drawn.fresh);
+        mix.short_of_inputs += u64::from(drawn.short);
+        mix.rivals += u64::from(rival.is_some());
+        mix.forgeries += u64::from(forgery.is_some());
+    }
 }
 
 pub(super) struct PaymentGenerator {
@@ -54,7 +79,10 @@ pub(super) struct PaymentGenerator {
     fresh_owed: u32,
     /// The expiry of the current turn's payments.
     expiry: Expiry,
-    mix: SentMix,
+    turns: u64,
+    drawn: Drawn,
+    /// Payments lie end to end in large blocks, so that the sender reads memory in order, and seldom frees any.
+    block: BytesMut,
 }
 
 type CoinList = SmallVec<[StockCoin; 6]>;
@@ -81,7 +109,9 @@ impl PaymentGenerator {
             fresh: VecDeque::new(),
             fresh_owed: 0,
             expiry: Expiry::MAX,
-            mix: SentMix::default(),
+            turns: 0,
+            drawn: Drawn::default(),
+            block: BytesMut::new(),
         }
     }
 
@@ -103,23 +133,24 @@ impl PaymentGenerator {
         }
 
         let mut inputs = self.draw_inputs(self.fresh_owed > 0, expired)?;
-        let (payment, outputs) = self.pay(&inputs);
-        let signers = owners_of(&inputs);
-        let submission = self.sign(&payment, &signers);
+        let (payment, outputs) = self.pay(&inputs, &owners_of(&inputs));
         let rival = if self.random.random_bool(self.workload.extra.rivals) {
             // With its inputs reversed, the rival has another home. Nobody spends the outputs of either payment, since
             // the generator cannot know the winner.
             inputs.reverse();
-            let (rival, _) = self.pay(&inputs);
-            Some(self.sign(&rival, &owners_of(&inputs)))
+            Some(self.pay(&inputs, &owners_of(&inputs)).0.into())
         } else {
-            self.fresh.extend(outputs.into_iter().map(|coin| (self.mix.payments, Some(coin))));
+            self.fresh.extend(outputs.into_iter().map(|coin| (self.turns, Some(coin))));
             None
         };
         let forgery = self.random.random_bool(self.workload.extra.forgeries).then(|| self.forge(expired));
-        let turn = PlannedPayment { payment, submission, rival, forgery: forgery.transpose()? };
-        self.count(&turn, signers.len());
-        Ok(turn)
+        self.turns += 1;
+        Ok(PlannedPayment {
+            payment,
+            rival,
+            forgery: forgery.transpose()?,
+            drawn: std::mem::take(&mut self.drawn),
+        })
     }
 
     /// Takes back the inputs of a payment that expired. Spending them again also shows that they were released.
@@ -127,14 +158,23 @@ impl PaymentGenerator {
         expired.inputs().for_each(|input| self.owner_coins.put(self.stock.coin_of(input)));
     }
 
-    /// The coins that are left if every payment so far is decided, and what the payments were like.
-    pub fn finish(mut self) -> (OwnerCoins, SentMix) {
+    /// Undoes the latest turns, which were never sent.
+    pub fn undo<'a>(&mut self, unsent: impl Iterator<Item = &'a Payment> + Clone) {
+        let ids: HashSet<_> = unsent.clone().map(Payment::id).collect();
+        self.fresh.retain(|(_, coin)| coin.is_some_and(|coin| !ids.contains(&coin.id.payment)));
+        self.owner_coins.retain_earned(|coin| !ids.contains(&coin.id.payment));
+        let inputs = unsent.flat_map(Payment::inputs).filter(|input| !ids.contains(&input.coin.payment));
+        inputs.for_each(|input| self.owner_coins.put(self.stock.coin_of(input)));
+    }
+
+    /// The coins that are left if every payment so far is decided.
+    pub fn finish(mut self) -> OwnerCoins {
         self.fresh.iter().filter_map(|(_, coin)| *coin).for_each(|coin| self.owner_coins.put(coin));
-        (self.owner_coins, self.mix)
+        self.owner_coins
     }
 
     fn age_s(&self, turn: u64) -> f64 {
-        (self.mix.payments - turn) as f64 / self.turns_per_s
+        (self.turns - turn) as f64 / self.turns_per_s
     }
 
     /// Each round uses up a coin, so the loop ends.
@@ -171,7 +211,7 @@ impl PaymentGenerator {
             let partner = self.owner_coins.find_payer(of_second, Some(inputs[0].owner), &mut self.random);
             self.take_from(partner.ok_or(OutOfCoins)?, of_second, &mut inputs);
         }
-        self.mix.short_of_inputs += u64::from(inputs.len() < count as usize);
+        self.drawn.short |= inputs.len() < count as usize;
         Ok(inputs)
     }
 
@@ -188,7 +228,7 @@ impl PaymentGenerator {
                 && self.owner_coins.held_by(coin.owner) >= more
             {
                 self.fresh_owed -= 1;
-                self.mix.fresh_spends += 1;
+                self.drawn.fresh = true;
                 return self.fresh[place].1.take();
             }
         }
@@ -196,7 +236,7 @@ impl PaymentGenerator {
     }
 
     /// A payment of `inputs` to merchants, with change, and the coins that it creates.
-    fn pay(&mut self, inputs: &[StockCoin]) -> (Payment, CoinList) {
+    fn pay(&mut self, inputs: &[StockCoin], signers: &[Owner]) -> (Payment, CoinList) {
         let sum: u64 = inputs.iter().map(|coin| coin.amount.get()).sum();
         let count = sum.min(self.workload.outputs.draw(&mut self.random).into());
         let payee = |index| {
@@ -215,7 +255,7 @@ impl PaymentGenerator {
         );
         draft.placement = self.workload.placement.unwrap_or(draft.placement);
         (draft.nonce, draft.expiry) = (self.random.random(), self.expiry);
-        let payment = draft.seal().expect("the script obeys the rules");
+        let payment = self.sign(&draft.encode().expect("the workload was checked"), signers);
 
         let coin =
             |(&(owner, amount), index): (&_, u16)| StockCoin { id: payment.id().coin(index), owner, amount };
@@ -223,34 +263,27 @@ impl PaymentGenerator {
         (payment, outputs)
     }
 
-    fn sign(&mut self, payment: &Payment, signers: &[Owner]) -> Bytes {
-        let message = self.stock.ledger().id.signed_message(&payment.digest());
-        let mut submission =
-            Vec::with_capacity(payment.body().len() + signers.len() * size_of::<Signature>());
-        submission.extend_from_slice(payment.body());
-        for &signer in signers {
-            submission.extend_from_slice(&self.signer.sign(self.stock.keys_of(signer), &message));
+    fn sign(&mut self, body: &[u8], signers: &[Owner]) -> Payment {
+        let message = self.stock.ledger().id.signed_message(&Sha256::digest(body).into());
+        let length = body.len() + signers.len() * size_of::<Signature>();
+        if self.block.capacity() < length {
+            self.block = BytesMut::with_capacity(BLOCK_BYTES.max(length));
         }
-        submission.into()
+        self.block.extend_from_slice(body);
+        for &signer in signers {
+            self.block.extend_from_slice(&self.signer.sign(self.stock.keys_of(signer), &message));
+        }
+        Payment::of_valid_bytes(self.block.split().freeze())
     }
 
     /// A payment with a wrong signature. Its coins are never used again, so that the signature is all that is ever
     /// wrong with it.
-    fn forge(&mut self, expired: &HashSet<PaymentId>) -> Result<Bytes, OutOfCoins> {
+    fn forge(&mut self, expired: &HashSet<PaymentId>) -> Result<Box<Payment>, OutOfCoins> {
         let inputs = self.draw_inputs(false, expired)?;
-        let ((forgery, _), mut signers) = (self.pay(&inputs), owners_of(&inputs));
+        let mut signers = owners_of(&inputs);
         let forged = self.random.random_range(0..signers.len());
         signers[forged] = (signers[forged] + 1) % self.stock.owners();
-        Ok(self.sign(&forgery, &signers))
-    }
-
-    fn count(&mut self, turn: &PlannedPayment, signatures: usize) {
-        self.mix.payments += 1;
-        self.mix.inputs += u64::from(turn.payment.input_count());
-        self.mix.outputs += u64::from(turn.payment.output_count());
-        self.mix.signatures += signatures as u64;
-        self.mix.rivals += u64::from(turn.rival.is_some());
-        self.mix.forgeries += u64::from(turn.forgery.is_some());
+        Ok(self.pay(&inputs, &signers).0.into())
     }
 }
 
@@ -291,12 +324,14 @@ mod tests {
                 TURNS_PER_S as f64,
                 3,
             );
-            let mut fresh_spends = 0;
+            let (mut fresh_spends, mut mix) = (0, SentMix::default());
             for now in 0..turns {
-                let PlannedPayment { payment, submission, .. } =
-                    generator.next_turn(stock.expiry(), &HashSet::new()).unwrap();
+                let turn = generator.next_turn(stock.expiry(), &HashSet::new()).unwrap();
+                turn.count_in(&mut mix);
+                let (signed, payment) =
+                    (SignedPayment::decode(turn.payment.submission().clone()).unwrap(), turn.payment);
                 if now % 100 == 0 {
-                    assert_eq!(verifier.verify([&SignedPayment::decode(submission).unwrap()]), [Ok(())]);
+                    assert_eq!(verifier.verify([&signed]), [Ok(())]);
                 }
                 for input in payment.inputs() {
                     let (output, born) = unspent.remove(&input.coin).expect("the input is unspent");
@@ -305,7 +340,6 @@ mod tests {
                 }
                 create(&mut unspent, &payment, Some(now));
             }
-            let (_, mix) = generator.finish();
             assert_eq!(mix.fresh_spends, fresh_spends);
             mix
         };

@@ -120,6 +120,19 @@ impl OwnerCoins {
         queue.earned += 1;
     }
 
+    pub fn retain_earned(&mut self, keep: impl Fn(&StockCoin) -> bool) {
+        let of_owner = |queue: &CoinQueue| {
+            (0..queue.earned).scan(queue.oldest, |place, _| {
+                let EarnedCoin { coin, next } = self.earned[*place as usize];
+                *place = next;
+                Some(coin)
+            })
+        };
+        let kept = Vec::from_iter(self.queues.iter().flat_map(of_owner).filter(keep));
+        self.forget_earned();
+        kept.into_iter().for_each(|coin| self.put(coin));
+    }
+
     /// Forgets the earned coins, for when it is not known which of their payments were accepted.
     pub fn forget_earned(&mut self) {
         self.queues.iter_mut().for_each(|queue| queue.earned = 0);

@@ -39,7 +39,7 @@ pub(super) struct LoadTracker {
     trusts_clocks: bool,
     /// The payments without a rival that were planned in the last second.
     recent: VecDeque<(Instant, PaymentId)>,
-    /// Holds the violations, and the extras in the mix.
+    /// Holds the violations, and the mix.
     tally: Tally,
 }
 
@@ -54,7 +54,7 @@ pub(super) struct Decision {
 struct Undecided {
     planned: Instant,
     submission: Bytes,
-    rival: Option<Bytes>,
+    rival: Option<Box<Payment>>,
     /// The answer to whichever of two rivals was answered first.
     first_answer: Option<(ClientResponse, Instant)>,
     /// Whether the payment was accepted, if a resubmission or a status query has already said.
@@ -126,13 +126,12 @@ impl LoadTracker {
         self.tally.violations
     }
 
-    pub fn play(
-        &mut self,
-        PlannedPayment { payment, submission, rival, forgery }: PlannedPayment,
-        planned: Instant,
-    ) {
+    pub fn play(&mut self, turn: PlannedPayment, planned: Instant) {
+        turn.count_in(&mut self.tally.mix);
+        let PlannedPayment { payment, rival, forgery, .. } = turn;
+        let submission = payment.submission().clone();
         if let Some(forgery) = forgery {
-            self.clients.any().ask(RequestRole::Forgery, ClientRequest::Submit(forgery));
+            self.clients.any().ask(RequestRole::Forgery, ClientRequest::Submit(forgery.submission().clone()));
         }
         self.query_statuses(planned, payment.expiry());
         if rival.is_none() {
@@ -165,12 +164,16 @@ impl LoadTracker {
         self.clients.dispatch();
     }
 
+    pub fn wait_until(&self, time: Instant) {
+        self.clients.wait_until(time);
+    }
+
     /// Checks the answers that have come.
     pub fn collect(&mut self) -> Vec<Decision> {
         self.clients.collect().into_iter().flatten().filter_map(|reply| self.check(reply)).collect()
     }
 
-    /// Returns the tally. The caller adds the figures for each second, and the generator's part of the mix.
+    /// Returns the tally. The caller adds the figures for each second.
     pub fn finish(mut self) -> Tally {
         (self.tally.left_open, self.tally.expired) = (self.clients.open() as u64, self.expired.len() as u64);
         for setbacks in self.clients.give_up() {
@@ -353,7 +356,9 @@ impl Undecided {
         if self.parents == 0 {
             clients.any().ask(RequestRole::Payment(id), ClientRequest::Submit(self.submission.clone()));
             if let Some(rival) = &self.rival {
-                clients.any().ask_apart(RequestRole::Payment(id), ClientRequest::Submit(rival.clone()));
+                clients
+                    .any()
+                    .ask_apart(RequestRole::Payment(id), ClientRequest::Submit(rival.submission().clone()));
             }
         }
     }
@@ -390,8 +395,8 @@ mod tests {
         let [to_parent, to_child] = [&parent, &child].map(|payment| {
             let submission = Bytes::from([payment.body(), &[0; 64]].concat());
             let planned = PlannedPayment {
-                payment: payment.clone(),
-                submission: submission.clone(),
+                payment: Payment::of_valid_bytes(submission.clone()),
+                drawn: Default::default(),
                 rival: None,
                 forgery: None,
             };
