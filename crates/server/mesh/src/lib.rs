@@ -49,7 +49,6 @@ pub use grid::Grid;
 pub use handshake::{CallSession, call};
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
-pub use pacer::MAX_ROUND_WAIT;
 pub use round::Round;
 pub use stats::MeshStats;
 use tokio::net::TcpListener;

@@ -25,8 +25,6 @@ const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(5);
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
 const ROUND_GRACE: Duration = Duration::from_millis(4);
-/// The longest that an urgent message waits for its round.
-pub const MAX_ROUND_WAIT: Duration = LONGEST_ROUND.saturating_add(ROUND_GRACE);
 const LAZY_WAIT: Duration = Duration::from_millis(20);
 /// A lazy outbox goes this much early with a round that is taken anyway.
 const LAZY_SLACK: Duration = Duration::from_millis(5);

@@ -96,7 +96,6 @@ impl Loader {
             |job| {
                 let has_outcome = !matches!(job, DiskJob::BeginCheckpoint(..));
                 disk.submit(job);
-                self.storage.release_log();
                 if has_outcome {
                     done.recv().expect("a disk that fails ends the process");
                 }
