@@ -65,7 +65,7 @@ impl PeerTable {
 }
 
 impl Hub {
-    pub fn new(config: MeshConfig, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
+    pub fn new(runtime: Handle, config: MeshConfig, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
         Self {
             identity,
             handler,
@@ -81,7 +81,7 @@ impl Hub {
             flushing: Mutex::default(),
             wake_flusher: Notify::new(),
             started: Instant::now(),
-            runtime: Handle::current(),
+            runtime,
             stopped: CancellationToken::new(),
             config,
         }

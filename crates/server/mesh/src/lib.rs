@@ -38,7 +38,7 @@ mod stats;
 mod waiting_room;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::{io, pin::Pin, vec};
+use std::{io, pin::Pin, time::Instant, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
@@ -49,9 +49,9 @@ pub use grid::Grid;
 pub use handshake::{CallSession, call};
 pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
-pub use round::Round;
+pub use round::{FinishedTurn, Round};
 pub use stats::MeshStats;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
 use tollgate_topology::{NodeId, Slowness};
 
@@ -90,7 +90,18 @@ impl Mesh {
         identity: Identity,
         handler: Arc<dyn Handler>,
     ) -> io::Result<Self> {
-        let hub = Arc::new(Hub::new(config, listener.local_addr()?.ip(), identity, handler));
+        Self::start_with_links_on(Handle::current(), config, listener, identity, handler)
+    }
+
+    /// Like [`Self::start`], but only calls run on the current runtime.
+    pub fn start_with_links_on(
+        runtime: Handle,
+        config: MeshConfig,
+        listener: TcpListener,
+        identity: Identity,
+        handler: Arc<dyn Handler>,
+    ) -> io::Result<Self> {
+        let hub = Arc::new(Hub::new(runtime, config, listener.local_addr()?.ip(), identity, handler));
         port::open(&hub, listener)?;
         hub.spawn(hub.clone().flush_when_due());
         Ok(Self { hub })
@@ -127,6 +138,26 @@ impl Mesh {
         Round::join(&self.hub, lane)
     }
 
+    /// When the lane should next make its messages. Sooner than that, they would only wait in their outboxes.
+    pub fn round_due(&self, lane: usize) -> Instant {
+        self.hub.started.into_std() + self.hub.pacer.lock().turn_due(lane)
+    }
+
+    /// Has the coming round pay for the log entries that this node has made since the last.
+    pub fn note_entries(&self) {
+        self.hub.pacer.lock().note_entries();
+    }
+
+    /// Says that entries have just committed. Their replies go with the next flush of replication, if the budget has room.
+    pub fn note_commit(&self) {
+        self.hub.pacer.lock().note_commit();
+    }
+
+    /// Sends the messages of replication now. The coming round pays for them.
+    pub fn flush_replication(&self) {
+        self.hub.flush(pacer::Pacer::take_replication);
+    }
+
     /// Sets what this node's packets say of its slowness. Other nodes avoid a slow one as a relay.
     pub fn set_slowness(&self, slowness: Slowness) {
         self.hub.slowness_us.store(slowness.0, Relaxed);
@@ -142,3 +173,4 @@ impl Drop for Mesh {
         self.hub.stop();
     }
 }
+#[rustfmt::skip] pub fn knob(name: &str, default: u64) -> u64 { static K: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|it| it.0.starts_with("X_")).map(|(k, v)| (k, v.parse().unwrap())).collect()); K.iter().find(|it| it.0 == name).map_or(default, |it| it.1) } // KNOB

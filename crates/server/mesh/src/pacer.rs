@@ -21,6 +21,8 @@ const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// links, a round costs this many times the length of its longest turn, up to a limit.
 const TURNS_PER_ROUND: u32 = 16;
 const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(5);
+/// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
+const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
@@ -45,10 +47,13 @@ pub struct Pacer {
     packet_cost: Duration,
     /// When the packets so far are paid for.
     paid: Now,
-    /// What the last round cost.
+    /// What the last round cost, and how many links it wrote to.
     last_cost: Duration,
+    last_links: usize,
     /// The longest turn that a lane has taken for the coming round.
     longest_turn: Duration,
+    has_entries: bool,
+    has_committed: bool,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -75,6 +80,14 @@ impl Pacer {
 
     pub fn join(&mut self, lane: usize) {
         assert!(self.joined.insert(lane), "a lane takes one turn at a time");
+    }
+
+    pub fn note_entries(&mut self) {
+        self.has_entries = true;
+    }
+
+    pub fn note_commit(&mut self) {
+        self.has_committed = true;
     }
 
     /// A lane that is ahead of the others aims at the round after the coming one.
@@ -108,11 +121,15 @@ impl Pacer {
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
         if self.due().is_some_and(|due| due <= now) {
             self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
+            self.last_links = taken.len();
             let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
             let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
-            self.last_cost = for_packets.max(for_turn).min(LONGEST_ROUND);
+            let for_entries = if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+            let for_entries = for_entries * crate::knob("X_ENT", 4000) as u32 / 4000; let for_turn = for_turn * crate::knob("X_TURN", 5) as u32 / 5; // KNOB
+            self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
             self.paid =
                 (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
+            if let grid @ 1.. = crate::knob("X_ALIGN", 0) { let wall = (std::time::UNIX_EPOCH.elapsed().unwrap() - now + self.paid).as_micros() as u64; self.paid = (self.paid + Duration::from_micros(grid / 2)).saturating_sub(Duration::from_micros((wall + grid / 2) % grid)); } // KNOB
         }
     }
 
@@ -125,10 +142,15 @@ impl Pacer {
 
     /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off.
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
-        self.take(taken, |class, _| class == Class::Replication);
+        let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
+        let has_room = self.packet_cost * packets <= self.last_cost.min(LONGEST_ROUND_FOR_TURN);
+        let has_room = [false, has_room, true][crate::knob("X_EARLY", 1) as usize]; // KNOB
+        let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
+        self.take(taken, |class, _| class >= least);
     }
 
     fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) {
+        self.has_committed = false;
         let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));

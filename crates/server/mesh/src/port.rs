@@ -8,6 +8,7 @@ use tokio::{net::TcpListener, sync::Semaphore, time::timeout};
 use crate::{
     gate,
     handshake::{CALL_WITHIN, HandshakeReply, HandshakeRequest, Hello, TlsSession, invalid},
+    handshake_thread::take_over,
     hub::Hub,
 };
 
@@ -42,8 +43,13 @@ impl Port {
             self.hub.identity.check_id(&session.peer, hello.from).err().map(|refusal| refusal.to_string())
         };
         session.welcome_unless(refusal).await?;
-        let peer = self.hub.meet(hello.from, hello.address);
-        self.hub.run_link(&peer, session, hello.from).await;
+        let (hub, peer) = (self.hub.clone(), self.hub.meet(hello.from, hello.address));
+        self.hub.spawn(async move {
+            match take_over(session.stream.get_mut().0) {
+                Ok(()) => hub.run_link(&peer, session, hello.from).await,
+                Err(error) => tracing::warn!(peer = %peer.node, %error, "cannot take a link"),
+            }
+        });
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Lets the threads that make messages send them too, with no hand-off to the flusher.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::{hub::Hub, pacer::Pacer};
 
@@ -18,19 +18,22 @@ impl<'a> Round<'a> {
         Self { hub, lane }
     }
 
-    /// When the lane should make its messages. Sooner than that, they would only wait in their outboxes.
-    pub fn due(&self) -> Instant {
-        self.hub.started.into_std() + self.hub.pacer.lock().turn_due(self.lane)
+    /// Ends the lane's turn, which took `turn`.
+    pub fn finish(self, turn: Duration) -> FinishedTurn<'a> {
+        FinishedTurn { hub: self.hub, is_last: self.hub.pacer.lock().finish(self.lane, turn) }
     }
+}
 
-    /// Sends the messages of replication now. The coming round pays for them.
-    pub fn flush_replication(&self) {
-        self.hub.flush(Pacer::take_replication);
-    }
+#[must_use = "the round's packets have yet to be written"]
+pub struct FinishedTurn<'a> {
+    hub: &'a Arc<Hub>,
+    is_last: bool,
+}
 
-    /// Ends the lane's turn, which took `turn`. The last lane of a round calls `if_last`, and then writes the packets of them all.
-    pub fn finish(self, turn: Duration, if_last: impl FnOnce()) {
-        if self.hub.pacer.lock().finish(self.lane, turn) {
+impl FinishedTurn<'_> {
+    /// The last lane of a round calls `if_last`, and then writes the packets of them all.
+    pub fn send(self, if_last: impl FnOnce()) {
+        if self.is_last {
             if_last();
             self.hub.flush(Pacer::take_prepared_round);
         }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::Result;
-use tokio::{net::TcpListener, runtime::Handle, sync::watch};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::{net::TcpListener, sync::watch};
 use tollgate_admission::{Admission, Meters, Screen, SignatureChecker};
 use tollgate_api::ApiServer;
 use tollgate_archiver::{Archiver, ArchiverSettings, NodeArchive, Peers, feed::Feed};
@@ -80,11 +81,14 @@ pub async fn assemble(
     let (credentials, saved_view) = (member.credentials.clone(), Arc::new(member.join_info.view.clone()));
     let name = member.identity.certificate().name;
     upkeep::check_profile(member.join_info.node, &config.profile(&name), &saved_view)?;
-    let parts = Parts::build(config, threads, member, peer_listener).await?;
+    let links = Builder::new_current_thread().max_blocking_threads(process::limits::blocking_threads()).enable_all().build()?;
+    // The lanes use it until the process ends.
+    let links: &Runtime = Box::leak(Box::new(links));
+    let parts = Parts::build(config, threads, member, peer_listener, links.handle()).await?;
     parts.start_upkeep(credentials, saved_view);
     let (id, ledger) = (parts.id, parts.genesis.ledger.id);
     tracing::info!(name, %id, %ledger, ?threads, "starting");
-    parts.start_threads();
+    parts.start_threads(links);
     parts.start_archiver();
     if let Some(url) = &config.otlp_traces_url {
         let (spans, zone) = (parts.spans.clone(), config.zone.clone());
@@ -99,6 +103,7 @@ impl<'a> Parts<'a> {
         threads: Threads,
         member: Member,
         peer_listener: TcpListener,
+        links: &Handle,
     ) -> Result<Self> {
         let Member { join_info: JoinInfo { node: id, genesis, view }, identity, storage, .. } = member;
         let (incarnation, ledger) = (Incarnation(rand::random()), genesis.ledger.id);
@@ -164,11 +169,12 @@ impl<'a> Parts<'a> {
             address: config.peer_address(),
             tuning: config.mesh,
         };
-        let mesh = Arc::new(Mesh::start(mesh, peer_listener, identity.clone(), handler)?);
+        let mesh = Arc::new(Mesh::start_with_links_on(links.clone(), mesh, peer_listener, identity.clone(), handler)?);
         let (cluster, askers) = (ClusterId { ledger, epoch: genesis.epoch }, lanes.clone());
-        let witnesses = WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| {
-            askers.post_mark_reply(it)
-        });
+        let witnesses = {
+            let _context = links.enter();
+            WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| askers.post_mark_reply(it))
+        };
         let meters = Arc::new(Meters::default());
         Ok(Self {
             admission: Arc::new(Admission::new(
@@ -235,9 +241,9 @@ impl<'a> Parts<'a> {
         tokio::spawn(upkeep::count_traffic(self.meters.clone(), lanes.clone()));
     }
 
-    fn start_threads(&self) {
+    fn start_threads(&self, links: &'static Runtime) {
         let (config, threads, screen) = (self.config, self.threads, Arc::new(Screen::default()));
-        let shared = Arc::new(LaneShared {
+        let shared: &LaneShared = Box::leak(Box::new(LaneShared {
             id: self.id,
             incarnation: self.incarnation,
             started: self.started,
@@ -254,11 +260,8 @@ impl<'a> Parts<'a> {
             screen: screen.clone(),
             meters: self.meters.clone(),
             spans: self.spans.clone(),
-        });
-        for index in 0..threads.lanes {
-            let (shared, genesis) = (shared.clone(), self.genesis.clone());
-            process::spawn(format!("lane-{index}"), move || lanes::serve(&shared, index, &genesis));
-        }
+        }));
+        lanes::start(shared, &self.genesis, links);
         for index in 0..threads.signatures {
             let checker = SignatureChecker {
                 admission: self.admission.clone(),

@@ -17,7 +17,8 @@ use tollgate_process as process;
 use crate::assembly::{Member, Running, assemble};
 use crate::config::{API_THREAD, NETWORK_THREAD, NodeConfig, Threads};
 use crate::data_dir::{DataDir, Found};
-use crate::{join::join, lanes::Lanes, limits, peer_call::JoinRequest, restored, starting::Starting};
+use crate::lanes::{FIRST_LANE_THREAD, Lanes};
+use crate::{join::join, limits, peer_call::JoinRequest, restored, starting::Starting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the transfer of leaderships at shutdown. When the whole cluster stops at once, no node takes them.
@@ -27,7 +28,7 @@ const LINGER: Duration = Duration::from_millis(200);
 
 /// Runs a node, or a witness, until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
-    process::die_with_any_task(&[NETWORK_THREAD, HANDSHAKE_THREAD, API_THREAD, ARCHIVE_THREAD]);
+    process::die_with_any_task(&[NETWORK_THREAD, FIRST_LANE_THREAD, HANDSHAKE_THREAD, API_THREAD, ARCHIVE_THREAD]);
     process::allow_many_files();
     if let Some(cluster) = config.witness {
         return crate::as_witness::run(&config, cluster, on_ready);

@@ -107,8 +107,20 @@ impl WitnessClient {
 
     /// Never blocks. The request is lost if the witness is unknown, out of reach or far behind.
     pub fn send(&self, to: WitnessId, request: MarkRequest) {
-        if let Some(OpenLine { line, .. }) = self.lines.read().get(&to) {
-            line.send(&self.caller, &Messages::of(&Request::Marks(request)));
+        self.send_all(vec![(to, request)]);
+    }
+
+    /// Like [`Self::send`], with one write for each witness.
+    pub fn send_all(&self, requests: Vec<(WitnessId, MarkRequest)>) {
+        let mut writes = BTreeMap::<_, Messages>::new();
+        for (to, request) in requests {
+            let request = Request::Marks(request);
+            writes.entry(to).and_modify(|it| it.push(&request)).or_insert_with(|| Messages::of(&request));
+        }
+        for (to, messages) in writes {
+            if let Some(OpenLine { line, .. }) = self.lines.read().get(&to) {
+                line.send(&self.caller, &messages);
+            }
         }
     }
 

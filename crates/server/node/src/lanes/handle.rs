@@ -125,7 +125,7 @@ impl Lanes {
         self.0.iter().map(Mailbox::waited).max().unwrap_or_default()
     }
 
-    fn are_loaded(&self) -> bool {
+    pub(super) fn are_loaded(&self) -> bool {
         self.0.iter().all(Mailbox::is_open)
     }
 

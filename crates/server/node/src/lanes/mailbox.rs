@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use tollgate_admission::CheckedBatch;
 use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
 
-use super::input::LaneInput;
+use super::{bell::Bell, input::LaneInput};
 use super::mark_replies::AwaitedReplies;
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
@@ -24,9 +24,7 @@ const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub struct Mailbox {
     mail: Mutex<Mail>,
-    has_mail: Condvar,
     has_room: Condvar,
-    is_wanted: Condvar,
     awaited: Mutex<AwaitedReplies>,
 }
 
@@ -42,6 +40,33 @@ struct Mail {
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
+    /// The thread that waits for this lane to need a turn, and when the round is due if the lane has joined one.
+    waiter: Option<(&'static Bell, Option<Instant>)>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Turn {
+    Round,
+    /// One for replication, before the round.
+    Early,
+}
+
+impl Mail {
+    /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
+    fn turn_wanted(&self, round: Instant) -> Option<Turn> {
+        let now = Instant::now();
+        if self.has_replication && now + ROUND_IS_NEAR * tollgate_mesh::knob("X_NEAR", 1000) as u32 / 1000 < round {
+            return Some(Turn::Early);
+        }
+        (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
+    }
+
+    /// The bell to ring, if the waiter's wait is over.
+    fn take_bell(&mut self) -> Option<&'static Bell> {
+        let (_, round) = self.waiter?;
+        let is_over = round.is_none_or(|round| self.turn_wanted(round).is_some());
+        self.waiter.take_if(|_| is_over).map(|(bell, _)| bell)
+    }
 }
 
 impl Mailbox {
@@ -70,11 +95,7 @@ impl Mailbox {
         let (mut mail, mut has_replication) = (self.mail.lock(), false);
         mail.inputs.extend(inputs.into_iter().inspect(|input| has_replication |= input.is_replication()));
         mail.has_replication |= has_replication;
-        drop(mail);
-        self.has_mail.notify_one();
-        if has_replication {
-            self.is_wanted.notify_one();
-        }
+        unlock_and_ring(mail);
     }
 
     pub fn expect_mark_replies(&self, requests: &[(WitnessId, MarkRequest)]) {
@@ -92,38 +113,32 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= MAX_WAITING_REQUESTS {
+        while mail.requests >= tollgate_mesh::knob("X_WAIT", MAX_WAITING_REQUESTS as u64) as usize {
             let modest =
                 requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
             mail.overloaded_after =
                 modest.chain(mail.overloaded_after).chain([Instant::now() + LONGEST_HOLD]).min();
-            self.is_wanted.notify_one();
+            mail.take_bell().into_iter().for_each(Bell::ring);
             self.has_room.wait(&mut mail);
         }
         mail.requests += requests.iter().map(|it| it.requests.len()).sum::<usize>();
         mail.inputs.extend(requests.into_iter().map(LaneInput::Requests));
-        drop(mail);
-        self.has_mail.notify_one();
+        unlock_and_ring(mail);
     }
 
-    /// Waits until there is input, or until `deadline`.
-    pub fn wait_for_input(&self, deadline: Instant) {
-        let is_empty = |mail: &mut Mail| mail.inputs.is_empty();
-        if Instant::now() < deadline {
-            self.has_mail.wait_while_until(&mut self.mail.lock(), is_empty, deadline);
-        }
-    }
-
-    /// Lets input gather until `round`, or until a signature thread is blocked, since the lane then has no time to spare.
-    /// Returns true, early, if replication needs a turn before the round.
-    pub fn gather(&self, round: Instant) -> bool {
-        let needs_turn = |mail: &Mail| mail.has_replication && Instant::now() + ROUND_IS_NEAR < round;
+    /// If there is none, the first rings `bell`.
+    pub fn has_input(&self, bell: &'static Bell) -> bool {
         let mut mail = self.mail.lock();
-        if Instant::now() < round {
-            let may_wait = |mail: &mut Mail| mail.overloaded_after.is_none() && !needs_turn(mail);
-            self.is_wanted.wait_while_until(&mut mail, may_wait, round);
-        }
-        needs_turn(&mail)
+        mail.waiter = mail.inputs.is_empty().then_some((bell, None));
+        mail.waiter.is_none()
+    }
+
+    /// The turn that a lane needs now, whose next is due at `round`. If there is none, input that calls for one rings `bell`.
+    pub fn turn_wanted(&self, round: Instant, bell: &'static Bell) -> Option<Turn> {
+        let mut mail = self.mail.lock();
+        let turn = mail.turn_wanted(round);
+        mail.waiter = turn.is_none().then_some((bell, Some(round)));
+        turn
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
@@ -139,4 +154,10 @@ impl Mailbox {
         self.has_room.notify_all();
         overloaded_after.is_some_and(|time| time < Instant::now())
     }
+}
+
+fn unlock_and_ring(mut mail: MutexGuard<Mail>) {
+    let bell = mail.take_bell();
+    drop(mail);
+    bell.into_iter().for_each(Bell::ring);
 }

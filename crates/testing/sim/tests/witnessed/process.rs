@@ -81,7 +81,7 @@ impl Process {
             tuning,
             memory.incarnation,
             disk.clone(),
-            (Vec::from_iter(founding), [(SHARD, Roster::founding(seats))].into(), |_, _| Tape::default()),
+            (Vec::from_iter(founding), [(SHARD, Roster::founding(seats))].into(), |_, _, _| Tape::default()),
             Replay::run_in_turn,
         )
         .unwrap();

@@ -1,5 +1,5 @@
-//! One lane's thread. It takes a turn for each of the node's rounds of packets, and runs it to completion: it
-//! empties the mailbox, polls the lane, releases the log's write, and writes the packets itself.
+//! One lane, joined to the rest of the node. It takes a turn for each of the node's rounds of packets: it empties the mailbox,
+//! polls the lane, and passes the effects on.
 //!
 //! A request or a reply must wait for a round anyway, so the lane does not wake for each one: a batch is what has arrived
 //! since the last round. Replication has only a few links, and does not wait. An entry, an acknowledgement, a finished
@@ -19,23 +19,27 @@ use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{
     GroupReplay, Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, ShardReply, Superseded,
 };
-use tollgate_mesh::SendOptions;
+use tollgate_mesh::{Round, SendOptions};
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_payment::Retry;
 use tollgate_process as process;
 use tollgate_storage::LaneDisk;
 use tollgate_topology::{IdRange, Now};
+use tollgate_witness_rules::{MarkRequest, WitnessId};
 
-use super::{input::LaneInput, mailbox::Mailbox, open_requests::OpenRequests, shared::LaneShared};
+use super::mailbox::{Mailbox, Turn};
+use super::{bell::Bell, input::LaneInput, open_requests::OpenRequests, shared::LaneShared};
 use crate::data_dir::die_of;
 
 /// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both.
 const ENTRY_GAP: Duration = Duration::from_millis(4);
 
-struct LaneThread<'a> {
+pub struct LaneRunner<'a> {
     shared: &'a LaneShared,
     index: usize,
     lane: Lane<LaneDisk>,
+    /// The round that it has joined, and when that is due.
+    round: Option<(Round<'a>, Instant)>,
     /// Empty between turns, and kept for its memory.
     inputs: Vec<LaneInput>,
     output: LaneOutput,
@@ -51,35 +55,6 @@ struct LaneThread<'a> {
     last_poll: Instant,
     /// What the signature threads were last told of the validator's limits.
     closed: Vec<(IdRange, Retry)>,
-}
-
-/// Loads the lane's replicas, and then runs the lane until the process ends.
-pub fn serve(shared: &LaneShared, index: usize, genesis: &Genesis) {
-    let lane = load(shared, index, genesis).unwrap_or_else(|corrupt| {
-        let _ = tollgate_storage::mark_damaged(&shared.data_dir, &corrupt.0);
-        die_of(corrupt.into())
-    });
-    let mut runner = LaneThread {
-        shared,
-        index,
-        lane,
-        inputs: Vec::new(),
-        output: LaneOutput::default(),
-        open_requests: OpenRequests::default(),
-        commands: BTreeMap::new(),
-        inspections: BTreeMap::new(),
-        locations: BTreeMap::new(),
-        abandonments: BTreeMap::new(),
-        shard_replies: BTreeMap::new(),
-        last_tag: 0,
-        last_entries: Instant::now(),
-        last_poll: Instant::now(),
-        closed: Vec::new(),
-    };
-    shared.lanes.0[index].open();
-    loop {
-        runner.run_round(&shared.lanes.0[index]);
-    }
 }
 
 fn load(shared: &LaneShared, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
@@ -118,28 +93,63 @@ fn run_replays(replays: &mut [GroupReplay<LaneDisk>], threads: usize) -> Result<
     })
 }
 
-impl LaneThread<'_> {
-    fn run_round(&mut self, mailbox: &Mailbox) {
-        let LaneShared { started, mesh, responses, .. } = self.shared;
-        let deadline = *started + self.lane.deadline();
-        mailbox.wait_for_input(responses.deadline().map_or(deadline, |it| it.min(deadline)));
-        responses.send_overdue();
-
-        let round = mesh.join_round(self.index);
-        while mailbox.gather(round.due()) {
-            let now = Instant::now();
-            self.turn(mailbox, self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= round.due());
-            round.flush_replication();
-            responses.send_due();
+impl<'a> LaneRunner<'a> {
+    /// Loads the lane's replicas, or ends the process.
+    pub fn load(shared: &'a LaneShared, index: usize, genesis: &Genesis) -> Self {
+        let lane = load(shared, index, genesis).unwrap_or_else(|corrupt| {
+            let _ = tollgate_storage::mark_damaged(&shared.data_dir, &corrupt.0);
+            die_of(corrupt.into())
+        });
+        Self {
+            shared,
+            index,
+            lane,
+            round: None,
+            inputs: Vec::new(),
+            output: LaneOutput::default(),
+            open_requests: OpenRequests::default(),
+            commands: BTreeMap::new(),
+            inspections: BTreeMap::new(),
+            locations: BTreeMap::new(),
+            abandonments: BTreeMap::new(),
+            shard_replies: BTreeMap::new(),
+            last_tag: 0,
+            last_entries: Instant::now(),
+            last_poll: Instant::now(),
+            closed: Vec::new(),
         }
+    }
 
-        let began = Instant::now();
-        self.turn(mailbox, true);
-        round.finish(began.elapsed(), || responses.send_due());
+    /// The turn that the lane needs now. Otherwise it says when to ask again, and has `bell` rung if that should be sooner.
+    pub fn next_turn(&mut self, bell: &'static Bell) -> Result<Turn, Instant> {
+        let LaneShared { started, lanes, mesh, responses, .. } = self.shared;
+        let (mailbox, now) = (&lanes.0[self.index], Instant::now());
+        // A busy node's lane joins the round without waiting for input, which would wake it only to do so.
+        if self.round.is_none() && mesh.round_due(self.index) <= now {
+            let deadline = *started + self.lane.deadline();
+            let deadline = responses.deadline().map_or(deadline, |it| it.min(deadline));
+            if now < deadline && !mailbox.has_input(bell) {
+                return Err(deadline);
+            }
+        }
+        let (_, due) = *self.round.get_or_insert_with(|| {
+            responses.send_overdue();
+            (mesh.join_round(self.index), mesh.round_due(self.index))
+        });
+        mailbox.turn_wanted(due, bell).ok_or(due)
+    }
+
+    /// The caller must send the `marks`, and then finish the round if it is returned, or else flush replication.
+    pub fn take_turn(&mut self, turn: Turn, marks: &mut Vec<(WitnessId, MarkRequest)>) -> Option<Round<'a>> {
+        let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
+        let is_far = |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
+        self.turn(mailbox, turn == Turn::Round || self.round.as_ref().is_some_and(is_far));
+        mailbox.expect_mark_replies(&self.output.mark_requests);
+        marks.append(&mut self.output.mark_requests);
+        self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
     }
 
     fn turn(&mut self, mailbox: &Mailbox, may_make_entries: bool) {
-        let _hold = self.shared.storage.hold_log();
         self.lane.hold_proposals(!may_make_entries);
         if may_make_entries {
             self.last_entries = Instant::now();
@@ -154,10 +164,14 @@ impl LaneThread<'_> {
                 batch.requests.iter().for_each(|request| self.lane.prefetch(&request.client_request));
             }
         }
+        let may_commit = inputs.iter().any(|input| matches!(input, LaneInput::MarkReply(_)));
         inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
         self.poll();
+        if may_commit {
+            self.shared.mesh.note_commit();
+        }
     }
 
     fn take(&mut self, now: Now, input: LaneInput) {
@@ -242,7 +256,6 @@ impl LaneThread<'_> {
             let reported_by = tollgate_operator::names(self.lane.view(), [reported_by].into_iter());
             process::exit_superseded(format_args!("{reported_by} has heard from it in group {group}"));
         }
-        self.send_marks();
         self.send_messages();
         self.shared.spans.add(self.lane.take_spans());
         self.open_requests.answer(now, &mut self.output.responses, self.shared);
@@ -281,12 +294,6 @@ impl LaneThread<'_> {
         if std::mem::take(&mut self.output.view_changed) {
             self.shared.view.publish(self.lane.view());
         }
-    }
-
-    fn send_marks(&mut self) {
-        let (LaneShared { lanes, witnesses, .. }, requests) = (self.shared, &mut self.output.mark_requests);
-        lanes.0[self.index].expect_mark_replies(requests);
-        requests.drain(..).for_each(|(to, request)| witnesses.send(to, request));
     }
 
     fn send_messages(&mut self) {
