@@ -6,7 +6,7 @@
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use tollgate_directory::View;
-use tollgate_lane::{LaneConfig, LaneOutput};
+use tollgate_lane::{LaneConfig, LaneEffect, LaneOutput};
 use tollgate_probe::reached;
 use tollgate_topology::{Now, Timestamp};
 
@@ -137,14 +137,14 @@ impl World {
                         lane.set_wall_clock(wall_clock);
                         let mut output = LaneOutput::default();
                         lane.poll(now, &mut output);
-                        for (group, mut upload) in output.uploads {
-                            upload
-                                .slice
-                                .pages_on_disk()
-                                .for_each(|(at, page)| *page = drive.borrow().page(group, at));
-                            uploads.insert((number, group), upload);
-                        }
-                        seals.extend(output.seals.into_iter().map(|rows| (number, rows)));
+for effect in output.effects { match effect {
+LaneEffect::Upload(group, mut upload) => {
+upload.slice.pages_on_disk().for_each(|(at, page)| *page = drive.borrow().page(group, at));
+uploads.insert((number, group), upload);
+}
+LaneEffect::Seal(rows) => _ = seals.insert(number, rows),
+_ => {}
+}}
                     }
                     Call::Work(queue) => _ = drive.borrow_mut().work(number, queue),
                 }

@@ -10,7 +10,7 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplicaStats,
+    ArchiveAnswer, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplicaStats,
     SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
@@ -71,27 +71,28 @@ impl Lanes {
     }
 
     pub fn set_saved_view_version(&self, version: u64) {
-        self.tell_all(|| LaneInput::SavedViewVersion(version));
+        self.tell_all(|| LaneEvent::SavedViewVersion(version));
     }
 
     pub fn set_memory(&self, memory: MemoryUsage) {
-        self.tell_all(|| LaneInput::Memory(memory));
+        self.tell_all(|| LaneEvent::Memory(memory));
     }
 
     pub fn set_traffic(&self, traffic: Traffic) {
-        self.tell_all(|| LaneInput::Traffic(Box::new(traffic)));
+        self.tell_all(|| LaneEvent::Traffic(Box::new(traffic)));
     }
 
-    pub fn set_disk_full(&self, is_disk_full: bool, snapshot_room: u64) {
-        self.tell_all(|| LaneInput::DiskFull(is_disk_full, snapshot_room / self.0.len() as u64));
+    pub fn set_disk_full(&self, is_full: bool, snapshot_room: u64) {
+let snapshot_room = Some(snapshot_room / self.0.len() as u64);
+        self.tell_all(|| LaneEvent::DiskSpace { is_full, snapshot_room });
     }
 
     pub fn set_slowness(&self, slowness: Slowness) {
-        self.tell_all(|| LaneInput::Slowness(slowness));
+        self.tell_all(|| LaneEvent::Slowness(slowness));
     }
 
     pub fn set_alarms(&self, alarms: Vec<Alarm>) {
-        self.tell_all(|| LaneInput::Alarms(alarms.clone()));
+        self.tell_all(|| LaneEvent::Alarms(alarms.clone()));
     }
 
     /// `None` if the shard is busy, or has not answered within seconds.
@@ -112,7 +113,7 @@ impl Lanes {
     }
 
     pub fn hand_over(&self) {
-        self.tell_all(|| LaneInput::HandOver);
+        self.tell_all(|| LaneEvent::HandOver);
     }
 
     /// See [`Mailbox::age`].
@@ -139,8 +140,8 @@ impl Lanes {
         replied
     }
 
-    fn tell_all(&self, input: impl Fn() -> LaneInput) {
-        self.0.iter().for_each(|mailbox| mailbox.post([input()]));
+    fn tell_all(&self, event: impl Fn() -> LaneEvent) {
+        self.0.iter().for_each(|mailbox| mailbox.tell(event()));
     }
 }
 
@@ -205,26 +206,26 @@ impl ArchivingLanes for Lanes {
     }
 
     fn finish_upload(&self, group: GroupId, outcome: UploadOutcome) {
-        self.0[self.index_of(group.lane_key())].post([LaneInput::Uploaded(group, outcome)]);
+        self.0[self.index_of(group.lane_key())].tell(LaneEvent::Uploaded(group, outcome));
     }
 
     fn finish_seal(&self, group: GroupId, outcome: SealOutcome) {
-        self.0[self.index_of(group.lane_key())].post([LaneInput::Sealed(outcome)]);
+        self.0[self.index_of(group.lane_key())].tell(LaneEvent::Sealed(outcome));
     }
 
     fn finish_spool_read(&self, group: GroupId, caller: LocateCaller, place: RecordPlace) {
-        self.0[self.index_of(group.lane_key())].post([LaneInput::SpoolRead(caller, place)]);
+        self.0[self.index_of(group.lane_key())].tell(LaneEvent::SpoolRead(caller, place));
     }
 
     fn bear_witness(&self, request: WitnessRequest) {
-        self.0[self.index_of(request.group.lane_key())].post([LaneInput::Witnessed(request)]);
+        self.0[self.index_of(request.group.lane_key())].tell(LaneEvent::Witnessed(request));
     }
 
     fn give_archive_answer(&self, lane: usize, tag: u64, answer: ArchiveAnswer) {
-        self.0[lane].post([LaneInput::ArchiveAnswer(tag, answer)]);
+        self.0[lane].tell(LaneEvent::ArchiveAnswer(tag, answer));
     }
 
     fn set_unfit_to_lead(&self, is_unfit: bool) {
-        self.tell_all(|| LaneInput::UnfitToLead(is_unfit));
+        self.tell_all(|| LaneEvent::UnfitToLead(is_unfit));
     }
 }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tollgate_admission::CheckedBatch;
+use tollgate_lane::LaneEvent;
 use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
 
 use super::{bell::Bell, input::LaneInput};
@@ -98,15 +99,19 @@ impl Mailbox {
         unlock_and_ring(mail);
     }
 
+    pub fn tell(&self, event: LaneEvent) {
+        self.post([LaneInput::Event(event)]);
+    }
+
     pub fn expect_mark_replies(&self, requests: &[(WitnessId, MarkRequest)]) {
         self.awaited.lock().expect(requests);
     }
 
     pub fn post_mark_reply(&self, reply: MarkReply) {
         if self.awaited.lock().count(&reply) {
-            self.post([LaneInput::MarkReply(reply)]);
+            self.tell(LaneEvent::MarkReply(reply));
         } else {
-            self.mail.lock().unhurried.push(LaneInput::MarkReply(reply));
+            self.mail.lock().unhurried.push(LaneInput::Event(LaneEvent::MarkReply(reply)));
         }
     }
 

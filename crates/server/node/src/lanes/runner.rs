@@ -5,19 +5,17 @@
 //! since the last round. Replication has only a few links, and does not wait. An entry, an acknowledgement, a finished
 //! sync or a witness's reply gets a turn between the rounds, which sends only replication, marks and responses to clients.
 
-use std::collections::BTreeMap;
 use std::panic::resume_unwind;
 use std::thread::{Builder, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues};
 use tollgate_archiver as archive;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{
-    GroupReplay, Inspection, Lane, LaneConfig, LaneMessage, LaneOutput, RecordPlace, ShardReply, Superseded,
+    GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace, ShardReply, Superseded,
 };
 use tollgate_mesh::{Round, SendOptions};
 use tollgate_multiraft::disk::Corrupt;
@@ -28,7 +26,7 @@ use tollgate_topology::{IdRange, Now};
 use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 use super::mailbox::{Mailbox, Turn};
-use super::{bell::Bell, input::LaneInput, open_requests::OpenRequests, shared::LaneShared};
+use super::{bell::Bell, callers::Callers, input::LaneInput, open_requests::OpenRequests, shared::LaneShared};
 use crate::data_dir::die_of;
 
 /// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both.
@@ -44,12 +42,11 @@ pub struct LaneRunner<'a> {
     inputs: Vec<LaneInput>,
     output: LaneOutput,
     open_requests: OpenRequests,
-    commands: BTreeMap<u64, oneshot::Sender<CommandOutcome>>,
-    inspections: BTreeMap<u64, oneshot::Sender<Option<Inspection>>>,
-    locations: BTreeMap<u64, oneshot::Sender<RecordPlace>>,
-    abandonments: BTreeMap<u64, oneshot::Sender<()>>,
-    shard_replies: BTreeMap<u64, oneshot::Sender<Option<ShardReply>>>,
-    last_tag: u64,
+    commands: Callers<CommandOutcome>,
+    inspections: Callers<Option<Inspection>>,
+    locations: Callers<RecordPlace>,
+    abandonments: Callers<()>,
+    shard_replies: Callers<Option<ShardReply>>,
     /// When the leaders here were last allowed to make entries.
     last_entries: Instant,
     last_poll: Instant,
@@ -59,7 +56,7 @@ pub struct LaneRunner<'a> {
 
 fn load(shared: &LaneShared, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
     let (lanes, count) = (shared.lanes.clone(), shared.lanes.count());
-    let disk = shared.storage.lane(index, count, move |done| lanes.0[index].post([LaneInput::Disk(done)]));
+    let disk = shared.storage.lane(index, count, move |done| lanes.0[index].tell(LaneEvent::Disk(done)));
     let config = LaneConfig {
         origin: Origin {
             node: shared.id,
@@ -76,7 +73,7 @@ fn load(shared: &LaneShared, index: usize, genesis: &Genesis) -> Result<Lane<Lan
     let threads = (2 * shared.cores).div_ceil(count);
     let mut lane =
         Lane::start(config, &known, genesis, disk, shared.started.elapsed(), |it| run_replays(it, threads))?;
-    lane.set_build(tollgate_process::Build::of_process().to_string());
+    lane.handle(shared.started.elapsed(), LaneEvent::Build(process::Build::of_process().to_string()));
     tracing::info!(lane = index, "loaded its replicas");
     Ok(lane)
 }
@@ -108,12 +105,11 @@ impl<'a> LaneRunner<'a> {
             inputs: Vec::new(),
             output: LaneOutput::default(),
             open_requests: OpenRequests::default(),
-            commands: BTreeMap::new(),
-            inspections: BTreeMap::new(),
-            locations: BTreeMap::new(),
-            abandonments: BTreeMap::new(),
-            shard_replies: BTreeMap::new(),
-            last_tag: 0,
+            commands: Callers::default(),
+            inspections: Callers::default(),
+            locations: Callers::default(),
+            abandonments: Callers::default(),
+            shard_replies: Callers::default(),
             last_entries: Instant::now(),
             last_poll: Instant::now(),
             closed: Vec::new(),
@@ -164,7 +160,7 @@ impl<'a> LaneRunner<'a> {
                 batch.requests.iter().for_each(|request| self.lane.prefetch(&request.client_request));
             }
         }
-        let may_commit = inputs.iter().any(|input| matches!(input, LaneInput::MarkReply(_)));
+        let may_commit = inputs.iter().any(|input| matches!(input, LaneInput::Event(LaneEvent::MarkReply(_))));
         inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
@@ -175,62 +171,26 @@ impl<'a> LaneRunner<'a> {
     }
 
     fn take(&mut self, now: Now, input: LaneInput) {
+        let lane = &mut self.lane;
         match input {
             LaneInput::Requests(requests) => self.ask(now, requests),
             LaneInput::FromPeer(message) => match decode(&message) {
-                Ok(decoded) => self.lane.receive(now, message.from, decoded),
+                Ok(decoded) => lane.receive(now, message.from, decoded),
                 Err(error) => tracing::warn!(from = %message.from, %error, "dropping a message"),
             },
-            LaneInput::FromLane(message) => self.lane.receive(now, self.shared.id, message),
-            LaneInput::MarkReply(reply) => self.lane.take_mark_reply(now, reply),
-            LaneInput::Disk(done) => self.lane.disk_done(now, done),
+            LaneInput::FromLane(message) => lane.receive(now, self.shared.id, message),
+            LaneInput::Event(event) => lane.handle(now, event),
             // It waited here while the lane was loading, and its caller has given up and may have acted on that.
             LaneInput::Command(_, reply) if reply.is_closed() => {}
-            LaneInput::Command(command, reply) => {
-                self.last_tag += 1;
-                self.commands.insert(self.last_tag, reply);
-                self.lane.command(now, self.last_tag, *command);
-            }
-            LaneInput::Inspect(node, group, reply) => {
-                self.last_tag += 1;
-                self.inspections.retain(|_, earlier| !earlier.is_closed());
-                self.inspections.insert(self.last_tag, reply);
-                self.lane.inspect(self.last_tag, node, group);
-            }
-            LaneInput::Abandon(node, resort, reply) => {
-                self.last_tag += 1;
-                self.abandonments.retain(|_, earlier| !earlier.is_closed());
-                self.abandonments.insert(self.last_tag, reply);
-                self.lane.abandon(self.last_tag, node, resort);
-            }
+            LaneInput::Command(command, reply) => lane.handle(now, LaneEvent::Command(self.commands.add(reply), command)),
+            LaneInput::Inspect(node, group, reply) => lane.handle(now, LaneEvent::Inspect(self.inspections.add(reply), node, group)),
+            LaneInput::Abandon(node, resort, reply) => lane.handle(now, LaneEvent::Abandon(self.abandonments.add(reply), node, resort)),
+            LaneInput::AskShard(client, op, reply) => lane.handle(now, LaneEvent::AskShard(self.shard_replies.add(reply), client, op)),
+            LaneInput::Locate(payment, reply) => lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment)),
             LaneInput::ReadSpool { group, position, max_bytes, reply } => {
-                _ = reply.send(self.lane.spool_tail(group, position, max_bytes));
+                _ = reply.send(lane.spool_tail(group, position, max_bytes));
             }
-            LaneInput::AskShard(client, op, reply) => {
-                self.last_tag += 1;
-                self.shard_replies.insert(self.last_tag, reply);
-                self.lane.ask_shard(now, self.last_tag, client, *op);
-            }
-            LaneInput::Stats(reply) => _ = reply.send(self.lane.stats()),
-            LaneInput::SavedViewVersion(version) => self.lane.set_saved_view_version(version),
-            LaneInput::Memory(memory) => self.lane.set_memory(memory),
-            LaneInput::Traffic(traffic) => self.lane.set_traffic(*traffic),
-            LaneInput::Uploaded(group, outcome) => self.lane.finish_upload(now, group, outcome),
-            LaneInput::Locate(payment, reply) => {
-                self.last_tag += 1;
-                self.locations.retain(|_, earlier| !earlier.is_closed());
-                self.locations.insert(self.last_tag, reply);
-                self.lane.locate(self.last_tag, payment);
-            }
-            LaneInput::SpoolRead(caller, place) => self.lane.finish_spool_read(caller, place),
-            LaneInput::Sealed(outcome) => self.lane.finish_seal(now, outcome),
-            LaneInput::Witnessed(request) => self.lane.bear_witness(request),
-            LaneInput::ArchiveAnswer(tag, answer) => self.lane.take_archive_answer(tag, answer),
-            LaneInput::DiskFull(is_full, room) => self.lane.set_disk_full(is_full, Some(room)),
-            LaneInput::Slowness(slowness) => self.lane.set_slowness(slowness),
-            LaneInput::UnfitToLead(is_unfit) => self.lane.set_unfit_to_lead(is_unfit),
-            LaneInput::Alarms(alarms) => self.lane.set_alarms(alarms),
-            LaneInput::HandOver => self.lane.hand_over(),
+            LaneInput::Stats(reply) => _ = reply.send(lane.stats()),
         }
     }
 
@@ -271,28 +231,24 @@ impl<'a> LaneRunner<'a> {
             self.closed = self.lane.closed_ranges().collect();
             self.shared.screen.close(self.index, self.closed.clone());
         }
+        std::mem::take(&mut self.output.effects).into_iter().for_each(|effect| self.act_on(effect));
+    }
+
+    fn act_on(&mut self, effect: LaneEffect) {
         let archiver = &self.shared.archiver;
-        self.output
-            .uploads
-            .drain(..)
-            .for_each(|(group, upload)| archive::start_upload(archiver, group, upload));
-        self.output.witness_requests.drain(..).for_each(|it| archive::start_witnessing(archiver, it));
-        if std::mem::take(&mut self.output.lacked_witnesses) {
-            archiver.doubt();
-        }
-        self.output.seals.drain(..).for_each(|rows| archive::start_seal(archiver, rows));
-        self.output
-            .archive_queries
-            .drain(..)
-            .for_each(|query| archive::start_query(archiver, self.index, query));
-        self.output.spool_reads.drain(..).for_each(|read| archive::start_spool_read(archiver, read));
-        reply(&mut self.locations, &mut self.output.located);
-        reply(&mut self.abandonments, &mut self.output.abandoned);
-        reply(&mut self.shard_replies, &mut self.output.shard_replies);
-        reply(&mut self.commands, &mut self.output.outcomes);
-        reply(&mut self.inspections, &mut self.output.inspections);
-        if std::mem::take(&mut self.output.view_changed) {
-            self.shared.view.publish(self.lane.view());
+        match effect {
+            LaneEffect::Upload(group, upload) => archive::start_upload(archiver, group, upload),
+            LaneEffect::Seal(rows) => archive::start_seal(archiver, rows),
+            LaneEffect::Witness(request) => archive::start_witnessing(archiver, request),
+            LaneEffect::QueryArchive(tag, client, payment) => archive::start_query(archiver, self.index, (tag, client, payment)),
+            LaneEffect::ReadSpool(read) => archive::start_spool_read(archiver, read),
+            LaneEffect::LackedWitnesses => archiver.doubt(),
+            LaneEffect::ViewChanged => self.shared.view.publish(self.lane.view()),
+            LaneEffect::Outcome(tag, outcome) => self.commands.reply(tag, *outcome),
+            LaneEffect::ShardReply(tag, reply) => self.shard_replies.reply(tag, reply),
+            LaneEffect::Inspected(tag, inspection) => self.inspections.reply(tag, inspection.map(|it| *it)),
+            LaneEffect::Located(tag, place) => self.locations.reply(tag, place),
+            LaneEffect::Abandoned(tag) => self.abandonments.reply(tag, ()),
         }
     }
 
@@ -329,12 +285,6 @@ fn decode(message: &tollgate_mesh::MeshMessage) -> anyhow::Result<LaneMessage> {
         "a message of this kind must not come through a relay"
     );
     Ok(decoded)
-}
-
-fn reply<T>(callers: &mut BTreeMap<u64, oneshot::Sender<T>>, replies: &mut Vec<(u64, T)>) {
-    for (tag, reply) in replies.drain(..) {
-        callers.remove(&tag).map(|caller| caller.send(reply));
-    }
 }
 
 #[cfg(test)]
