@@ -56,7 +56,7 @@ impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let now = Instant::now();
-        if self.has_replication && now + ROUND_IS_NEAR * tollgate_mesh::knob("X_NEAR", 1000) as u32 / 1000 < round {
+        if self.has_replication && now + ROUND_IS_NEAR < round {
             return Some(Turn::Early);
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
@@ -118,7 +118,7 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= tollgate_mesh::knob("X_WAIT", MAX_WAITING_REQUESTS as u64) as usize {
+        while mail.requests >= MAX_WAITING_REQUESTS {
             let modest =
                 requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
             mail.overloaded_after =

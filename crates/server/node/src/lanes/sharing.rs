@@ -33,7 +33,6 @@ impl Sharing {
     pub fn new(lanes: usize) -> Self {
         // By parting, a single lane is only spared the reading of sockets.
         let (parts_above, joins_below) = if lanes == 1 { (0.7, 0.55) } else { (0.5, 0.2) };
-        let x = tollgate_mesh::knob("X_SHARE", 100) as f64 / 100.0; let (parts_above, joins_below) = (parts_above * x, joins_below * x); // KNOB
         Self { layout: Layout::Shared, loads: vec![0.0; lanes], parts_above, joins_below, calm_for: Duration::ZERO }
     }
 
