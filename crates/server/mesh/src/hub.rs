@@ -65,7 +65,13 @@ impl PeerTable {
 }
 
 impl Hub {
-    pub fn new(runtime: Handle, config: MeshConfig, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
+    pub fn new(
+        runtime: Handle,
+        config: MeshConfig,
+        own_ip: IpAddr,
+        identity: Identity,
+        handler: Arc<dyn Handler>,
+    ) -> Self {
         Self {
             identity,
             handler,

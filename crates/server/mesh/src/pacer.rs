@@ -124,7 +124,8 @@ impl Pacer {
             self.last_links = taken.len();
             let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
             let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
-            let for_entries = if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+            let for_entries =
+                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
             self.paid =
                 (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);

@@ -7,8 +7,8 @@ use tollgate_admission::CheckedBatch;
 use tollgate_lane::LaneEvent;
 use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
 
-use super::{bell::Bell, input::LaneInput};
 use super::mark_replies::AwaitedReplies;
+use super::{bell::Bell, input::LaneInput};
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
