@@ -14,7 +14,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   signature_threads    threads that check signatures [default: the cores; a third of them with AVX-512 IFMA]
   network_threads      threads for the links to other nodes [default: an eighth of the cores, at most 8]
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]
-  signature_backend    fastest, avx2, or fallback for a library's portable code [default: fastest]
+  signature_backend    fastest, or fallback for the portable code [default: fastest]
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
   trace_one_in         trace one payment in this many, or none if 0; the same on every node [default: 1024]
   otlp_traces_url      where to export traces over OTLP/HTTP, such as http://collector:4318/v1/traces

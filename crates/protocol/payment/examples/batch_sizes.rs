@@ -1,8 +1,6 @@
 //! What a signature check costs in batches of each size, as forgeries grow more common.
 //!
 //! `cargo run --release -p tollgate-payment --example batch_sizes`
-//!
-//! The argument 1000 stops at one forgery in a thousand.
 
 use std::time::Instant;
 
@@ -16,10 +14,9 @@ const SIZES: [usize; 8] = [1, 8, 16, 32, 64, 128, 256, 512];
 fn main() {
     let ledger = Ledger { id: LedgerId([1; 16]), issuer: SecretKey::from_seed(&[1; 32]).public() };
     println!("µs a signature, in batches of    {}", SIZES.map(|size| format!("{size:6}")).concat());
-    let rarest = std::env::args().nth(1).map_or(1, |it| it.parse().expect("a number"));
-    for one_in in [usize::MAX, 1000, 100, 1].into_iter().filter(|&it| it >= rarest) {
+    for one_in in [usize::MAX, 1000, 100, 1] {
         let payments = Vec::from_iter((0..PAYMENTS).map(|n| payment(&ledger, n % one_in == one_in / 3)));
-        for backend in Backend::ALL.into_iter().filter(|it| it.or_slower() == *it) {
+        for backend in [Backend::fastest(), Backend::Fallback] {
             let mut verifier = Verifier::new(ledger, backend, rand::random());
             let costs = SIZES.map(|size| format!("{:6.1}", cost_us(&mut verifier, &payments, size)));
             let forged = if one_in > PAYMENTS { "none".into() } else { format!("1 in {one_in}") };

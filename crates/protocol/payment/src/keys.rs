@@ -47,11 +47,7 @@ impl LedgerId {
 
     /// The bytes that plain Ed25519 signs: the length of domain and ledger ID, those two, and the digest.
     pub fn signed_message(&self, digest: &[u8; 32]) -> Vec<u8> {
-        [&self.signed_prefix()[..], digest].concat()
-    }
-
-    pub(crate) fn signed_prefix(&self) -> Vec<u8> {
-        [&[NAMESPACE_BYTES as u8][..], &self.namespace()].concat()
+        [&[NAMESPACE_BYTES as u8][..], &self.namespace(), digest].concat()
     }
 }
 

@@ -46,10 +46,10 @@ fn sign(draft: &Draft) -> SignedPayment {
     draft.seal().unwrap().sign(&ledger(), &[&key(ISSUER), &key(ALICE), &key(BOB)]).unwrap()
 }
 
-/// What the backends say, having checked that they agree.
+/// What both backends say, having checked that they agree.
 fn verify(payments: &[SignedPayment]) -> Vec<Result<(), Rejection>> {
-    let [ifma, avx2, fallback] =
-        Backend::ALL.map(|backend| Verifier::new(ledger(), backend, [7; 32]).verify(payments));
-    assert_eq!([&ifma, &avx2], [&fallback; 2]);
+    let [ifma, fallback] = [Backend::Ifma, Backend::Fallback]
+        .map(|backend| Verifier::new(ledger(), backend, [7; 32]).verify(payments));
+    assert_eq!(ifma, fallback);
     ifma
 }

@@ -1,4 +1,4 @@
-//! Batches isolate forgeries, and all backends follow ZIP-215 where Ed25519 libraries tend to differ.
+//! Batches isolate forgeries, and both backends follow ZIP-215 where Ed25519 libraries tend to differ.
 
 use std::collections::BTreeSet;
 
