@@ -24,7 +24,7 @@ pub enum CredentialCommand {
         /// Who it is for
         name: String,
         /// What it may do, separated by commas: `pay` submits and looks up, `feed` reads accepted payments,
-        /// `metrics` reads a node's metrics, and `admin` does everything
+        /// `metrics` reads a node's metrics, `view` also the status and the console, and `admin` does everything
         #[arg(long, value_delimiter = ',', default_value = "pay")]
         scope: Vec<Scope>,
         /// Let the feed and look-ups show it only the payments of these addresses or keys, separated by commas

@@ -31,10 +31,14 @@ use std::sync::LazyLock;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use tollgate_process::Build;
-use tollgate_topology::FORMAT;
+use tollgate_topology::Formats;
 
-const BUILD: Build = Build { version: env!("CARGO_PKG_VERSION"), commit: env!("TOLLGATE_COMMIT") };
-static VERSION: LazyLock<String> = LazyLock::new(|| format!("{BUILD} (format {FORMAT})"));
+const BUILD: Build = Build {
+    version: env!("CARGO_PKG_VERSION"),
+    commit: env!("TOLLGATE_COMMIT"),
+    formats: Formats::OF_THIS_BUILD,
+};
+static VERSION: LazyLock<String> = LazyLock::new(|| format!("{BUILD} ({})", BUILD.formats));
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -8,11 +8,11 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, ShardStatus, TrafficStatus, WitnessLifecycle,
-    WitnessStatus,
+    Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RollCall, ShardStatus, TrafficStatus,
+    WitnessLifecycle, WitnessStatus,
 };
 use tollgate_client::ConnectArgs;
-use tollgate_topology::NodeId;
+use tollgate_topology::{ClusterFormat, NodeId};
 
 use crate::operate::{connect, print_json};
 
@@ -23,7 +23,7 @@ const DIRECTORY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Show the cluster: nodes, witnesses, shards, leaders, balance, moves and alarms
 ///
-/// If the directory does not answer, each of the endpoints is asked what it is waiting for.
+/// If the directory does not answer, the endpoints ask every node and witness what it is waiting for.
 #[derive(clap::Args)]
 pub struct Args {
     /// List every shard, however many there are
@@ -100,13 +100,17 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// What the endpoints report about themselves while the directory does not answer.
+/// What the endpoints report while the directory does not answer.
 #[derive(Default, Serialize)]
 struct PartialStatus {
     directory_unavailable: String,
     silent_endpoints: Vec<String>,
     /// What each node that has yet to join is waiting for.
     starting: Vec<String>,
+    /// Why each of the other endpoints that answered would not say more.
+    refusals: Vec<String>,
+    /// That of the endpoint which reaches most nodes.
+    roll_call: Option<RollCall>,
     alarms: Vec<Alarm>,
 }
 
@@ -124,21 +128,26 @@ async fn ask_endpoints(args: &Args, directory_unavailable: String) -> Result<Par
     let mut asking = JoinSet::new();
     for endpoint in args.connect.endpoints()? {
         let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
-        asking.spawn(async move { admin.own_alarms().await.map_err(|error| (url, error)) });
+        asking.spawn(async move { admin.roll_call().await.map_err(|error| (url, error)) });
     }
     let mut status = PartialStatus { directory_unavailable, ..Default::default() };
     for answer in asking.join_all().await {
         match answer {
-            Ok(alarms) => status.alarms.extend(alarms),
+            Ok(called) => {
+                status.roll_call = status.roll_call.into_iter().chain([called]).max_by_key(RollCall::nodes_up)
+            }
             Err((_, Error::Refused { code, message, .. })) if code == "starting" => {
                 status.starting.push(message)
+            }
+            Err((url, Error::Refused { message, .. })) => {
+                status.refusals.push(format!("{url} is up, but {message}"))
             }
             Err((url, _)) => status.silent_endpoints.push(url),
         }
     }
     status.silent_endpoints.sort();
-    status.alarms.sort_by_key(|alarm| (alarm.kind, alarm.node, alarm.message.clone()));
-    status.alarms.dedup();
+    status.refusals.sort();
+    status.alarms.extend(status.roll_call.iter().flat_map(|it| it.alarms.clone()));
     Ok(status)
 }
 
@@ -147,9 +156,14 @@ fn show_without_directory(args: &Args, status: PartialStatus) -> Result<()> {
         return print_json(&status);
     }
     println!("ALARM directory_unavailable: {}", status.directory_unavailable);
-    println!("\nThis is only what each of the endpoints says of itself.");
+    println!();
+    if let Some(called @ RollCall { caller, nodes, witnesses, shards, shards_led, .. }) = &status.roll_call {
+        println!("nodes    {} of {} answer {caller}", called.nodes_up(), nodes.len());
+        println!("witness  {} of {} up", witnesses.iter().filter(|it| it.up).count(), witnesses.len());
+        println!("shards   {shards_led} of {shards} have a leader among those nodes");
+    }
     status.silent_endpoints.iter().for_each(|url| println!("No answer from {url}"));
-    status.starting.iter().for_each(|reason| println!("{reason}"));
+    status.starting.iter().chain(&status.refusals).for_each(|reason| println!("{reason}"));
     print_alarms(&status.alarms);
     Ok(())
 }
@@ -173,6 +187,12 @@ fn print_summary(status: &ClusterStatus) {
         all => println!("witness  {witnesses_up} of {all} up"),
     }
     println!("build    {}", builds(status));
+    match status.format {
+        ClusterFormat { in_use, required } if in_use == required => println!("format   {in_use}"),
+        ClusterFormat { in_use, required } => {
+            println!("format   {in_use}; run `tollgate upgrade` to finish the raise to {required}")
+        }
+    }
     let is_up = |id: &&NodeId| status.nodes.iter().any(|node| node.id == **id && node.up);
     let wanted = usize::from(status.replication);
     let copies =

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use thiserror::Error;
-use tollgate_topology::{GroupId, NodeId, Scope};
+use tollgate_topology::{ClusterFormat, GroupId, NodeId, Scope};
 
 use crate::{
     ClusterStatus, Credential, Genesis, NodeProfile, RotationError, RotationStep, Settings, View,
@@ -52,6 +52,8 @@ pub enum DirectoryCommand {
     },
     /// A step in replacing the issuer. It may be repeated.
     Rotate(RotationStep),
+    /// Takes a step of a raise. The sender has found every node and witness ready for it.
+    RaiseFormat(ClusterFormat),
 }
 
 impl DirectoryCommand {
@@ -60,11 +62,12 @@ impl DirectoryCommand {
         Self::ByAdmin { token_sha256: Credential::hash(token), command: Box::new(self) }
     }
 
-    /// The command itself, unless it was given with a token that is no admin's in this view.
+    /// The command itself, unless it was given with a token that is no admin's in this view. A viewer may ask for the status.
     pub(crate) fn authorize(&self, view: &View) -> Result<&Self, CommandError> {
         let Self::ByAdmin { token_sha256, command } = self else { return Ok(self) };
-        let is_giver =
-            |it: &Credential| it.token_sha256 == *token_sha256 && it.scopes.contains(&Scope::Admin);
+        let suffices =
+            |scope: &Scope| matches!((scope, &**command), (Scope::Admin, _) | (Scope::View, Self::Status));
+        let is_giver = |it: &Credential| it.token_sha256 == *token_sha256 && it.scopes.iter().any(suffices);
         if view.credentials.iter().any(is_giver) { Ok(command) } else { Err(CommandError::Revoked) }
     }
 

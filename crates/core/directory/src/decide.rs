@@ -71,6 +71,7 @@ pub(crate) fn command(
         }
         DirectoryCommand::Status => Vec::new(),
         DirectoryCommand::Rotate(step) => vec![Fact::Rotations(view.rotations.clone().after(step)?)],
+        DirectoryCommand::RaiseFormat(step) => vec![Fact::Format(view.format.merge(*step))],
         DirectoryCommand::ByAdmin { .. } => {
             return self::command(command.authorize(view)?, asked_at, state, cluster);
         }

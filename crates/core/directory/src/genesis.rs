@@ -7,7 +7,9 @@ use thiserror::Error;
 use tollgate_archive_rules::Losses;
 use tollgate_coins::TagKey;
 use tollgate_payment::{Ledger, LedgerId, Rotation};
-use tollgate_topology::{GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId};
+use tollgate_topology::{
+    ClusterFormat, FORMAT, GroupId, IdRange, Membership, NodeId, RangeMap, Route, WitnessId,
+};
 use tollgate_witness_rules::{DiskId, FoundingRosters, Roster};
 
 use crate::{
@@ -50,6 +52,8 @@ pub struct Genesis {
     pub founding_rosters: FoundingRosters,
     /// Set if a restore has founded the cluster. Its founding shards then begin with what their nodes load from the archive.
     pub restored: Option<Restored>,
+    /// The format in which the cluster began.
+    pub format: u16,
 }
 
 /// What every node of a restored cluster must know, even while the archive is down.
@@ -123,6 +127,7 @@ impl Genesis {
             witness_disks: Vec::new(),
             founding_rosters: FoundingRosters::new(),
             restored: None,
+            format: FORMAT,
         })
     }
 
@@ -179,6 +184,7 @@ impl Genesis {
                 all: self.restored.iter().flat_map(|it| it.rotations.clone()).collect(),
                 is_unfinished: false,
             },
+            format: ClusterFormat::at(self.format),
         }
     }
 

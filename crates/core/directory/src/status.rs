@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{GroupId, IdRange, NodeId, WitnessId};
+use tollgate_topology::{ClusterFormat, Formats, GroupId, IdRange, NodeId, WitnessId};
 
 use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus, WitnessLifecycle, WitnessProfile};
 
@@ -10,6 +10,7 @@ use crate::{MemoryUsage, NodeRole, Settings, TrafficStatus, WitnessLifecycle, Wi
 pub struct ClusterStatus {
     pub replication: u8,
     pub settings: Settings,
+    pub format: ClusterFormat,
     /// The traffic of all nodes together.
     pub traffic: TrafficStatus,
     /// The nodes, except those that were removed or replaced and hold nothing any more.
@@ -62,6 +63,7 @@ pub struct WitnessStatus {
 pub struct WitnessProcess {
     /// Its version and commit.
     pub build: String,
+    pub formats: Formats,
     /// A random number in hex, which it draws at each start.
     pub incarnation: String,
     pub uptime_s: u64,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{GroupId, NodeId, RangeMap, Route};
+use tollgate_topology::{ClusterFormat, GroupId, NodeId, RangeMap, Route};
 
 use crate::{Credential, NodeLifecycle, NodeRecord, Rotations, Settings, WitnessLifecycle, Witnesses};
 
@@ -30,6 +30,7 @@ pub struct View {
     pub settings: Settings,
     pub witnesses: Witnesses,
     pub rotations: Rotations,
+    pub format: ClusterFormat,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,6 +44,7 @@ pub enum Fact {
     Revoked([u8; 32]),
     Witnesses(Witnesses),
     Rotations(Rotations),
+    Format(ClusterFormat),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -54,6 +56,7 @@ pub(crate) enum FactKey {
     Revoked([u8; 32]),
     Witnesses,
     Rotations,
+    Format,
 }
 
 impl Fact {
@@ -66,6 +69,7 @@ impl Fact {
             Self::Revoked(hash) => FactKey::Revoked(*hash),
             Self::Witnesses(_) => FactKey::Witnesses,
             Self::Rotations(_) => FactKey::Rotations,
+            Self::Format(_) => FactKey::Format,
         }
     }
 }
@@ -156,6 +160,7 @@ impl View {
         (&self.nodes, &self.credentials, self.settings) == (&other.nodes, &other.credentials, other.settings)
             && (&self.revoked, &self.witnesses, &self.rotations)
                 == (&other.revoked, &other.witnesses, &other.rotations)
+            && self.format == other.format
             && self.routes().map(lasting).eq(other.routes().map(lasting))
     }
 
@@ -175,6 +180,7 @@ impl View {
             Fact::Revoked(hash) => _ = self.revoked.insert(hash),
             Fact::Witnesses(witnesses) => self.witnesses = witnesses,
             Fact::Rotations(rotations) => self.rotations = rotations,
+            Fact::Format(format) => self.format = format,
         }
     }
 
@@ -187,6 +193,7 @@ impl View {
             FactKey::Revoked(hash) => Some(Fact::Revoked(*hash)),
             FactKey::Witnesses => Some(Fact::Witnesses(self.witnesses.clone())),
             FactKey::Rotations => Some(Fact::Rotations(self.rotations.clone())),
+            FactKey::Format => Some(Fact::Format(self.format)),
         }
     }
 }

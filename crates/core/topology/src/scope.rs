@@ -30,6 +30,8 @@ pub enum Scope {
     Metrics,
     /// Read the feed of accepted payments: all of them, or those of the credential's owners.
     Feed,
+    /// See the status, the alarms and the console, and change nothing. It includes `metrics`, and shows no payment.
+    View,
 }
 
 /// A set of scopes that is cheap to copy.
@@ -43,7 +45,8 @@ impl Scopes {
     }
 
     pub fn allows(self, scope: Scope) -> bool {
-        self.0 & Self::from_iter([scope, Scope::Admin]).0 != 0
+        let wider = if scope == Scope::Metrics { Scope::View } else { scope };
+        self.0 & Self::from_iter([scope, wider, Scope::Admin]).0 != 0
     }
 }
 

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
-use tollgate_directory::{Credential, WitnessProfile, WitnessStatus};
+use tollgate_directory::{Alarm, Credential, WitnessProfile, WitnessStatus};
 use tollgate_payment::{LedgerId, PublicKey};
-use tollgate_topology::Scope;
+use tollgate_topology::{ClusterFormat, Formats, NodeId, Scope};
 
 /// One node's figures. Counts run from the start of its process.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -127,6 +127,55 @@ pub struct WitnessList {
     pub ledger: LedgerId,
     pub epoch: u32,
     pub witnesses: Vec<WitnessStatus>,
+}
+
+/// What every node and witness has just told one node, without the directory.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RollCall {
+    /// The name of the node that asked.
+    pub caller: String,
+    pub format: ClusterFormat,
+    pub nodes: Vec<CalledNode>,
+    pub witnesses: Vec<WitnessStatus>,
+    pub shards: usize,
+    /// How many of them are led by a node that answered.
+    pub shards_led: usize,
+    /// The most severe first.
+    pub alarms: Vec<Alarm>,
+}
+
+/// It has `formats` if it answered, and otherwise a `trouble`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CalledNode {
+    pub id: NodeId,
+    pub name: String,
+    pub zone: String,
+    pub formats: Option<Formats>,
+    pub trouble: Option<String>,
+}
+
+impl RollCall {
+    /// The name of each node and witness, and the formats that it offers if it answered.
+    pub fn offers(&self) -> impl Iterator<Item = (&str, Option<Formats>)> {
+        let witnesses =
+            self.witnesses.iter().map(|it| (&*it.profile.name, it.process.as_ref().map(|it| it.formats)));
+        self.nodes.iter().map(|it| (&*it.name, it.formats)).chain(witnesses)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.offers().all(|(_, formats)| formats.is_some())
+    }
+
+    pub fn nodes_up(&self) -> usize {
+        self.nodes.iter().filter(|it| it.trouble.is_none()).count()
+    }
+}
+
+/// The two are equal if no process has a newer format.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormatRaise {
+    pub from: u16,
+    pub to: u16,
 }
 
 /// See [`tollgate_directory::DirectoryCommand::AddWitness`].

@@ -1,7 +1,7 @@
 //! How a connection to the peer port begins.
 //!
 //! After TLS, in which both sides prove a node certificate, the dialler sends a [`HandshakeRequest`] and gets a
-//! [`HandshakeReply`]. Each is the [`FORMAT`] (2 bytes), a length (4 bytes) and that much borsh. Every format
+//! [`HandshakeReply`]. Each is the sender's [`Formats`] (4 bytes), a length (4 bytes) and that much borsh. Every format
 //! must begin so, for a mismatch to be reported as one.
 
 use std::{
@@ -20,7 +20,8 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tollgate_payment::LedgerId;
 use tollgate_pki::{Certificate, Identity, Role};
-use tollgate_topology::{FORMAT, NodeId};
+use tollgate_process::offered_formats;
+use tollgate_topology::{Formats, NodeId};
 
 use crate::handshake_thread;
 
@@ -194,14 +195,17 @@ async fn connect(from: IpAddr, address: &str) -> io::Result<TcpStream> {
 }
 
 async fn write(stream: &mut TlsStream<TcpStream>, body: &impl BorshSerialize) -> io::Result<()> {
-    stream.write_all(&borsh::to_vec(&(FORMAT, borsh::to_vec(body)?))?).await?;
+    stream.write_all(&borsh::to_vec(&(offered_formats(), borsh::to_vec(body)?))?).await?;
     stream.flush().await
 }
 
 async fn read<T: BorshDeserialize>(stream: &mut TlsStream<TcpStream>, max_bytes: u32) -> io::Result<T> {
-    let (version, length) = (stream.read_u16_le().await?, stream.read_u32_le().await?);
-    if version != FORMAT {
-        return Err(invalid(format!("the peer speaks format {version}, and this node {FORMAT}")));
+    let theirs = Formats { oldest: stream.read_u16_le().await?, newest: stream.read_u16_le().await? };
+    let (ours, length) = (offered_formats(), stream.read_u32_le().await?);
+    if !ours.overlaps(theirs) {
+        return Err(invalid(format!(
+            "the peer speaks {theirs}, and this process {ours}. See docs/upgrading.md"
+        )));
     }
     if length > max_bytes {
         return Err(invalid(format!("{length} bytes are too many for a handshake")));

@@ -159,7 +159,9 @@ impl<'a> Parts<'a> {
             stage: Default::default(),
         });
 
+        let raised = watch::Sender::default();
         let handler = Arc::new(PeerHandler {
+            raised: raised.subscribe(),
             lanes: lanes.clone(),
             archive,
             feed: feed.clone(),
@@ -195,7 +197,7 @@ impl<'a> Parts<'a> {
             genesis: Arc::new(genesis),
             started: Instant::now(),
             spans: Arc::default(),
-            raised: watch::Sender::default(),
+            raised,
             config,
             threads,
             id,
@@ -343,6 +345,7 @@ impl<'a> Parts<'a> {
             peer_ip: self.config.peer_ip(),
             index_url: self.config.index_url.clone(),
             sound_replicas_call: PeerCall::SoundReplicas.encode(),
+            roll_call: PeerCall::RollCall.encode(),
             gauges: Gauges {
                 started: self.started,
                 memory_limit_bytes: Box::new(move || memory.bytes()),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_directory::{JoinInfo, NodeProfile, View};
-use tollgate_process::die;
+use tollgate_process::{Build, die};
 use tollgate_storage::{
     Failure, FailureKind, Storage, has_been_opened,
     small_file::{self, Pair},
@@ -68,6 +68,8 @@ impl DataDir {
 
     fn find(&self, config: &NodeConfig) -> Result<Found, Failure> {
         let Some(join_info) = self.load()? else { return Ok(Found::Nothing) };
+        let fit = join_info.view.format.check(Build::of_process().formats);
+        fit.map_err(|message| Failure { kind: FailureKind::Version, message })?;
         match decode::<Place>(self.pair(PLACE).load(VERSION))? {
             Some(place) if place != Place::of(&self.0)? => Ok(Found::Copy(join_info.node, place)),
             None if has_been_opened(&self.0)? => Err(damaged("the place file is missing")),

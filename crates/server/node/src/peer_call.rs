@@ -17,6 +17,7 @@ pub enum PeerCall {
     View(ViewQuery),
     /// Answered with the node's ID.
     Identify,
+    RollCall,
 }
 
 impl PeerCall {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::sync::watch;
 use tollgate_archiver::NodeArchive;
 use tollgate_archiver::feed::{self, Feed};
 use tollgate_mesh::{Handler, MeshMessage};
-use tollgate_operator::sound_replicas;
+use tollgate_operator::{RaisedAlarms, own_report, sound_replicas};
 
 use crate::peer_views::{self, PeerViews};
 use crate::{catching_up::Progress, join, lanes::Lanes, peer_call::PeerCall};
@@ -19,6 +20,7 @@ pub struct PeerHandler {
     pub feed: Arc<Feed>,
     pub progress: Arc<Progress>,
     pub peer_views: Arc<PeerViews>,
+    pub raised: watch::Receiver<RaisedAlarms>,
 }
 
 impl Handler for PeerHandler {
@@ -37,6 +39,10 @@ impl Handler for PeerHandler {
                 Ok(PeerCall::ReadSpool(query)) => feed::answer_peer(self.feed.clone(), query).await,
                 Ok(PeerCall::View(query)) => encode(peer_views::answer(&self.peer_views, &caller, &query)),
                 Ok(PeerCall::Identify) => encode(self.peer_views.id),
+                Ok(PeerCall::RollCall) => {
+                    let (Progress { id, name, .. }, view) = (&*self.progress, self.peer_views.view.current());
+                    encode(own_report(*id, name, &view, &self.lanes, &self.raised).await)
+                }
                 Err(_) => Vec::new(),
             }
         })

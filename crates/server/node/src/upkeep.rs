@@ -96,6 +96,7 @@ impl ViewFollower {
         if view.node(self.id).is_some_and(|it| it.lifecycle == NodeLifecycle::Removed) {
             process::die("it has been removed from the cluster");
         }
+        view.format.check(process::Build::of_process().formats).unwrap_or_else(|why| process::die(why));
         self.mesh.set_addresses(mesh_members(view).map(|it| (it.id, self.search.address_of(it))));
         self.witnesses.set_addresses(view.witnesses.present().map(|it| WitnessAddress {
             id: it.id,
@@ -122,20 +123,21 @@ pub async fn save_view(
     mut views: watch::Receiver<Arc<View>>,
     mut saved: Arc<View>,
 ) {
-    let note_saved = |version| {
-        access.confirmation.note_saved(version);
-        lanes.set_saved_view_version(version);
+    let note_saved = |view: &View| {
+        access.confirmation.note_saved(view.version);
+        lanes.set_saved_view_version(view.version);
+        process::note_required_format(view.format.required);
     };
     views.mark_changed();
     while views.changed().await.is_ok() {
         let (view, data_dir) = (views.borrow_and_update().clone(), data_dir.clone());
         if view.is_like(&saved) {
-            note_saved(view.version);
+            note_saved(&view);
             continue;
         }
         saved = view.clone();
         let _ = spawn_blocking(move || data_dir.save_view(&view).unwrap_or_else(|it| die_of(it))).await;
-        note_saved(saved.version);
+        note_saved(&saved);
         sleep(SAVE_VIEW_EVERY).await;
     }
 }

@@ -1,5 +1,5 @@
 // Asks for the cluster's status again and again, and shows it. The directory has heard from every node,
-// so one request is enough however large the cluster is. While the directory is silent, this node's own alarms are shown.
+// so one request is enough however large the cluster is. While the directory is silent, this node asks the others itself.
 
 import { Denied, get, token } from "./api.js";
 import { Chart } from "./chart.js";
@@ -32,14 +32,14 @@ let latest = { nodes: [], shards: [] };
 async function watch() {
   for (;;) {
     const status = get("/v1/admin/status");
-    const late = setTimeout(showOwnAlarms, LATE_AFTER_MS, "the directory is slow to answer", status);
+    const late = setTimeout(showRollCall, LATE_AFTER_MS, "the directory is slow to answer", status);
     try {
       latest = await status.finally(() => clearTimeout(late));
       showPage({ signedIn: true, stale: false });
       showStatus(latest);
     } catch (error) {
       if (error instanceof Denied) return askForToken(error.message);
-      await showOwnAlarms(error.message);
+      await showRollCall(error.message);
     }
     // A large cluster's status is more work for the directory.
     await new Promise((resume) => setTimeout(resume, 1000 + 2 * latest.nodes.length));
@@ -47,17 +47,25 @@ async function watch() {
 }
 
 /** Shows nothing if the `status` that is still awaited comes first. */
-async function showOwnAlarms(trouble, status) {
-  const own = get("/v1/node/alarms").catch(() => []);
-  const alarms = await (status ? Promise.race([own, status.then(() => null, () => null)]) : own);
-  if (alarms === null) return;
+async function showRollCall(trouble, status) {
+  const asking = get("/v1/admin/roll-call").catch((error) => ({ alarms: [], refusal: error.message }));
+  const called = await (status ? Promise.race([asking, status.then(() => null, () => null)]) : asking);
+  if (called === null) return;
+  const { alarms } = called;
   // The node's reason, once it has given one, says more than that the answer is late.
   if (!status || $("#trouble").hidden) {
-    $("#trouble").textContent = `${trouble}. Any alarms below are this node's own; the figures are old.`;
+    const finding = called.refusal ?? summarize(called);
+    $("#trouble").textContent = `${[...new Set([trouble, finding])].join("; ")}. The figures below are old.`;
   }
   showPage({ signedIn: true, stale: true });
   showAlarms(alarms);
   if (alarms.length === 0) showHealth("bad", "No news");
+}
+
+function summarize({ caller, nodes, witnesses, shards, shards_led }) {
+  const answering = (members) => `${whole(members.filter(({ trouble }) => !trouble).length)} of ${whole(members.length)}`;
+  const led = `${whole(shards_led)} of ${counted(shards, "shard")}`;
+  return `${answering(nodes)} nodes and ${answering(witnesses)} witnesses answer ${caller}, and they lead ${led}`;
 }
 
 function askForToken(refusal) {

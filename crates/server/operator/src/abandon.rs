@@ -18,7 +18,6 @@ const ATTEMPTS: usize = 3;
 pub async fn abandon(node: &Operator, names: &[String]) -> Result<Abandoned, ApiError> {
     let view = node.view.borrow().clone();
     let abandonment = draw_up(node, &view.witnesses, names).await?;
-    tracing::warn!(?names, "an admin abandons witnesses");
     Ok(tell_all(node, hosts(&view), LastResort::Abandon(abandonment)).await)
 }
 
@@ -38,7 +37,6 @@ pub async fn rebuild(node: &Operator, names: &[String]) -> Result<Abandoned, Api
             }
         });
     }
-    tracing::warn!(?names, "an admin declares nodes lost");
     let lost = Vec::from_iter(lost.iter().map(|it| it.id));
     Ok(tell_all(node, hosts(&view).filter(|it| !lost.contains(&it.id)), LastResort::Rebuild(lost.clone()))
         .await)

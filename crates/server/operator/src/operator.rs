@@ -1,10 +1,14 @@
 //! What the operator's routes work with.
 
+use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use tokio::sync::watch;
+use borsh::BorshDeserialize;
+use futures::future::join_all;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 use tollgate_admission::Admission;
 use tollgate_archiver::{Archiver, feed::Feed};
 use tollgate_directory::View;
@@ -19,6 +23,8 @@ use crate::alarms::RaisedAlarms;
 use crate::handles::{AdminLanes, Readiness, Tokens};
 use crate::traces::RecentSpans;
 use crate::witnesses::WitnessProbe;
+
+const CALLS_AT_ONCE: usize = 128;
 
 pub struct Operator {
     pub id: NodeId,
@@ -41,7 +47,27 @@ pub struct Operator {
     pub index_url: Option<String>,
     /// The call that another node answers with its [`crate::sound_replicas`].
     pub sound_replicas_call: Vec<u8>,
+    /// The same for its [`crate::own_report`].
+    pub roll_call: Vec<u8>,
     pub gauges: Gauges,
+}
+
+impl Operator {
+    /// Makes the same call to each of these addresses, and returns the answers in their order.
+    pub(crate) async fn call_each<T: BorshDeserialize>(
+        &self,
+        addresses: Vec<String>,
+        request: &[u8],
+        within: Duration,
+    ) -> Vec<io::Result<T>> {
+        let places = Semaphore::new(CALLS_AT_ONCE);
+        let call = async |address: String| {
+            let _place = places.acquire().await;
+            let call = tollgate_mesh::call(&self.identity, self.peer_ip, &address, request);
+            borsh::from_slice(&timeout(within, call).await??)
+        };
+        join_all(addresses.into_iter().map(call)).await
+    }
 }
 
 /// What only the metrics read.

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt, future::join_all, stream};
-use tokio::time::{Instant, sleep, timeout};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 use tollgate_directory::{AlarmKind, ClusterStatus, NodeState, WitnessLifecycle, Witnesses};
 use tollgate_lane::{Phase, ReplicaStatus};
 use tollgate_topology::{GroupId, NodeId, Route, WitnessId};
@@ -27,7 +27,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(4);
 /// Every voter must by then have stored what its leader had applied when it was asked.
 const STORED_WITHIN: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const CALLS_AT_ONCE: usize = 128;
 
 /// What the operator wants to restart.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,13 +97,9 @@ pub async fn check(node: &Operator, status: &ClusterStatus, restart: Restart) ->
     {
         return Err(format!("shards need the archive during a restart, and {}", alarm.message));
     }
-    let ask = async |address: String| -> Option<SoundReplicas> {
-        let call = tollgate_mesh::call(&node.identity, node.peer_ip, &address, &node.sound_replicas_call);
-        borsh::from_slice(&timeout(ANSWER_WITHIN, call).await.ok()?.ok()?).ok()
-    };
     let peers = status.nodes.iter().filter(|it| it.id != node.id && it.replicas > 0);
-    let calls = Vec::from_iter(peers.map(|peer| ask(peer.peer_address.clone())));
-    let answers = stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).collect::<Vec<_>>();
+    let addresses = peers.map(|peer| peer.peer_address.clone()).collect();
+    let answers = node.call_each::<SoundReplicas>(addresses, &node.sound_replicas_call, ANSWER_WITHIN);
     let (answers, own) = tokio::join!(answers, sound_replicas(node.id, &*node.lanes, &*node.readiness));
     let start_of = async |id| {
         let status =

@@ -8,27 +8,27 @@ use axum::http::{HeaderMap, StatusCode, header::CONTENT_TYPE};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router, response::IntoResponse};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use tollgate_admin_api::{
-    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, Issued, Issuers, LostNodes, NodeStats,
-    PROOF_HEADER, Removed, Statement, WitnessList,
+    AbandonWitnesses, Abandoned, AddWitness, Audit, CredentialInfo, FormatRaise, Issued, Issuers, LostNodes,
+    NodeStats, PROOF_HEADER, Removed, RollCall, Statement, WitnessList,
 };
 use tollgate_admission::{check_name, new_dated_token};
 use tollgate_api::{ApiError, Denied, Scope, bearer_token, require};
 use tollgate_directory::{
-    Alarm, AlarmKind, ClusterStatus, CommandError, CommandReply, Credential, DirectoryCommand, RotationStep,
-    Settings, WitnessError, WitnessLifecycle, WitnessStatus,
+    Alarm, ClusterStatus, CommandError, CommandOutcome, CommandReply, Credential, DirectoryCommand,
+    RotationStep, Settings, WitnessError, WitnessLifecycle, WitnessStatus,
 };
 use tollgate_feed::MAX_OWNERS;
 use tollgate_payment::{PaymentId, Rotation};
 use tollgate_topology::NodeId;
 use tollgate_trace::Span;
 
-use crate::alarms::{names, waits};
+use crate::alarms::names;
 use crate::metrics::Snapshot;
 use crate::operator::Operator;
 use crate::restartable::Restart;
-use crate::{audit, coalesce, console, guards, issuers, restartable, witnesses};
+use crate::{audit, coalesce, console, guards, issuers, restartable, roll_call, witnesses};
 
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const VIEW_WITHIN: Duration = Duration::from_secs(3);
@@ -40,8 +40,12 @@ type Result<T = StatusCode> = std::result::Result<T, ApiError>;
 
 pub fn router(node: Arc<Operator>) -> Router {
     let leased = from_fn_with_state(node.tokens.clone(), guards::if_leased);
-    let for_admins = Router::new()
+    let for_viewers = coalesce::route("/v1/admin/roll-call", get(take_roll_call))
         .route("/v1/admin/status", get(status))
+        .route("/v1/node/alarms", get(alarms))
+        .route("/console/chart", crate::chart::route());
+    let for_admins = Router::new()
+        .route("/v1/admin/upgrade", post(raise_format))
         .route("/v1/admin/audit", get(audit).layer(leased.clone()))
         .route("/v1/admin/issuers", get(list_issuers).post(rotate))
         .route("/v1/admin/settings", put(configure))
@@ -51,15 +55,15 @@ pub fn router(node: Arc<Operator>) -> Router {
         .route("/v1/admin/witnesses/{name}", delete(remove_witness))
         .route("/v1/admin/credentials", get(credentials).layer(leased.clone()).post(issue))
         .route("/v1/admin/credentials/{name}", delete(revoke))
-        .route("/console/chart", crate::chart::route())
-        .route("/v1/node/alarms", get(alarms))
         .route("/v1/node/spans", post(spans).layer(leased));
     let for_monitoring = coalesce::route("/v1/node", get(stats))
         .merge(coalesce::route("/metrics", get(metrics)))
         .merge(coalesce::route("/v1/restartable", get(|node| may_restart(node, Restart::AnyZone))))
         .merge(coalesce::route("/v1/restartable/node", get(|node| may_restart(node, Restart::AnyNode))));
     let for_all = coalesce::route("/readyz", get(ready)).route("/livez", get(alive));
-    let guarded = require(Scope::Admin, for_admins).merge(require(Scope::Metrics, for_monitoring));
+    let guarded = require(Scope::Admin, for_admins)
+        .merge(require(Scope::View, for_viewers))
+        .merge(require(Scope::Metrics, for_monitoring));
     let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::if_confirmed));
     // These are needed when nothing can confirm a token, so they go by a proof of `ca.key`.
     let last_resorts = Router::new()
@@ -132,14 +136,20 @@ fn explain_silence(node: &Operator) -> String {
 }
 
 async fn alarms(node: ThisNode) -> Json<Vec<Alarm>> {
-    let replicas = node.lanes.stats_if_loaded().await.replicas;
-    let mut alarms = waits(node.id, &node.identity.certificate().name, &node.view.borrow(), &replicas);
-    alarms.extend_from_slice(&node.raised.borrow().alarms);
+    let (view, name) = (node.view.borrow().clone(), node.identity.certificate().name);
+    let mut alarms = roll_call::own_report(node.id, &name, &view, &*node.lanes, &node.raised).await.alarms;
     alarms.extend(witnesses::alarms(&survey_witnesses(&node).await));
     alarms.sort_by_key(|alarm| alarm.kind);
-    // Only the directory can tell a partner that is cut off from one that is down.
-    alarms.retain(|alarm| alarm.kind != AlarmKind::PeerUnreachable);
     Json(alarms)
+}
+
+async fn take_roll_call(node: ThisNode) -> Json<RollCall> {
+    Json(roll_call::take(&node).await)
+}
+
+async fn raise_format(node: ThisNode, headers: HeaderMap) -> Result<Json<FormatRaise>> {
+    let take_step = |step| order(&node, &headers, DirectoryCommand::RaiseFormat(step)).map_ok(drop);
+    crate::format::raise(&node, take_step).await.map(Json)
 }
 
 async fn spans(node: ThisNode, payments: JsonParam<HashSet<PaymentId>>) -> Result<Json<Vec<Span>>> {
@@ -179,8 +189,7 @@ async fn undrain(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Res
 async fn remove(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Result<Json<Removed>> {
     let name = param(name)?;
     let command = DirectoryCommand::Remove(find_all(&node, &name)?);
-    tracing::info!(?command, "an admin gives a command");
-    match node.lanes.command(by_admin(&node, &headers, command)).await {
+    match give(&node, &headers, command).await {
         Ok(CommandReply::Removed { namesakes }) => {
             Ok(Json(Removed { namesakes: namesakes.into_iter().map(|it| it.0).collect() }))
         }
@@ -230,6 +239,8 @@ fn proven<T: Statement>(node: &Operator, headers: &HeaderMap, request: JsonParam
             "this needs a fresh signature by the cluster's ca.key; check --admin-dir, and name one node";
         return Err(ApiError::new(StatusCode::FORBIDDEN, "proof_needed", why));
     }
+    let admin = admin_name(node, headers);
+    tracing::warn!(admin, command = T::PATH, names = ?statement.names(), "an admin gives a command");
     Ok(statement)
 }
 
@@ -300,13 +311,7 @@ async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Resu
 }
 
 async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
-    match &command {
-        DirectoryCommand::Issue(credential) => {
-            tracing::info!(name = credential.name, "an admin requests for a credential")
-        }
-        command => tracing::info!(?command, "an admin gives a command"),
-    }
-    let reply = node.lanes.command(by_admin(node, headers, command)).await.map_err(refused)?;
+    let reply = give(node, headers, command).await.map_err(refused)?;
     let CommandReply::Revoked { version, token_sha256 } = reply else { return Ok(StatusCode::NO_CONTENT) };
     if !node.tokens.save_revocation(version).await {
         let message =
@@ -323,6 +328,32 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
         );
     }
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Gives a command to the directory, and logs who gave it and what came of it.
+async fn give(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> CommandOutcome {
+    let what = match &command {
+        DirectoryCommand::Issue(Credential { name, scopes, .. }) => format!("Issue({name:?}, {scopes:?})"),
+        command => format!("{command:?}"),
+    };
+    let admin = admin_name(node, headers);
+    // The first line comes before the command, since a request that is cut short never reaches the second.
+    tracing::info!(admin, command = %what, "an admin gives a command");
+    let outcome = node.lanes.command(by_admin(node, headers, command)).await;
+    match &outcome {
+        Ok(_) => tracing::info!(admin, command = %what, "the directory has carried out the command"),
+        Err(error) => {
+            tracing::warn!(admin, command = %what, error = error.to_string(), "the command has failed")
+        }
+    }
+    outcome
+}
+
+/// The name of the request's credential. A cluster that is not secure needs none.
+fn admin_name(node: &Operator, headers: &HeaderMap) -> String {
+    let (hash, view) = (bearer_token(headers).map(Credential::hash), node.view.borrow().clone());
+    let credential = view.credentials.iter().find(|it| Some(it.token_sha256) == hash);
+    credential.map_or("(unknown)".into(), |it| it.name.clone())
 }
 
 /// Has the directory judge the request's token too, since this node may not have heard of its revocation.

@@ -65,6 +65,7 @@ fn describe(status: tollgate_witness::WitnessStatus) -> Result<WitnessProcess, S
     }
     Ok(WitnessProcess {
         build: status.build,
+        formats: status.formats,
         incarnation: status.incarnation.to_string(),
         uptime_s: status.uptime_s,
         has_read_archive: status.standing == Standing::Checked,

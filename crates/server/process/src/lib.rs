@@ -14,7 +14,7 @@ use procfs::process::Process;
 use rustix::time::{ClockId, clock_gettime};
 use tollgate_topology::Timestamp;
 
-pub use self::build::Build;
+pub use self::build::{Build, note_required_format, offered_formats};
 pub use self::limits::allow_many_files;
 pub use self::logging::{LogFormat, dropped_log_lines, finish, start_logging};
 pub use self::parent::end_with_parent;

@@ -126,10 +126,19 @@ impl WitnessClient {
 
     /// Asks a witness how it is. It fails within 2 s, also if the witness's disk hangs.
     pub async fn status(&self, witness: WitnessId) -> io::Result<WitnessStatus> {
+        self.status_after(witness, Request::Status).await
+    }
+
+    /// Tells a witness that the directory requires this format. Its status shows whether it has noted that.
+    pub async fn require_format(&self, witness: WitnessId, format: u16) -> io::Result<WitnessStatus> {
+        self.status_after(witness, Request::RequireFormat(format)).await
+    }
+
+    async fn status_after(&self, witness: WitnessId, request: Request) -> io::Result<WitnessStatus> {
         let line = self.lines.read().get(&witness).map(|it| it.line.clone());
         let line = line.ok_or_else(|| io::Error::other("this node does not know its address"))?;
         let mut news = line.news.subscribe();
-        line.send(&self.caller, &Messages::of(&Request::Status));
+        line.send(&self.caller, &Messages::of(&request));
         let heard = timeout(STATUS_WITHIN, news.changed()).await;
         _ = heard.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, "it does not answer"))?;
         news.borrow().clone().map_err(io::Error::other)

@@ -91,7 +91,7 @@ impl Desk {
             for job in jobs.drain(..) {
                 match job {
                     Job::Visit(visitor) => visits.push(visitor(&mut self)),
-                    Job::Request(channel, request) => match (self.answer(request), replies.last_mut()) {
+                    Job::Request(channel, request) => match (self.answer(request)?, replies.last_mut()) {
                         (reply, Some((last, messages))) if Arc::ptr_eq(last, &channel) => {
                             messages.push(&reply)
                         }
@@ -112,6 +112,7 @@ impl Desk {
         WitnessStatus {
             name: self.identity.certificate().name,
             build: tollgate_process::Build::of_process().to_string(),
+            formats: tollgate_process::offered_formats(),
             disk: start.disk,
             incarnation: start.incarnation,
             standing: self.witness.standing(),
@@ -128,8 +129,8 @@ impl Desk {
         }
     }
 
-    fn answer(&mut self, request: Request) -> Reply {
-        match request {
+    fn answer(&mut self, request: Request) -> io::Result<Reply> {
+        Ok(match request {
             Request::Marks(request) => Reply::Marks(self.witness.answer(request)),
             Request::Status => Reply::Status(self.status()),
             Request::AdmitRestore(stores) => Reply::RivalRestore(self.witness.admit_restore(stores)),
@@ -141,7 +142,11 @@ impl Desk {
                 let marks = self.witness.marks().map(|(group, mark)| (group, mark.clone()));
                 Reply::AllMarks(self.status(), marks.collect())
             }
-        }
+            Request::RequireFormat(format) => {
+                self.disk.require_format(format, &mut self.witness)?;
+                Reply::Status(self.status())
+            }
+        })
     }
 
     fn sync(&mut self) -> io::Result<()> {

@@ -9,6 +9,7 @@ use std::{io, path::Path};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_durable::{Draft, Readers};
+use tollgate_process::{note_required_format, offered_formats};
 use tollgate_witness_rules::{DiskId, Record, Witness};
 
 use crate::ClusterId;
@@ -35,7 +36,7 @@ pub(crate) struct Disk {
 pub fn create_disk(data_dir: &Path, cluster: ClusterId, name: &str, disk: u64) -> Result<()> {
     let (path, label) = (data_dir.join(MARKS), Label { cluster, name: name.into(), disk: DiskId(disk) });
     ensure!(!path.exists(), "{} already exists", path.display());
-    let created = SyncedFile::create(&path, borsh::to_vec(&label)?, &[]);
+    let created = SyncedFile::create(&path, offered_formats().oldest, borsh::to_vec(&label)?, &[]);
     created.map(drop).with_context(|| format!("cannot create {}", path.display()))
 }
 
@@ -82,7 +83,19 @@ impl Disk {
             label.name,
             label.cluster
         );
+        note_required_format(file.format());
         Ok((Self { id: label.disk, file, _lock: lock }, decode(&writes.concat())?))
+    }
+
+    /// Shuts builds that lack this format out of the disk. It does nothing if this build is one of them.
+    pub fn require_format(&mut self, format: u16, witness: &mut Witness) -> io::Result<()> {
+        if format > self.file.format() && offered_formats().contains(format) {
+            self.sync(witness)?;
+            self.file.rewrite(format, &encode(witness.records()))?;
+            note_required_format(format);
+            tracing::info!("this witness now needs a build with format {format}");
+        }
+        Ok(())
     }
 
     /// Syncs the witness's unsynced records, and returns how many bytes that took.

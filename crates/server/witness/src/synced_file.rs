@@ -23,9 +23,10 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_durable::Readers;
+use tollgate_process::Build;
+use tollgate_topology::ClusterFormat;
 
 const MAGIC: [u8; 16] = *b"tollgate witness";
-const FORMAT: u32 = tollgate_topology::FORMAT as u32;
 const SECTOR_BYTES: usize = 512;
 const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: usize = 4;
@@ -39,8 +40,8 @@ const MIN_WHOLES_PER_HALF: usize = 4;
 pub enum OpenError {
     #[error("it is damaged: {0}")]
     Damaged(String),
-    #[error("it is in format {0}, and this build reads format {FORMAT}")]
-    OtherFormat(u32),
+    #[error("{0}")]
+    OtherFormat(String),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -57,6 +58,7 @@ pub struct SyncedFile {
     path: PathBuf,
     /// Opened with `O_DSYNC`, so a write and its sync are one system call.
     file: File,
+    format: u16,
     label: Vec<u8>,
     half_bytes: usize,
     /// The half that has the last whole write: 0 or 1.
@@ -67,10 +69,10 @@ pub struct SyncedFile {
 
 impl SyncedFile {
     /// Replaces any file at `path`, atomically. The `label` never changes, and may have up to 4,000 bytes.
-    pub fn create(path: &Path, label: Vec<u8>, whole: &[u8]) -> io::Result<Self> {
+    pub fn create(path: &Path, format: u16, label: Vec<u8>, whole: &[u8]) -> io::Result<Self> {
         let used_bytes = space_for(whole.len());
         let half_bytes = MIN_HALF_BYTES.max(2 * MIN_WHOLES_PER_HALF * used_bytes);
-        let mut bytes = borsh::to_vec(&(MAGIC, FORMAT, half_bytes, &label))?;
+        let mut bytes = borsh::to_vec(&(MAGIC, format, half_bytes, &label))?;
         if bytes.len() > PAGE_BYTES - CHECKSUM_BYTES {
             return Err(io::Error::other("the label is too long"));
         }
@@ -80,26 +82,44 @@ impl SyncedFile {
         bytes.extend(sectors(bytes.len(), 2 * half_bytes - used_bytes, Stamp::default(), &[]));
         tollgate_durable::write(path, Readers::Anyone, bytes)?;
         let file = open_synced(path)?;
-        Ok(Self { path: path.into(), file, label, half_bytes, half: 0, used_bytes, last_number: 1 })
+        Ok(Self { path: path.into(), file, format, label, half_bytes, half: 0, used_bytes, last_number: 1 })
     }
 
     /// Also returns the last whole write and the changes since, in order. All of them are durable.
     pub fn open(path: &Path) -> Result<(Self, Vec<Vec<u8>>), OpenError> {
         let (mut file, mut bytes) = (open_synced(path)?, Vec::new());
         file.read_to_end(&mut bytes)?;
-        let (half_bytes, label) = read_header(&bytes)?;
+        let (format, half_bytes, label) = read_header(&bytes)?;
         let writes = read_writes(&bytes)?;
         let last_number = writes.last().map_or(0, |it| it.stamp.number);
         let live = live_writes(writes)?;
         let half = (live[0].offset - PAGE_BYTES) / half_bytes;
         // The half counts as full, so that no changes ever follow a torn write.
-        let file =
-            Self { path: path.into(), file, label, half_bytes, half, used_bytes: half_bytes, last_number };
+        let file = Self {
+            path: path.into(),
+            file,
+            format,
+            label,
+            half_bytes,
+            half,
+            used_bytes: half_bytes,
+            last_number,
+        };
         Ok((file, live.into_iter().map(FoundWrite::into_payload).collect()))
     }
 
     pub fn label(&self) -> &[u8] {
         &self.label
+    }
+
+    pub fn format(&self) -> u16 {
+        self.format
+    }
+
+    /// Replaces the file with one that holds only the `whole` state, atomically.
+    pub fn rewrite(&mut self, format: u16, whole: &[u8]) -> io::Result<()> {
+        *self = Self::create(&self.path, format, self.label.clone(), whole)?;
+        Ok(())
     }
 
     /// Makes either `changes` durable, or the `whole` state, which must include them. Returns how many bytes it wrote.
@@ -110,7 +130,7 @@ impl SyncedFile {
         }
         let whole = whole();
         if MIN_WHOLES_PER_HALF * space_for(whole.len()) > self.half_bytes {
-            *self = Self::create(&self.path, self.label.clone(), &whole)?;
+            self.rewrite(self.format, &whole)?;
             return Ok(PAGE_BYTES + 2 * self.half_bytes);
         }
         (self.half, self.used_bytes) = (1 - self.half, 0);
@@ -180,17 +200,15 @@ fn checked_block(file: &[u8], offset: usize, length: usize) -> Result<&[u8], Ope
     }
 }
 
-fn read_header(file: &[u8]) -> Result<(usize, Vec<u8>), OpenError> {
+fn read_header(file: &[u8]) -> Result<(u16, usize, Vec<u8>), OpenError> {
     let mut header = checked_block(file, 0, PAGE_BYTES)?;
-    let (_magic, format) = <([u8; MAGIC.len()], u32)>::deserialize(&mut header)?;
-    if format != FORMAT {
-        return Err(OpenError::OtherFormat(format));
-    }
+    let (_magic, format) = <([u8; MAGIC.len()], u16)>::deserialize(&mut header)?;
+    ClusterFormat::at(format).check(Build::of_process().formats).map_err(OpenError::OtherFormat)?;
     let (half_bytes, label) = <(usize, Vec<u8>)>::deserialize(&mut header)?;
     if file.len() != PAGE_BYTES + 2 * half_bytes {
         return Err(OpenError::Damaged("its size has changed".into()));
     }
-    Ok((half_bytes, label))
+    Ok((format, half_bytes, label))
 }
 
 /// The sectors of one write that are in the file.

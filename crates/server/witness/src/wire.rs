@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::LedgerId;
-use tollgate_topology::{GroupId, Incarnation};
+use tollgate_topology::{Formats, GroupId, Incarnation};
 use tollgate_witness_rules::{DiskId, Mark, MarkReply, MarkRequest, Standing};
 
 /// The cluster that a witness serves. A restore keeps the ledger and begins a new epoch of its archive.
@@ -27,6 +27,8 @@ pub(crate) enum Request {
     },
     /// For an operator only, who plans a restore from these stores.
     AdmitRestore(BTreeSet<String>),
+    /// The directory requires this format. It is answered with the status.
+    RequireFormat(u16),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -43,6 +45,7 @@ pub struct WitnessStatus {
     pub name: String,
     /// Its version and commit.
     pub build: String,
+    pub formats: Formats,
     pub disk: DiskId,
     pub incarnation: Incarnation,
     pub standing: Standing,

@@ -46,7 +46,7 @@ pub struct Args {
     /// Run the nodes from another build of `tollgate`, such as one from before a fix [default: this one]
     #[arg(long, value_name = "FILE")]
     pub(crate) binary: Option<PathBuf>,
-    /// For the scenario `rolling-upgrade`: the build to upgrade to [default: the same]
+    /// For the scenario `rolling-upgrade`: a build with the next format [default: `tollgate-next`, which stands in for one]
     #[arg(long, value_name = "FILE")]
     pub(crate) next_binary: Option<PathBuf>,
     /// For the scenario `upgrade`: a build of `tollgate` at the commit 657d967a

@@ -1,10 +1,12 @@
-//! `tollgate upgrade`: moves a cluster of the release 657d967a to this build, and loses nothing. `docs/upgrading.md` is its manual.
+//! `tollgate upgrade`: raises a cluster's [format](raise), or moves one of the release 657d967a to this build.
+//! `docs/upgrading.md` is its manual.
 //!
 //! That release's logs hold entries that no witness has marked, so they cannot be used. The ledger instead goes through the
 //! archive, as in a restore. Each step leaves a note there, so the command may be killed and repeated, from any machine.
 
 mod old_cluster;
 mod proof;
+mod raise;
 mod successor;
 
 use std::collections::BTreeSet;
@@ -20,7 +22,7 @@ use tollgate_node::upgraded::encode_genesis;
 use tollgate_payment::Ledger;
 use tollgate_process::LogFormat;
 use tollgate_restore::{Founding, OldEpoch, Plan};
-use tollgate_topology::{FORMAT, Timestamp};
+use tollgate_topology::Timestamp;
 
 use crate::{audit::saved_issuer, restore::open_all, stores::StoreArgs};
 use old_cluster::{OldCluster, views_in};
@@ -28,19 +30,23 @@ use proof::{GO_BACK, Proof};
 use successor::FirstWitnesses;
 
 const EXAMPLES: &str = "Examples:
-  tollgate upgrade     # beside a running `tollgate up` of that release
+  tollgate upgrade --endpoints https://east-1.example.com:7400   # once every process runs a newer build
+  tollgate upgrade     # beside a running `tollgate up` of the release 657d967a
   tollgate upgrade --admin-dir tollgate-cluster/admin --view view \\
     --witness x.example.com/east --witness y.example.com/west --witness z.example.com/north
 
 docs/upgrading.md has every step.";
 
-/// Move a running cluster of the release 657d967a to this build, with all its payments, tokens and settings
+/// Raise a running cluster's format, or move a cluster of the release 657d967a to this build
 ///
-/// Stop the clients first. It waits until all is archived, stops the old cluster from accepting more, and tells you when to
-/// restart the nodes. They keep their folders and addresses. If this is cut short, run it again.
+/// With --endpoints, it raises the format once every node and witness runs a build that has a newer one. Payments go on, and the
+/// older build cannot be put back afterwards.
+///
+/// For a cluster of 657d967a, stop the clients first. It waits until all is archived, stops the old cluster from accepting more, and
+/// tells you when to restart the nodes. They keep their folders and addresses. If this is cut short, run it again.
 #[derive(clap::Args)]
 #[group(skip)]
-#[command(after_help = EXAMPLES, mut_arg("endpoints", |it| it.hide(true)))]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     /// A new witness, on a small machine of its own. Give three, or five with five replicas [default for `up`: on this machine]
     #[arg(long = "witness", value_name = "[NAME=]HOST[/ZONE]")]
@@ -82,6 +88,10 @@ struct Upgrade {
 
 pub async fn run(args: Args) -> Result<()> {
     tollgate_process::start_logging(LogFormat::Text, "warn")?;
+    if let Some(admin) = raise::node_with_formats(&args.connect).await? {
+        ensure!(!args.cancel, "this cluster is not of the release 657d967a, so there is nothing to cancel");
+        return raise::run(&admin).await;
+    }
     let (stores, admin_dir) = (open_all(&args.stores.locations()?)?, args.stores.admin_dir.clone());
     let latest = OldEpoch::open(stores.clone(), Some(0)).await.context("every store must answer")?;
     let ledger = Ledger { id: latest.ledger(), issuer: saved_issuer(&admin_dir, latest.ledger())? };
@@ -110,8 +120,12 @@ pub async fn run(args: Args) -> Result<()> {
 impl Upgrade {
     async fn go_on(&self) -> Result<()> {
         if self.old.view().is_err() && !self.files[0].has_marks().await? {
+            ensure!(
+                self.old.connect.endpoints.is_empty(),
+                "cannot reach the cluster; check --endpoints and --ca"
+            );
             println!(
-                "This cluster has the newest format, {FORMAT}. For another build of it, restart one zone at a time."
+                "This cluster is not of the release 657d967a. To raise its format, name a node with --endpoints."
             );
             return Ok(());
         }

@@ -11,8 +11,8 @@ use tollgate_pki::Authority;
 use tollgate_trace::Span;
 
 use crate::{
-    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, Issued, Issuers, NodeStats, Removed,
-    Settings, WitnessList,
+    Abandoned, AddWitness, Alarm, Audit, ClusterStatus, CredentialInfo, FormatRaise, Issued, Issuers,
+    NodeStats, Removed, RollCall, Settings, WitnessList,
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -83,6 +83,16 @@ impl Admin {
     /// What this node's own replicas are waiting for at this moment. It needs no directory.
     pub async fn own_alarms(&self) -> Result<Vec<Alarm>, Error> {
         fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
+    }
+
+    /// Has the node ask every other node and every witness. It needs no directory.
+    pub async fn roll_call(&self) -> Result<RollCall, Error> {
+        fetch(self.request(Method::GET, "/v1/admin/roll-call").timeout(ALARMS_WITHIN)).await
+    }
+
+    /// Raises the cluster's format, if every node and witness has a newer one. That cannot be undone.
+    pub async fn raise_format(&self) -> Result<FormatRaise, Error> {
+        fetch(self.request(Method::POST, "/v1/admin/upgrade")).await
     }
 
     /// The spans of these payments that this node still has.

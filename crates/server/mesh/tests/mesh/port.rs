@@ -50,7 +50,7 @@ async fn connect(
 }
 
 fn opening(version: u16, body: impl borsh::BorshSerialize) -> Vec<u8> {
-    borsh::to_vec(&(version, borsh::to_vec(&body).unwrap())).unwrap()
+    borsh::to_vec(&(version, version, borsh::to_vec(&body).unwrap())).unwrap()
 }
 
 fn call_opening(version: u16) -> Vec<u8> {
@@ -145,6 +145,15 @@ async fn another_format_is_told_so() {
 }
 
 #[tokio::test]
+async fn a_newer_build_that_still_has_this_format_is_answered() {
+    let (authority, [node]) = cluster(MeshRouting::Direct).await;
+    let (shown, mut opening) = (credentials(&authority, "newer"), call_opening(FORMAT));
+    let usual = reply_to(&opening, &node, &authority, Some(&shown)).await;
+    opening[2..4].copy_from_slice(&(FORMAT + 1).to_le_bytes());
+    assert_eq!(reply_to(&opening, &node, &authority, Some(&shown)).await, usual);
+}
+
+#[tokio::test]
 async fn slow_and_oversized_handshakes_are_closed() {
     let (authority, [node]) = cluster(MeshRouting::Direct).await;
     let shown = credentials(&authority, "slow");
@@ -153,9 +162,9 @@ async fn slow_and_oversized_handshakes_are_closed() {
     dripping.write_all(&[22, 3, 1, 0x40, 0]).await.unwrap();
     until("a dripping TLS record is cut off", || dripping.try_write(&[1]).is_err()).await;
 
-    let huge = borsh::to_vec(&(FORMAT, u32::MAX)).unwrap();
+    let huge = borsh::to_vec(&(FORMAT, FORMAT, u32::MAX)).unwrap();
     assert!(reply_to(&huge, &node, &authority, Some(&shown)).await.contains("too many"));
-    let half = &call_opening(FORMAT)[..8];
+    let half = &call_opening(FORMAT)[..10];
     assert!(reply_to(half, &node, &authority, Some(&shown)).await.contains("timed out"));
 }
 

@@ -149,7 +149,10 @@ pub async fn perform(scenario: &Scenario, args: &Args) -> Result<ScenarioReport>
         report: ScenarioReport { rate, ..report },
         random: Xoshiro256PlusPlus::seed_from_u64(args.seed),
         hot_rate: args.heat.hot_rate,
-        next_binary: args.next_binary.clone().unwrap_or(binary.clone()),
+        next_binary: args
+            .next_binary
+            .clone()
+            .unwrap_or(std::env::current_exe()?.with_file_name("tollgate-next")),
         binary,
         epoch: 0,
         seconds,
