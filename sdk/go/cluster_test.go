@@ -1,0 +1,170 @@
+//go:build cluster
+
+// These tests need the cluster that sdk/with-cluster starts.
+package tollgate_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"tollgate.example/tollgate"
+	"tollgate.example/tollgate/feed"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+type cluster struct {
+	*tollgate.Client
+	ctx           context.Context
+	config        tollgate.Config
+	ledger        tollgate.Ledger
+	issuer, alice *tollgate.SecretKey
+}
+
+func connect(t testing.TB) *cluster {
+	issuer := must(tollgate.LoadKey(os.Getenv("ISSUER_KEY")))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	config := must(tollgate.ConfigFromEnv())
+	client := must(tollgate.NewClient(config))
+	t.Cleanup(client.Close)
+	return &cluster{client, ctx, config, must(client.Ledger(ctx)), issuer, tollgate.GenerateKey()}
+}
+
+func (c *cluster) mint(count int, amount uint64) *tollgate.SignedPayment {
+	outputs := slices.Repeat([]tollgate.Output{{Owner: c.alice.Owner(), Amount: amount}}, count)
+	mint := must(tollgate.Mint(outputs, c.Expiry(5*time.Minute)).Sign(c.ledger, c.issuer))
+	return must(mint, c.Submit(c.ctx, mint))
+}
+
+func (c *cluster) transfers(coins []tollgate.Coin, to tollgate.Owner) (payments []*tollgate.SignedPayment) {
+	for _, coin := range coins {
+		draft := tollgate.Transfer([]tollgate.Coin{coin}, []tollgate.Output{{Owner: to, Amount: coin.Amount}}, c.Expiry(5*time.Minute))
+		payments = append(payments, must(draft.Sign(c.ledger, c.alice)))
+	}
+	return payments
+}
+
+func TestACoinIsSpentOnce(t *testing.T) {
+	c := connect(t)
+	coins := c.mint(1, 10).Coins()
+	rivals := append(c.transfers(coins, tollgate.GenerateKey().Owner()), c.transfers(coins, c.alice.Owner())...)
+	results := c.SubmitAll(c.ctx, rivals)
+	won := slices.Index(results, nil)
+	if won < 0 {
+		t.Fatal(results)
+	}
+	if lost, ok := errors.AsType[*tollgate.RejectionError](results[1-won]); !ok || lost.Code != "spent_or_missing" || lost.Input != 0 {
+		t.Fatal(results)
+	}
+	winner := must(rivals[won], c.Submit(c.ctx, must(tollgate.Decode(rivals[won].Bytes()))))
+	got := []tollgate.Status{
+		must(c.Status(c.ctx, winner.ID())), must(c.Status(c.ctx, rivals[1-won].ID())),
+		must(c.CoinStatus(c.ctx, coins[0])), must(c.CoinStatus(c.ctx, winner.Coins()[0])),
+	}
+	if !slices.Equal(got, []tollgate.Status{tollgate.Accepted, tollgate.NotFound, tollgate.SpentOrMissing, tollgate.Unspent}) {
+		t.Error(got)
+	}
+	if record := must(c.Record(c.ctx, winner.ID())); !slices.Equal(record.Payment.Bytes(), winner.Bytes()) {
+		t.Error(record)
+	}
+}
+
+func TestTheIndexRoundsNothing(t *testing.T) {
+	c := connect(t)
+	index, alice := must(tollgate.NewIndex(c.config)), c.alice.Owner()
+	if _, err := index.CoinsFor(c.ctx, alice, 1); !errors.Is(err, tollgate.ErrInsufficientFunds) {
+		t.Error(err)
+	}
+	c.mint(1, math.MaxUint64)
+	c.mint(1, 2)
+	if balance := must(index.Balance(c.ctx, alice)); balance.String() != "18446744073709551617" {
+		t.Error(balance)
+	}
+}
+
+func TestWrongSettingsFailWithoutWaiting(t *testing.T) {
+	c := connect(t)
+	anonymous, distrustful := c.config, c.config
+	anonymous.Token, distrustful.TLS = "", nil
+	for _, config := range []tollgate.Config{anonymous, distrustful} {
+		if _, err := must(tollgate.NewClient(config)).Ledger(c.ctx); err == nil || c.ctx.Err() != nil {
+			t.Error(err)
+		}
+	}
+	if _, err := must(feed.NewReader(anonymous, feed.FromNow())).Next(c.ctx); err == nil || c.ctx.Err() != nil {
+		t.Error(err)
+	}
+}
+
+// It comes last, since the node stays dead.
+func TestPaymentsTheFeedAndTheHistoryOutliveANode(t *testing.T) {
+	c, bob := connect(t), tollgate.GenerateKey().Owner()
+	payments := c.transfers(c.mint(1500, 1).Coins(), bob)
+	doomed := c.config
+	doomed.Endpoints = doomed.Endpoints[:1]
+	reader, fed := must(feed.NewReader(doomed, feed.FromStart(), bob)), map[tollgate.PaymentID]int{}
+	readUntil := func(count int) {
+		var last time.Time
+		for len(fed) < count || reader.CompleteUntil().Before(last) {
+			for _, payment := range must(reader.Next(c.ctx)) {
+				fed[payment.ID()]++
+				last = payment.Time
+			}
+		}
+		reader.Close()
+	}
+	must(0, errors.Join(c.SubmitAll(c.ctx, payments[:500])...))
+	readUntil(500)
+
+	results := make(chan []error)
+	go func() { results <- c.SubmitAll(c.ctx, payments) }()
+	must(0, syscall.Kill(must(strconv.Atoi(strings.Fields(os.Getenv("NODE_PIDS"))[0])), syscall.SIGKILL))
+	cursor := reader.Cursor()
+	for length := range len(cursor) {
+		if _, err := feed.NewReader(c.config, cursor[:length], bob); err == nil {
+			t.Errorf("%d of %d bytes pass for the cursor", length, len(cursor))
+		}
+	}
+	reader = must(feed.NewReader(c.config, cursor, bob))
+	readUntil(len(payments))
+	must(0, errors.Join(<-results...))
+
+	listed := map[tollgate.PaymentID]uint64{}
+	for entry, err := range must(tollgate.NewIndex(c.config)).History(c.ctx, bob) {
+		listed[must(entry, err).ID] += entry.Received
+	}
+	for _, payment := range payments {
+		if id := payment.ID(); fed[id] != 1 || listed[id] != 1 {
+			t.Fatalf("%s was fed %d times, and listed with %d", id, fed[id], listed[id])
+		}
+	}
+	// Each client begins at a random endpoint, so some begin at the dead one.
+	for range 20 {
+		must(0, must(tollgate.NewClient(c.config)).Submit(c.ctx, payments[0]))
+	}
+}
+
+func BenchmarkSubmitAll(b *testing.B) {
+	c := connect(b)
+	var payments []*tollgate.SignedPayment
+	for len(payments) < b.N {
+		payments = append(payments, c.transfers(c.mint(min(500, b.N-len(payments)), 1).Coins(), c.alice.Owner())...)
+	}
+	b.ResetTimer()
+	must(0, errors.Join(c.SubmitAll(c.ctx, payments)...))
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "payments/s")
+}

@@ -1,0 +1,37 @@
+package tollgate
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrInDoubt marks a submission that got no final answer. The payment may have been accepted, or may still be.
+// Submit the same bytes again, and do not pay in another way meanwhile.
+var ErrInDoubt = errors.New("the payment is in doubt")
+
+// ErrInsufficientFunds says that the coins at hand do not cover an amount.
+var ErrInsufficientFunds = errors.New("the coins do not cover the amount")
+
+// RejectionError says that a payment breaks a rule, so that these bytes will never be accepted.
+type RejectionError struct {
+	// Code names the rule, as in docs/protocol.md. Sign the payment again only after "expired" or "maybe_lost".
+	Code    string
+	Message string
+	// Input is the position of the input at fault, or -1.
+	Input int
+}
+
+func (e *RejectionError) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }
+
+func reject(code, message string) error { return &RejectionError{code, message, -1} }
+
+// APIError is a refusal by a node or by the index. It does not say what became of a payment.
+type APIError struct {
+	Code           string `json:"code"`
+	Message        string `json:"message"`
+	Retry          bool   `json:"retry"`
+	RetryAfterMs   uint32 `json:"retry_after_ms"`
+	RetryElsewhere bool   `json:"retry_elsewhere"`
+}
+
+func (e *APIError) Error() string { return fmt.Sprintf("%s (%s)", e.Message, e.Code) }

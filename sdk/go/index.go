@@ -1,0 +1,161 @@
+package tollgate
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"maps"
+	"math/big"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// The index holds a request for up to this long.
+const indexWaitsFor = 10 * time.Second
+
+// Index asks `tollgate index` about owners' money. It retries as [Client] does, and is safe for concurrent use.
+// Each answer counts every payment that was accepted before the call. The token needs the scope `feed`.
+type Index struct {
+	// Waits for invoices never hold up questions.
+	questions, waits *transport
+}
+
+// Entry is what an accepted payment means to one owner. At most one of Received and Sent is above zero.
+type Entry struct {
+	ID             PaymentID
+	Time           time.Time
+	Received, Sent uint64
+	// Change is the owner's own money that came back.
+	Change    uint64
+	Reference []byte
+	// Counterparties are the addresses of the first four payers or payees.
+	Counterparties []string
+}
+
+// NewIndex connects to config.IndexURLs when it is first used.
+func NewIndex(config Config) (*Index, error) {
+	config.Endpoints = config.IndexURLs
+	questions, err := newTransport(config, indexWaitsFor+answerWithin)
+	if err != nil {
+		return nil, err
+	}
+	waits, err := newTransport(config, indexWaitsFor+answerWithin)
+	return &Index{questions, waits}, err
+}
+
+// Close closes the idle connections.
+func (x *Index) Close() {
+	x.questions.http.CloseIdleConnections()
+	x.waits.http.CloseIdleConnections()
+}
+
+// Balance is the sum of the owner's unspent coins, which may exceed 2^64.
+func (x *Index) Balance(ctx context.Context, owner Owner) (*big.Int, error) {
+	var reply struct{ Balance string }
+	if err := x.questions.get(ctx, ownerPath(owner, "balance?wait_for=now"), &reply); err != nil {
+		return nil, err
+	}
+	if balance, ok := new(big.Int).SetString(reply.Balance, 10); ok {
+		return balance, nil
+	}
+	return nil, errMisfit
+}
+
+// CoinsFor gives few unspent coins that cover the amount, or [ErrInsufficientFunds]. Asking reserves nothing.
+func (x *Index) CoinsFor(ctx context.Context, owner Owner, amount uint64) ([]Coin, error) {
+	var reply struct {
+		Coins    []Coin
+		IsEnough *bool `json:"is_enough"`
+	}
+	switch err := x.questions.get(ctx, ownerPath(owner, fmt.Sprintf("coins?wait_for=now&amount=%d", amount)), &reply); {
+	case err != nil:
+		return nil, err
+	case reply.IsEnough == nil:
+		return nil, errMisfit
+	case !*reply.IsEnough:
+		return nil, ErrInsufficientFunds
+	}
+	for i := range reply.Coins {
+		reply.Coins[i].Owner = owner
+	}
+	return reply.Coins, nil
+}
+
+// History gives the owner's payments, oldest first, and fetches them as they are needed. It ends after an error.
+func (x *Index) History(ctx context.Context, owner Owner) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		visit := func(entry Entry) bool { return yield(entry, nil) }
+		if _, err := visitEntries(ctx, x.questions, owner, url.Values{"wait_for": {"now"}}, visit); err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// WaitForInvoice gives the first payment that settles the request. It gives the same one every time, so record that you have delivered.
+func (x *Index) WaitForInvoice(ctx context.Context, request PaymentRequest) (Entry, error) {
+	var about struct{ Ledger LedgerID }
+	if err := x.questions.get(ctx, "/v1/index", &about); err != nil {
+		return Entry{}, err
+	}
+	if about.Ledger != request.Ledger {
+		return Entry{}, fmt.Errorf("the request is for another ledger, %s", request.Ledger)
+	}
+	query := url.Values{"reference": {request.Reference}, "wait_for_match": {"true"}}
+	for {
+		var paid *Entry
+		completeUs, err := visitEntries(ctx, x.waits, request.Payee, query, func(entry Entry) bool {
+			if string(entry.Reference) == request.Reference && entry.Change == 0 && entry.Received >= max(1, request.Amount) {
+				paid = &entry
+			}
+			return paid == nil
+		})
+		if err != nil {
+			return Entry{}, err
+		}
+		if paid != nil {
+			return *paid, nil
+		}
+		// A payment that falls short would match again at once.
+		query.Set("from", strconv.FormatInt(completeUs+1, 10))
+	}
+}
+
+// visitEntries returns the time up to which it has seen all.
+func visitEntries(ctx context.Context, t *transport, owner Owner, query url.Values, visit func(Entry) bool) (int64, error) {
+	query = maps.Clone(query)
+	for {
+		var page struct {
+			Payments []struct {
+				ID                     PaymentID
+				TimestampUs            int64    `json:"timestamp_us,string"`
+				Received, Sent, Change uint64   `json:",string"`
+				Reference              hexBytes `json:"reference_hex"`
+				Counterparties         []string
+			}
+			NextCursor      string `json:"next_cursor"`
+			CompleteUntilUs int64  `json:"complete_until_us,string"`
+		}
+		if err := t.get(ctx, ownerPath(owner, "payments?order=oldest&limit=1000&"+query.Encode()), &page); err != nil {
+			return 0, err
+		}
+		if page.Payments == nil {
+			return 0, errMisfit
+		}
+		for _, p := range page.Payments {
+			if !visit(Entry{p.ID, time.UnixMicro(p.TimestampUs), p.Received, p.Sent, p.Change, p.Reference, p.Counterparties}) {
+				return 0, nil
+			}
+		}
+		if page.NextCursor == "" {
+			return page.CompleteUntilUs, nil
+		}
+		query.Set("cursor", page.NextCursor)
+		query.Del("wait_for")
+		query.Del("wait_for_match")
+	}
+}
+
+func ownerPath(owner Owner, route string) string {
+	return "/v1/owners/" + owner.Address() + "/" + route
+}
