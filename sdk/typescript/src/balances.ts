@@ -1,0 +1,138 @@
+// Calls to `tollgate index`. docs/balances.md describes its API.
+
+import type { Coin, Kind } from "./encoding.js";
+import { InsufficientFundsError } from "./errors.js";
+import { formatAddress, toOwner } from "./owners.js";
+import type { PaymentRequest } from "./request.js";
+import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
+import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
+
+/** The index holds a request for up to this long. */
+const INDEX_WAITS_MS = 10_000;
+
+/** What an accepted payment means to one owner. At most one of `received` and `sent` is above zero. */
+export interface Entry {
+  id: string;
+  kind: Kind;
+  timestampUs: bigint;
+  received: bigint;
+  sent: bigint;
+  /** The owner's own money that came back. */
+  change: bigint;
+  reference: Uint8Array;
+  /** The addresses of the first four payers or payees. */
+  counterparties: string[];
+}
+
+type Query = Record<string, string>;
+type EntryJson = Pick<Entry, "id" | "kind" | "counterparties"> &
+  Record<"timestamp_us" | "received" | "sent" | "change" | "reference_hex", string>;
+
+/** Knows owners' money. Each answer counts every payment that was accepted before the call. The token needs the scope `feed`. */
+export class Index {
+  readonly #questions: Transport;
+  /** Waits for invoices never hold up questions. */
+  readonly #waits: Transport;
+
+  constructor(settings: Settings = {}) {
+    const resolved = resolve(settings, INDEX);
+    this.#questions = new Transport(resolved, INDEX_WAITS_MS + ANSWER_WITHIN_MS);
+    this.#waits = new Transport(resolved, INDEX_WAITS_MS + ANSWER_WITHIN_MS);
+  }
+
+  async balance(address: string, options: CallOptions = {}): Promise<bigint> {
+    return BigInt(
+      (await ask<{ balance: string }>(this.#questions, address, "balance", { wait_for: "now" }, options)).balance,
+    );
+  }
+
+  /** Gives few unspent coins that cover the amount, or throws `InsufficientFundsError`. Asking reserves nothing. */
+  async coinsFor(address: string, amount: bigint, options: CallOptions = {}): Promise<Coin[]> {
+    type Reply = { coins: { coin: string; amount: string }[]; total: string; is_enough: boolean };
+    const reply = await ask<Reply>(
+      this.#questions,
+      address,
+      "coins",
+      { amount: String(amount), wait_for: "now" },
+      options,
+    );
+    if (!reply.is_enough)
+      throw new InsufficientFundsError(`${amount} is needed, and the largest coins give ${reply.total}`);
+    const owner = toOwner(address);
+    return reply.coins.map(({ coin, amount }) => ({ id: coin, owner, amount: BigInt(amount) }));
+  }
+
+  /** The owner's payments, oldest first. It fetches them as they are needed. */
+  async *history(address: string, options: CallOptions = {}): AsyncGenerator<Entry> {
+    for await (const page of pages(this.#questions, address, { wait_for: "now" }, options))
+      yield* page.payments.map(readEntry);
+  }
+
+  /** Waits for the first payment that settles the request. It gives the same one every time, so record that you have delivered. */
+  async waitForInvoice(
+    { ledger, address, amount = 1n, reference }: PaymentRequest,
+    options: CallOptions = {},
+  ): Promise<Entry> {
+    const about = (await this.#questions.persist(options, (send) => send("/v1/index"))) as { ledger: string };
+    if (about.ledger !== ledger) throw new TypeError(`the request is for another ledger, ${ledger}`);
+    const settles = (it: Entry) =>
+      Buffer.from(reference).equals(it.reference) && it.change === 0n && it.received >= (amount || 1n);
+    const query: Query = { reference, wait_for_match: "true" };
+    for (;;) {
+      for await (const page of pages(this.#waits, address, query, options)) {
+        const paid = page.payments.map(readEntry).find(settles);
+        if (paid) return paid;
+        // A payment that falls short would match again at once.
+        query.from = String(BigInt(page.complete_until_us) + 1n);
+      }
+    }
+  }
+}
+
+async function* pages(transport: Transport, address: string, first: Query, options: CallOptions) {
+  const query: Query = { ...first, order: "oldest", limit: "1000" };
+  for (;;) {
+    const page = await ask<{ payments: EntryJson[]; next_cursor: string | null }>(
+      transport,
+      address,
+      "payments",
+      query,
+      options,
+    );
+    yield page;
+    if (!page.next_cursor) return;
+    query.cursor = page.next_cursor;
+    delete query.wait_for;
+    delete query.wait_for_match;
+  }
+}
+
+function ask<Reply>(transport: Transport, address: string, route: string, query: Query, options: CallOptions) {
+  const path = `/v1/owners/${formatAddress(toOwner(address))}/${route}?${new URLSearchParams(query).toString()}`;
+  return transport.persist(options, async (send) => {
+    const reply = (await send(path)) as Reply & { complete_until_us: string };
+    if (!reply.complete_until_us) throw misfit();
+    return reply;
+  });
+}
+
+function readEntry({
+  id,
+  kind,
+  counterparties,
+  timestamp_us,
+  received,
+  sent,
+  change,
+  reference_hex,
+}: EntryJson): Entry {
+  const amounts = { received: BigInt(received), sent: BigInt(sent), change: BigInt(change) };
+  return {
+    id,
+    kind,
+    timestampUs: BigInt(timestamp_us),
+    ...amounts,
+    reference: Buffer.from(reference_hex, "hex"),
+    counterparties,
+  };
+}

@@ -1,0 +1,98 @@
+import type { Coin } from "./encoding.js";
+import { toOwner } from "./owners.js";
+import { type Ledger, SignedPayment } from "./payment.js";
+import { type CallOptions, NODES, resolve, type Settings } from "./settings.js";
+import { type Outcome, submitAll } from "./submit.js";
+import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
+
+/**
+ * `not_found` never means that a payment has failed. `maybe_lost` means that a restore may have lost it, so submit the same
+ * bytes again. `lost_for_good` is the same for a payment that can no longer be accepted.
+ */
+type Absent = "not_found" | "maybe_lost" | "lost_for_good";
+export type PaymentStatus = "accepted" | "expired" | Absent;
+export type CoinStatus = "unspent" | "spent_or_missing" | Absent;
+export type PaymentRecord =
+  { status: "accepted"; signed: SignedPayment; timestampUs: bigint } | { status: "expired" | Absent };
+
+/** Talks to the nodes. Keep one for your whole program. Its idle connections do not keep Node running. */
+export class Client {
+  readonly #payments: Transport;
+  /** Look-ups never wait behind payments. */
+  readonly #lookUps: Transport;
+  #nodeLagS = 0;
+
+  constructor(settings: Settings = {}) {
+    const resolved = resolve(settings, NODES);
+    this.#payments = new Transport(resolved, ANSWER_WITHIN_MS);
+    this.#lookUps = new Transport(resolved, ANSWER_WITHIN_MS);
+  }
+
+  /** Asks which ledger the cluster keeps, and notes the node's clock for `expiry`. */
+  ledger(options: CallOptions = {}): Promise<Ledger> {
+    return this.#lookUps.persist(options, async (send) => {
+      const { id, issuer, time } = (await send("/v1/ledger")) as Partial<Ledger & { time: number }>;
+      if (!id || !issuer || !time) throw misfit();
+      this.#nodeLagS = Math.max(0, Math.floor(Date.now() / 1000) - time);
+      return { id, issuer };
+    });
+  }
+
+  /** Adds a lifetime to this machine's clock or the node's, whichever is earlier. */
+  expiry(lifetimeS = 300): number {
+    return Math.floor(Date.now() / 1000 + lifetimeS) - this.#nodeLagS;
+  }
+
+  /** Resolves once the payment is accepted. It throws `RejectedError` if it never will be, and otherwise `InDoubtError`. */
+  async submit(payment: SignedPayment, options: CallOptions = {}): Promise<void> {
+    const outcome = (await this.submitAll([payment], options))[0]!;
+    if (outcome.status !== "accepted") throw outcome.error;
+  }
+
+  /** Sends the payments in batches, and gives their outcomes in their order. Put parents before their children. */
+  submitAll(payments: readonly SignedPayment[], options: CallOptions = {}): Promise<Outcome[]> {
+    if (!payments.every((it) => it instanceof SignedPayment))
+      return Promise.reject(new TypeError("sign every payment first"));
+    return submitAll(this.#payments, payments, options);
+  }
+
+  async status(id: string, options: CallOptions = {}): Promise<PaymentStatus> {
+    return (await this.#lookUp("payments", id, "", ["accepted", "expired"], options)).status;
+  }
+
+  /** Whether there is an unspent coin with this ID, owner and amount. */
+  async coinStatus({ id, owner, amount }: Coin, options: CallOptions = {}): Promise<CoinStatus> {
+    const query = `?owner=${toOwner(owner)}&amount=${amount}`;
+    return (await this.#lookUp("coins", id, query, ["unspent", "spent_or_missing"], options)).status;
+  }
+
+  /** Reads a payment back, however old it is. That costs a node far more than `status`. */
+  async record(id: string, options: CallOptions = {}): Promise<PaymentRecord> {
+    const { status, encoded, timestamp_us } = await this.#lookUp(
+      "payments",
+      id,
+      "/record",
+      ["accepted", "expired"],
+      options,
+    );
+    return status === "accepted"
+      ? { status, signed: SignedPayment.decode(encoded), timestampUs: BigInt(timestamp_us) }
+      : { status };
+  }
+
+  #lookUp<Status extends string>(route: string, id: string, suffix: string, expected: Status[], options: CallOptions) {
+    const [path, wanted] = [`/v1/${route}/${encodeURIComponent(id)}${suffix}`, id.toLowerCase()];
+    return this.#lookUps.persist(options, async (send) => {
+      const found = (await send(path)) as {
+        id: string;
+        status: Status | Absent;
+        for_good?: boolean;
+        encoded: string;
+        timestamp_us: string;
+      };
+      if (found.id !== wanted || ![...expected, "not_found", "maybe_lost"].includes(found.status)) throw misfit();
+      if (found.status === "maybe_lost" && found.for_good) found.status = "lost_for_good";
+      return found;
+    });
+  }
+}

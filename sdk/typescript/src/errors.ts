@@ -1,0 +1,35 @@
+export class TollgateError extends Error {
+  override name = this.constructor.name;
+}
+
+/** These bytes will never be accepted. Sign the payment again only if `code` is `expired` or `maybe_lost`. */
+export class RejectedError extends TollgateError {
+  constructor(
+    /** The rule that is broken, as in docs/protocol.md. */
+    readonly code: string,
+    message: string,
+    /** The position of the input at fault. */
+    readonly input?: number,
+  ) {
+    super(message);
+  }
+}
+
+/** The payment may have been accepted, or may still be. Submit the same bytes again, and do not pay in another way meanwhile. */
+export class InDoubtError extends TollgateError {}
+
+/** There was no answer in time, or no endpoint can be used. The `cause` says why. */
+export class UnavailableError extends TollgateError {}
+
+export class InsufficientFundsError extends TollgateError {}
+
+/** A refusal by a node or by the index. It does not say what became of a payment. */
+export class ApiError extends TollgateError {
+  constructor(
+    readonly code: string,
+    message: string,
+    readonly retry?: { afterMs: number; elsewhere: boolean },
+  ) {
+    super(message);
+  }
+}

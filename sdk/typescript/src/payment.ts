@@ -1,0 +1,156 @@
+import { createHash, randomBytes } from "node:crypto";
+
+import { type Coin, decode, encode, type Fields, MAX_INPUTS, type Output, total } from "./encoding.js";
+import { InsufficientFundsError, RejectedError } from "./errors.js";
+import { hasSigned, type SecretKey } from "./keys.js";
+import { formatAddress, fromHex, toOwner } from "./owners.js";
+
+/** A payment with more outputs than this is scattered, so that a payout does not crowd one shard. */
+const MAX_OUTPUTS_THAT_FOLLOW = 8;
+const DOMAIN = Buffer.from("\x23tollgate/payment/v1");
+
+/** What one must know of a ledger to sign for it. */
+export interface Ledger {
+  readonly id: string;
+  readonly issuer: string;
+}
+
+export interface PaymentOptions {
+  /** In Unix seconds. `Client.expiry` gives a good one. */
+  expiry: number;
+  /** What the payment is for. It is no secret. */
+  reference?: string | Uint8Array;
+  /** It tells apart payments that are otherwise alike. By default it is random for a mint, and otherwise zero. */
+  nonce?: bigint;
+}
+
+/** A payment that obeys the rules. Making one that breaks a rule throws `RejectedError`. */
+export class Payment {
+  readonly fields: Fields;
+  /** It does not depend on the signatures. */
+  readonly id: string;
+  readonly #body: Buffer;
+  readonly #digest: Buffer;
+
+  constructor(fields: Fields) {
+    const inputs = fields.inputs.map(({ id, owner, amount }) => ({
+      id: id.toLowerCase(),
+      owner: toOwner(owner),
+      amount,
+    }));
+    const outputs = fields.outputs.map(({ owner, amount }) => ({ owner: toOwner(owner), amount }));
+    this.fields = { ...fields, inputs, outputs, reference: Uint8Array.from(fields.reference) };
+    this.#body = encode(this.fields);
+    this.#digest = createHash("sha256").update(this.#body).digest();
+    const digest = this.#digest.toString("hex");
+    const home = (fields.placement === "follow" && inputs[0]?.id) || digest;
+    this.id = home.slice(0, 4) + digest.slice(4, 56) + fields.expiry.toString(16).padStart(8, "0");
+  }
+
+  /** Spends the inputs whole. The two sums must be equal. */
+  static transfer(inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions): Payment {
+    return build("transfer", inputs, outputs, options);
+  }
+
+  /** Makes new money. Each call gives another mint, unless you give the nonce. */
+  static mint(outputs: readonly Output[], options: PaymentOptions): Payment {
+    return build("mint", [], outputs, { ...options, nonce: options.nonce ?? randomBytes(8).readBigUInt64BE() });
+  }
+
+  /** Takes the inputs out of the ledger, less the change. */
+  static redeem(inputs: readonly Coin[], change: readonly Output[], options: PaymentOptions): Payment {
+    return build("redeem", inputs, change, options);
+  }
+
+  /** Takes the largest of the coins until they cover the outputs, and gives the rest to `changeTo`. */
+  static pay(
+    coins: readonly Coin[],
+    outputs: readonly Output[],
+    options: PaymentOptions & { changeTo: string },
+  ): Payment {
+    const largest = coins.toSorted((a, b) => Number(b.amount - a.amount)).slice(0, MAX_INPUTS);
+    let due = total(outputs);
+    const last = largest.findIndex(({ amount }) => (due -= amount) <= 0n);
+    if (last < 0) throw new InsufficientFundsError(`the coins fall short by ${due}`);
+    const change = due < 0n ? [{ owner: options.changeTo, amount: -due }] : [];
+    return Payment.transfer(largest.slice(0, last + 1), [...outputs, ...change], options);
+  }
+
+  /** Its outputs. A payment that spends them may be sent right behind this one. */
+  get coins(): Coin[] {
+    return this.fields.outputs.map((output, index) => ({ id: `${this.id}:${index}`, ...output }));
+  }
+
+  get body(): Uint8Array {
+    return Uint8Array.from(this.#body);
+  }
+
+  /** The inputs' distinct owners, and then the issuer if it must sign. */
+  signers(ledger: Ledger): string[] {
+    const owners = [...new Set(this.fields.inputs.map(({ owner }) => owner))];
+    return this.fields.kind === "transfer" ? owners : [...owners, toOwner(ledger.issuer)];
+  }
+
+  /** What each signer signs, with plain Ed25519. */
+  message(ledger: Ledger): Uint8Array {
+    return Buffer.concat([DOMAIN, fromHex(ledger.id, 16, "a ledger's ID"), this.#digest]);
+  }
+
+  /** Uses those of the keys that the payment needs. They may be in any order. */
+  sign(ledger: Ledger, ...keys: SecretKey[]): SignedPayment {
+    const message = this.message(ledger);
+    const signatures = this.signers(ledger).map((signer) => {
+      const key = keys.find(({ owner }) => owner === signer);
+      if (!key) throw new TypeError(`the payment needs the key of ${formatAddress(signer)}`);
+      return key.sign(message);
+    });
+    return this.#attach(signatures);
+  }
+
+  /** Checks and attaches signatures that were made elsewhere, in the order of `signers`. */
+  withSignatures(ledger: Ledger, signatures: readonly Uint8Array[]): SignedPayment {
+    const [signers, message] = [this.signers(ledger), this.message(ledger)];
+    if (signatures.length !== signers.length)
+      throw new RejectedError("signature_count", `the payment needs ${signers.length} signatures`);
+    const forged = signers.find((signer, position) => !hasSigned(signer, message, signatures[position]!));
+    if (forged) {
+      const input = this.fields.inputs.findIndex(({ owner }) => owner === forged);
+      throw new RejectedError(
+        "bad_signature",
+        `the signature of ${formatAddress(forged)} is wrong`,
+        input < 0 ? undefined : input,
+      );
+    }
+    return this.#attach(signatures);
+  }
+
+  #attach(signatures: readonly Uint8Array[]) {
+    return new SignedPayment(this, Buffer.concat([this.#body, ...signatures]).toString("hex"));
+  }
+}
+
+/** Get one from `Payment.sign` or `SignedPayment.decode`. */
+export class SignedPayment {
+  constructor(
+    readonly payment: Payment,
+    /** The whole submission, in hexadecimal. Save it before the payment is first sent. */
+    readonly encoded: string,
+  ) {}
+
+  /** It keeps the signatures, or the proofs of policies, and does not check them. */
+  static decode(encoded: string | Uint8Array): SignedPayment {
+    const bytes =
+      typeof encoded === "string" ? fromHex(encoded, encoded.length >> 1, "this payment") : Buffer.from(encoded);
+    return new SignedPayment(new Payment(decode(bytes)), bytes.toString("hex"));
+  }
+
+  get id(): string {
+    return this.payment.id;
+  }
+}
+
+function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions) {
+  const { expiry, nonce = 0n, reference = "" } = options;
+  const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
+  return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
+}

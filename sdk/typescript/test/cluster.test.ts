@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Client, Index, InsufficientFundsError, SecretKey, SignedPayment } from "tollgate-ledger";
+import { FeedReader } from "tollgate-ledger/feed";
+
+import { acceptAll, client, mint, transfer } from "./cluster.js";
+
+const PATIENT = { timeout: 120_000 };
+
+test("a coin is spent once", PATIENT, async () => {
+  const alice = SecretKey.generate();
+  const coin = (await mint(alice, 1, 10n))[0]!;
+  const rivals = [transfer(coin, alice, alice), transfer(coin, alice, SecretKey.generate())];
+  const statuses = (await client.submitAll(rivals)).map(({ status }) => status);
+  const [winner, loser] = [rivals[statuses.indexOf("accepted")], rivals[statuses.indexOf("rejected")]];
+  assert.ok(winner && loser, statuses.join());
+  await client.submit(SignedPayment.decode(winner.encoded));
+  await assert.rejects(client.submit(loser), { name: "RejectedError", code: "spent_or_missing", input: 0 });
+  const asked = [
+    client.status(winner.id),
+    client.status(loser.id),
+    client.coinStatus(coin),
+    client.coinStatus(winner.payment.coins[0]!),
+  ];
+  assert.deepEqual(await Promise.all(asked), ["accepted", "not_found", "spent_or_missing", "unspent"]);
+  const record = await client.record(winner.id);
+  assert.equal(record.status === "accepted" && record.signed.encoded, winner.encoded);
+});
+
+test("the index rounds nothing", PATIENT, async () => {
+  const [alice, index] = [SecretKey.generate(), new Index()];
+  await assert.rejects(index.coinsFor(alice.address, 1n), InsufficientFundsError);
+  await Promise.all([mint(alice, 1, 2n ** 64n - 1n), mint(alice, 1, 2n)]);
+  assert.equal(await index.balance(alice.address), 2n ** 64n + 1n);
+});
+
+test("wrong settings fail without waiting", PATIENT, async () => {
+  const never = { signal: new AbortController().signal };
+  await assert.rejects(new Client({ token: "" }).ledger(never), { code: "credential_missing" });
+  await assert.rejects(new Client({ ca: "" }).ledger(never), /certificate/);
+  const read = async () => {
+    for await (const payments of new FeedReader({ token: "", from: "now" })) assert.deepEqual(payments, []);
+  };
+  await assert.rejects(read, { code: "unauthenticated" });
+});
+
+// It comes last, since the node stays dead.
+test("payments, the feed and the history outlive a node", PATIENT, async (t) => {
+  const [alice, bob] = [SecretKey.generate(), SecretKey.generate()];
+  const payments = (await mint(alice, 1500, 1n)).map((coin) => transfer(coin, alice, bob));
+  const [owners, fed, listed] = [[bob.address], [] as string[], [] as string[]];
+  const readUntil = async (reader: FeedReader, count: number) => {
+    let lastUs = 0n;
+    for await (const batch of reader) {
+      t.signal.throwIfAborted();
+      fed.push(...batch.map(({ signed }) => signed.id));
+      lastUs = batch.at(-1)?.timestampUs ?? lastUs;
+      if (fed.length >= count && reader.completeUntilUs >= lastUs) break;
+    }
+    return reader.cursor;
+  };
+  await acceptAll(payments.slice(0, 500));
+  const doomed = process.env.TOLLGATE_ENDPOINTS!.split(",", 1);
+  const cursor = await readUntil(new FeedReader({ endpoints: doomed, from: "start", owners }), 500);
+  for (const length of cursor.keys()) assert.throws(() => new FeedReader({ from: cursor.subarray(0, length) }));
+
+  const work = [acceptAll(payments), readUntil(new FeedReader({ from: cursor, owners }), payments.length)];
+  process.kill(parseInt(process.env.NODE_PIDS!), "SIGKILL");
+  await Promise.all(work);
+  for await (const { id } of new Index().history(bob.address)) listed.push(id);
+  const ids = payments.map(({ id }) => id).sort();
+  assert.deepEqual([fed.sort(), listed.sort()], [ids, ids]);
+  // Each client begins at a random endpoint, so some begin at the dead one.
+  await Promise.all(Array.from({ length: 20 }, () => new Client().submit(payments[0]!)));
+});

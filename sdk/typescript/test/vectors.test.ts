@@ -1,0 +1,112 @@
+import assert from "node:assert/strict";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+import { inspect } from "node:util";
+
+import {
+  formatRequest,
+  type Kind,
+  type Ledger,
+  parseAddress,
+  parseRequest,
+  Payment,
+  type Placement,
+  SecretKey,
+  SignedPayment,
+} from "tollgate-ledger";
+
+type Texts<Name extends string> = Record<Name, string>;
+const vectors = JSON.parse(await readFile(new URL("../../../../docs/vectors.json", import.meta.url), "utf8")) as {
+  ledger: Ledger;
+  keys: Texts<"seed" | "public" | "address">[];
+  invoice_keys: Texts<"seed" | "public" | "invoice">[];
+  invalid_addresses: Texts<"address" | "name">[];
+  weak_keys: string[];
+  requests: (Texts<"address" | "ledger" | "reference" | "request"> & { amount: string | null })[];
+  invalid_requests: Texts<"request" | "name">[];
+  invalid: (Texts<"name" | "encoded" | "code"> & { input: number | null })[];
+  valid: (Texts<"name" | "id" | "encoded" | "signed_message"> & {
+    signers: string[];
+    fields: Texts<"nonce" | "reference"> & {
+      kind: Kind;
+      placement: Placement;
+      expiry: number;
+      inputs: Texts<"coin" | "owner" | "amount">[];
+      outputs: Texts<"owner" | "amount">[];
+    };
+  })[];
+};
+const { ledger } = vectors;
+const keyOf = ({ seed }: { seed: string }) => new SecretKey(Buffer.from(seed, "hex"));
+
+for (const { name, id, fields, signers, signed_message, encoded } of vectors.valid) {
+  test(name, () => {
+    const payment = new Payment({
+      ...fields,
+      nonce: BigInt(fields.nonce),
+      inputs: fields.inputs.map(({ coin, owner, amount }) => ({ id: coin, owner, amount: BigInt(amount) })),
+      outputs: fields.outputs.map(({ owner, amount }) => ({ owner, amount: BigInt(amount) })),
+      reference: Buffer.from(fields.reference, "hex"),
+    });
+    assert.equal(payment.id, id);
+    assert.deepEqual(payment.signers(ledger), signers);
+    assert.deepEqual(payment.message(ledger), Buffer.from(signed_message, "hex"));
+    assert.equal(payment.sign(ledger, ...vectors.keys.map(keyOf)).encoded, encoded);
+    assert.equal(SignedPayment.decode(encoded).id, id);
+  });
+}
+
+for (const { name, encoded, code, input } of vectors.invalid) {
+  test(`${name} is rejected`, () => {
+    const check = () => {
+      const { payment } = SignedPayment.decode(encoded);
+      const signatures = encoded.slice(2 * payment.body.length).match(/.{1,128}/g) ?? [];
+      payment.withSignatures(
+        ledger,
+        signatures.map((it) => Buffer.from(it, "hex")),
+      );
+    };
+    assert.throws(check, { code, input: input ?? undefined });
+  });
+}
+
+test("keys and addresses", () => {
+  for (const key of vectors.keys) {
+    assert.equal(keyOf(key).address, key.address);
+    assert.equal(parseAddress(key.address.toUpperCase()), key.public);
+  }
+  for (const key of vectors.invoice_keys) assert.equal(keyOf(key).forInvoice(key.invoice).owner, key.public);
+  for (const { address, name } of vectors.invalid_addresses)
+    assert.throws(() => parseAddress(address), TypeError, name);
+  for (const owner of vectors.weak_keys)
+    assert.throws(() => Payment.mint([{ owner, amount: 1n }], { expiry: 1 }), { code: "weak_owner" });
+});
+
+test("payment requests", () => {
+  for (const { request, amount, ...rest } of vectors.requests) {
+    const fields = { ...rest, amount: amount ? BigInt(amount) : undefined };
+    assert.deepEqual(parseRequest(request), fields);
+    assert.equal(formatRequest(fields), request);
+  }
+  for (const { request, name } of vectors.invalid_requests) assert.throws(() => parseRequest(request), Error, name);
+});
+
+test("JavaScript's usual slips are refused", () => {
+  const { owner } = SecretKey.generate();
+  assert.throws(() => Payment.mint([{ owner, amount: 1n }], { expiry: Date.now() }), /Unix seconds/);
+  assert.throws(() => Payment.mint([{ owner, amount: 1.5 as unknown as bigint }], { expiry: 1 }), /bigint/);
+  assert.throws(() => Payment.mint([{ owner, amount: -1n }], { expiry: 1 }), /positive/);
+  assert.throws(() => Payment.mint([{ owner: `${owner.slice(1)}g`, amount: 1n }], { expiry: 1 }), /hexadecimal/);
+});
+
+test("a key is neither overwritten nor printed", async (t) => {
+  const [key, folder] = [new SecretKey(Buffer.alloc(32, 0xab)), await mkdtemp(`${tmpdir()}/tollgate-`)];
+  t.after(() => rm(folder, { recursive: true }));
+  const path = `${folder}/key`;
+  await key.save(path);
+  await assert.rejects(SecretKey.generate().save(path), { code: "EEXIST" });
+  await writeFile(path, `\ufeff${await readFile(path, "utf8")}\r\n`);
+  assert.equal((await SecretKey.load(path)).owner, key.owner);
+  assert.doesNotMatch(inspect(key, { showHidden: true }) + JSON.stringify(key), /ab ?ab ?ab|171,171/);
+});
