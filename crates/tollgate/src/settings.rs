@@ -10,6 +10,7 @@ use toml::Table;
 /// The keys that have no flag of their own. A test checks that `--help` names every key.
 pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   api_address          where clients find the node, if not at its host and API port
+  first_data           a read-only folder with a founder's `data`, which its first empty data_dir gets
   lanes                threads that run shards and payments [default: 1 to 8, by cores]
   signature_threads    threads that check signatures [default: the cores; a third of them with AVX-512 IFMA]
   network_threads      threads for the links to other nodes [default: an eighth of the cores, at most 8]

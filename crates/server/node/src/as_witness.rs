@@ -26,6 +26,7 @@ async fn live(config: &NodeConfig, cluster: ClusterId, on_ready: impl FnOnce()) 
     let credentials =
         Credentials::load(&config.certificates).context("cannot load the witness's certificate")?;
     let identity = Identity::new(&credentials)?;
+    crate::first_data::copy_once(config, &identity.certificate().name).await?;
     let api_listener = listen("api_listen", config.api_listen()).await?;
     let peer_listener = listen("peer_listen", config.peer_listen()).await?;
     let stores = config.archive_locations()?.into_iter().map(|location| StoreOpener {

@@ -17,7 +17,7 @@ use crate::{config::NodeConfig, place::Place};
 
 pub(crate) const VERSION: u32 = tollgate_topology::FORMAT as u32;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
-const IDENTITY: &str = "identity";
+pub(crate) const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
 const PLACE: &str = "place";
 const VIEW: &str = "view";
@@ -236,7 +236,7 @@ fn decode<T: BorshDeserialize>(loaded: Result<Option<Vec<u8>>, Failure>) -> Resu
     Ok(bytes.map(|bytes| borsh::from_slice(&bytes)).transpose()?)
 }
 
-fn remove_durably(path: &Path) -> std::io::Result<()> {
+pub(crate) fn remove_durably(path: &Path) -> std::io::Result<()> {
     if path.try_exists()? {
         std::fs::remove_file(path)?;
         tollgate_durable::sync_name(path)?;

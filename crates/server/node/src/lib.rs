@@ -25,6 +25,7 @@ mod catching_up;
 pub mod config;
 mod confirmation;
 mod data_dir;
+mod first_data;
 mod footprint;
 mod join;
 mod lanes;

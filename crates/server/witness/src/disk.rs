@@ -15,7 +15,8 @@ use tollgate_witness_rules::{DiskId, Record, Witness};
 use crate::ClusterId;
 use crate::synced_file::{OpenError, SyncedFile};
 
-const MARKS: &str = "marks";
+/// The one file of the data directory.
+pub const MARKS: &str = "marks";
 /// The last damaged file, kept as evidence.
 const DAMAGED: &str = "marks.damaged";
 

@@ -19,7 +19,7 @@ mod wire;
 
 pub use client::{Sent, WitnessAddress, WitnessClient};
 pub use copies::StoreOpener;
-pub use disk::create_disk;
+pub use disk::{MARKS, create_disk};
 pub use operator::{admit_restore, read_marks, retire};
 pub use server::{WitnessConfig, WitnessServer};
 pub use wire::{ClusterId, WitnessStatus};

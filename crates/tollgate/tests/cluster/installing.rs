@@ -47,6 +47,43 @@ async fn a_founder_does_not_run_while_an_empty_disk_could_get_its_identity_again
 }
 
 #[tokio::test]
+async fn read_only_first_data_reaches_only_the_first_volume() {
+    let spec = Spec { binary: BINARY.into(), cores_per_node: Some(2), ..Spec::new(3) };
+    let mut cluster = LocalCluster::temporary(spec).unwrap();
+    for process in cluster.processes() {
+        process.set("first_data", "data");
+        process.set("data_dir", "volume");
+        launch_with(process, if is_root() { "exec setpriv --bounding-set -dac_override" } else { "exec" });
+        fs::set_permissions(process.data_dir(), Permissions::from_mode(0o500)).unwrap();
+    }
+    // A start that has claimed the data in only one store goes on later.
+    let (store, away) = (cluster.archive_dir(), cluster.dir().join("away"));
+    fs::rename(&store, &away).unwrap();
+    assert_refuses_to_start(cluster.node_mut(0)).await;
+    assert_refuses_to_start(cluster.witness_mut(0)).await;
+    fs::rename(&away, &store).unwrap();
+    cluster.start().await.unwrap();
+    let began_empty = |it: &LocalNode| it.log_tail(usize::MAX).contains("so this one starts empty");
+    assert!(!cluster.processes().any(|it| began_empty(it)));
+
+    let lose_volume = |process: &mut LocalNode| {
+        process.kill();
+        fs::remove_dir_all(process.dir().join("volume")).unwrap();
+    };
+    lose_volume(cluster.node_mut(0));
+    cluster.start().await.unwrap();
+    let volume = tollgate_node::DataDir(cluster.node(0).dir().join("volume"));
+    assert_eq!(volume.load().unwrap().unwrap().node.0, 4);
+    lose_volume(cluster.witness_mut(0));
+    cluster.start().await.unwrap();
+    let log = || cluster.witnesses()[0].log_tail(usize::MAX);
+    eventually("a new disk", async || log().contains("begins with a new disk").then_some(())).await;
+    cluster
+        .processes()
+        .for_each(|it| fs::set_permissions(it.data_dir(), Permissions::from_mode(0o700)).unwrap());
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_write_its_data_directory_takes_no_id() {
     let mut cluster = TestCluster::start().await;
     let added = cluster.local.add_node().unwrap();
