@@ -4,11 +4,12 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 from collections.abc import Iterator
 from typing import Any
 
 import pytest
-from conftest import Cluster, up
+from conftest import BINARY, Cluster, up
 from playwright.sync_api import Page, expect, sync_playwright
 
 from tollgate import Index, Output, Payment, SecretKey, pay
@@ -36,7 +37,7 @@ def page() -> Iterator[Page]:
 
 
 def sign_in(page: Page, token: str) -> None:
-    page.get_by_label("Admin token").fill(token)
+    page.get_by_label("Token").fill(token)
     page.get_by_role("button", name="Sign in").click()
 
 
@@ -46,21 +47,24 @@ def open_as_admin(page: Page, cluster: Cluster) -> None:
     expect(page.locator("#figures")).to_contain_text("Nodes up")
 
 
-def test_only_an_admin_gets_in(page: Page, cluster: Cluster) -> None:
+def test_only_an_admin_or_a_viewer_gets_in(page: Page, cluster: Cluster) -> None:
     page.goto(cluster.endpoints[0])
     for token, refusal in [
         ("guess", "does not know the credential"),
-        (cluster.token, "with the `admin` scope"),
+        (cluster.token, "with the `view` scope"),
     ]:
         sign_in(page, token)
         expect(page.get_by_role("alert")).to_contain_text(refusal)
         expect(page.locator("main")).to_be_hidden()
 
-    open_as_admin(page, cluster)
+    issue = [BINARY, "credential", "issue", "wall", "--scope", "view", "--endpoints", cluster.endpoints[0]]
+    issue += ["--ca", cluster.admin / "ca.pem", "--token-file", cluster.admin / "admin.token"]
+    sign_in(page, subprocess.check_output(list(map(str, issue)), text=True))
+    expect(page.locator("#throughput svg")).to_be_visible()
     page.reload()
     expect(page.locator("#figures")).to_contain_text("3 / 3")
     page.get_by_role("button", name="Sign out").click()
-    expect(page.get_by_label("Admin token")).to_be_visible()
+    expect(page.get_by_label("Token")).to_be_visible()
 
 
 def test_payments_at_another_node_show_up(page: Page, cluster: Cluster) -> None:
