@@ -16,5 +16,9 @@ jobs:
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
+      - uses: actions/setup-go@v5
+        with: { go-version-file: sdk/go/go.mod, cache: false }
+      - uses: actions/setup-node@v4
+        with: { node-version: 20 }
       - run: .ci/run
       - run: cargo deny check advisories
