@@ -160,6 +160,15 @@ def test_an_open_cluster_needs_no_token_and_shows_what_fails(page: Page) -> None
         expect(page.locator("#trouble")).to_contain_text("any other node serves this console")
 
 
+def test_a_node_explains_what_has_stopped_the_directory(page: Page) -> None:
+    with up() as cluster:
+        for pid in cluster.pids[1:]:
+            os.kill(pid, signal.SIGKILL)
+        page.goto(cluster.endpoints[0])
+        expect(page.locator("#trouble")).to_contain_text("1 of 3 nodes and 3 of 3 witnesses answer node-1")
+        expect(page.locator("#alarms")).to_contain_text("node-3 in zone zone-3 does not answer node-1")
+
+
 def test_witnesses_show_until_too_few_are_left(page: Page) -> None:
     with up() as cluster:
         page.goto(cluster.endpoints[0])

@@ -6,6 +6,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+use tollgate_process::Build;
+use tollgate_topology::{FORMAT, Formats};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +32,8 @@ enum ChaosCommand {
 }
 
 fn main() -> ExitCode {
+    // The harness asks witnesses for their status, also once `rolling-upgrade` has raised the format.
+    Build { formats: Formats { oldest: FORMAT, newest: FORMAT + 1 }, ..Build::of_process() }.declare();
     match run(ChaosCli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

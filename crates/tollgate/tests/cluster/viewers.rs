@@ -60,17 +60,22 @@ async fn a_viewer_changes_nothing_and_the_log_names_the_admin_who_does() {
 async fn one_endpoint_tells_a_viewer_all_that_is_down_without_the_directory() {
     let mut cluster = secure_cluster().await;
     let (token, _) = issue(&cluster, "wall", Scope::View).await;
-    cluster.local.node_mut(2).kill();
+    let leader = eventually("a leader", async || cluster.admin(0).status().await.ok()?.directory.leader)
+        .await
+        .0 as usize;
+    let asked = leader % 3 + 1;
     [1, 2].into_iter().for_each(|witness| cluster.local.witness_mut(witness).kill());
+    cluster.local.node_mut(leader - 1).kill();
     let lines = [
-        "nodes    2 of 3 answer node-1",
+        "ALARM directory_unavailable",
+        &format!("nodes    2 of 3 answer node-{asked}"),
         "witness  1 of 3 up",
-        "ALARM node_down: node-3 in zone zone-3 does not answer node-1",
+        &format!("ALARM node_down: node-{leader} in zone zone-{leader} does not answer node-{asked}"),
         "Start witness-2, witness-3 with the disks that they had",
     ];
     let says_it_all = async || {
         let mut status = cluster.local.command();
-        status.args(["status", "--endpoints", cluster.endpoints[0].url(), "--token", &token]);
+        status.args(["status", "--endpoints", cluster.endpoints[asked - 1].url(), "--token", &token]);
         let text =
             String::from_utf8(status.env_remove("TOLLGATE_ADMIN_DIR").output().unwrap().stdout).unwrap();
         lines.iter().all(|line| text.contains(line)).then_some(text)
