@@ -2,6 +2,7 @@ package tollgate
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
@@ -10,8 +11,11 @@ import (
 
 // Ledger is what one must know of a ledger to sign for it.
 type Ledger struct {
-	ID     LedgerID `json:"id"`
-	Issuer Owner    `json:"issuer"`
+	ID LedgerID `json:"id"`
+	// Issuer is the founding one.
+	Issuer Owner `json:"issuer"`
+	// CurrentIssuer signs mints and redemptions. If it is zero, Issuer does.
+	CurrentIssuer Owner `json:"current_issuer"`
 }
 
 // Payment obeys the rules, and can no longer change.
@@ -63,7 +67,7 @@ func (p *Payment) Signers(ledger Ledger) []Owner {
 		}
 	}
 	if p.draft.Kind != KindTransfer {
-		signers = append(signers, ledger.Issuer)
+		signers = append(signers, cmp.Or(ledger.CurrentIssuer, ledger.Issuer))
 	}
 	return signers
 }
@@ -75,15 +79,16 @@ func (p *Payment) Message(ledger Ledger) []byte {
 
 // Sign uses those of the keys that the payment needs. They may be in any order.
 func (p *Payment) Sign(ledger Ledger, keys ...*SecretKey) (*SignedPayment, error) {
-	encoded, message := slices.Clip(p.body), p.Message(ledger)
-	for _, signer := range p.Signers(ledger) {
+	signers, message := p.Signers(ledger), p.Message(ledger)
+	var signatures [][]byte
+	for _, signer := range signers {
 		i := slices.IndexFunc(keys, func(key *SecretKey) bool { return key.owner == signer })
 		if i < 0 {
 			return nil, fmt.Errorf("the payment needs the key of %s", signer.Address())
 		}
-		encoded = append(encoded, ed25519.Sign(keys[i].secret(), message)...)
+		signatures = append(signatures, ed25519.Sign(keys[i].secret(), message))
 	}
-	return &SignedPayment{p, encoded}, nil
+	return p.attach(ledger, signers, signatures), nil
 }
 
 // WithSignatures checks and attaches signatures that were made elsewhere, in the order of [Payment.Signers].
@@ -98,7 +103,20 @@ func (p *Payment) WithSignatures(ledger Ledger, signatures ...[]byte) (*SignedPa
 			return nil, &RejectionError{"bad_signature", "the signature of " + signer.Address() + " is wrong", input}
 		}
 	}
-	return &SignedPayment{p, slices.Concat(p.body, bytes.Join(signatures, nil))}, nil
+	return p.attach(ledger, signers, signatures), nil
+}
+
+func (p *Payment) attach(ledger Ledger, signers []Owner, signatures [][]byte) *SignedPayment {
+	issuer := signers[len(signers)-1]
+	if p.draft.Kind == KindTransfer || issuer == ledger.Issuer {
+		return &SignedPayment{p, slices.Concat(p.body, bytes.Join(signatures, nil))}
+	}
+	// A later issuer needs proofs, as in docs/policies.md. Each signer's policy is its one key.
+	proofs := slices.Concat([]byte("tollgate/proof/1"), make([]byte, 4), issuer[:])
+	for i, signer := range signers {
+		proofs = append(proofs, slices.Concat([]byte{1}, signer[:], []byte{0, 1}, signatures[i])...)
+	}
+	return &SignedPayment{p, slices.Concat(p.body, proofs, make([]byte, -len(proofs)&63))}
 }
 
 // Bytes are what to save before the payment is first sent.

@@ -94,6 +94,22 @@ func TestInvalidPayments(t *testing.T) {
 	}
 }
 
+func TestProofs(t *testing.T) {
+	signedHere := 0
+	for _, v := range vectors[[]struct {
+		Name    string
+		Encoded hexBytes
+	}]("proofs") {
+		signed := must(Decode(v.Encoded))
+		if v.Name == "a mint by a later issuer" {
+			signed = must(signed.Sign(Ledger{testLedger.ID, testLedger.Issuer, testKey(2).Owner()}, testKey(2)))
+			signedHere++
+		}
+		same(t, signed.Bytes(), v.Encoded)
+	}
+	same(t, signedHere, 1)
+}
+
 func TestKeysAndAddresses(t *testing.T) {
 	type key struct {
 		Seed             hexBytes

@@ -31,10 +31,12 @@ export class Client {
   /** Asks which ledger the cluster keeps, and notes the node's clock for `expiry`. */
   ledger(options: CallOptions = {}): Promise<Ledger> {
     return this.#lookUps.persist(options, async (send) => {
-      const { id, issuer, time } = (await send("/v1/ledger")) as Partial<Ledger & { time: number }>;
+      const { id, issuer, current_issuer, time } = (await send("/v1/ledger")) as Partial<
+        Ledger & { current_issuer: string; time: number }
+      >;
       if (!id || !issuer || !time) throw misfit();
       this.#nodeLagS = Math.max(0, Math.floor(Date.now() / 1000) - time);
-      return { id, issuer };
+      return { id, issuer, currentIssuer: current_issuer };
     });
   }
 

@@ -12,7 +12,10 @@ const DOMAIN = Buffer.from("\x23tollgate/payment/v1");
 /** What one must know of a ledger to sign for it. */
 export interface Ledger {
   readonly id: string;
+  /** The founding one. */
   readonly issuer: string;
+  /** It signs mints and redemptions. If it is absent, `issuer` does. */
+  readonly currentIssuer?: string;
 }
 
 export interface PaymentOptions {
@@ -88,7 +91,7 @@ export class Payment {
   /** The inputs' distinct owners, and then the issuer if it must sign. */
   signers(ledger: Ledger): string[] {
     const owners = [...new Set(this.fields.inputs.map(({ owner }) => owner))];
-    return this.fields.kind === "transfer" ? owners : [...owners, toOwner(ledger.issuer)];
+    return this.fields.kind === "transfer" ? owners : [...owners, toOwner(ledger.currentIssuer ?? ledger.issuer)];
   }
 
   /** What each signer signs, with plain Ed25519. */
@@ -104,7 +107,7 @@ export class Payment {
       if (!key) throw new TypeError(`the payment needs the key of ${formatAddress(signer)}`);
       return key.sign(message);
     });
-    return this.#attach(signatures);
+    return this.#attach(ledger, signatures);
   }
 
   /** Checks and attaches signatures that were made elsewhere, in the order of `signers`. */
@@ -121,11 +124,13 @@ export class Payment {
         input < 0 ? undefined : input,
       );
     }
-    return this.#attach(signatures);
+    return this.#attach(ledger, signatures);
   }
 
-  #attach(signatures: readonly Uint8Array[]) {
-    return new SignedPayment(this, Buffer.concat([this.#body, ...signatures]).toString("hex"));
+  #attach(ledger: Ledger, signatures: readonly Uint8Array[]) {
+    const hasLaterIssuer = this.fields.kind !== "transfer" && this.signers(ledger).at(-1) !== toOwner(ledger.issuer);
+    const rest = hasLaterIssuer ? [proofs(this.signers(ledger), signatures)] : signatures;
+    return new SignedPayment(this, Buffer.concat([this.#body, ...rest]).toString("hex"));
   }
 }
 
@@ -153,4 +158,12 @@ function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly 
   const { expiry, nonce = 0n, reference = "" } = options;
   const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
+}
+
+/** A later issuer needs proofs, as in docs/policies.md. Each signer's policy is its one key. */
+function proofs(signers: string[], signatures: readonly Uint8Array[]) {
+  const keys = signers.map((signer) => Buffer.from(signer, "hex"));
+  const each = keys.flatMap((key, position) => [Buffer.of(1), key, Buffer.of(0, 1), signatures[position]!]);
+  const bytes = Buffer.concat([Buffer.from("tollgate/proof/1"), Buffer.alloc(4), ...keys.slice(-1), ...each]);
+  return Buffer.concat([bytes, Buffer.alloc(-bytes.length & 63)]);
 }

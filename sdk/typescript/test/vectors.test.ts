@@ -23,6 +23,7 @@ const vectors = JSON.parse(await readFile(new URL("../../../../docs/vectors.json
   invoice_keys: Texts<"seed" | "public" | "invoice">[];
   invalid_addresses: Texts<"address" | "name">[];
   weak_keys: string[];
+  proofs: Texts<"name" | "encoded" | "issuer">[];
   requests: (Texts<"address" | "ledger" | "reference" | "request"> & { amount: string | null })[];
   invalid_requests: Texts<"request" | "name">[];
   invalid: (Texts<"name" | "encoded" | "code"> & { input: number | null })[];
@@ -70,6 +71,13 @@ for (const { name, encoded, code, input } of vectors.invalid) {
     assert.throws(check, { code, input: input ?? undefined });
   });
 }
+
+test("proofs pass through, and a later issuer can mint", () => {
+  for (const { encoded } of vectors.proofs) assert.equal(SignedPayment.decode(encoded).encoded, encoded);
+  const { encoded, issuer } = vectors.proofs.find(({ name }) => name === "a mint by a later issuer")!;
+  const { payment } = SignedPayment.decode(encoded);
+  assert.equal(payment.sign({ ...ledger, currentIssuer: issuer }, ...vectors.keys.map(keyOf)).encoded, encoded);
+});
 
 test("keys and addresses", () => {
   for (const key of vectors.keys) {
