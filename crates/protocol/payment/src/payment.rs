@@ -3,7 +3,7 @@
 //! Every field has a fixed width, so a payment is kept as its bytes and read in place. There is one
 //! encoding of each payment, and `docs/protocol.md` describes it.
 
-use std::fmt;
+use std::{fmt, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -69,12 +69,13 @@ pub struct Input {
 /// One that came from a [`SignedPayment`](crate::SignedPayment) carries its signatures along, so that the ledger
 /// can keep them. They are not part of its identity: two copies with different signatures are equal.
 ///
-/// The borsh form is for nodes and their disks, which trust each other: decoding it checks only the layout.
-#[derive(Clone, BorshSerialize)]
-pub struct Payment {
+/// The borsh form is for nodes and their disks, which trust each other: decoding it checks only the layout. A replica reads the
+/// payments of a log entry as `Payment<&[u8]>`, which owns nothing.
+#[derive(Clone, Copy, BorshSerialize)]
+pub struct Payment<B = Bytes> {
     id: PaymentId,
     /// The body, then any signatures.
-    bytes: Bytes,
+    bytes: B,
 }
 
 impl PartialEq for Payment {
@@ -118,6 +119,19 @@ impl Payment {
         payment.id = payment.id_of(payment.digest());
         payment
     }
+}
+
+impl<B: Deref<Target = [u8]>> Payment<B> {
+    /// Only for the ID and the submission of another payment. Nothing is checked.
+    #[inline]
+    pub fn of_parts(id: PaymentId, bytes: B) -> Self {
+        Self { id, bytes }
+    }
+
+    #[inline]
+    pub fn borrowed(&self) -> Payment<&[u8]> {
+        Payment { id: self.id, bytes: &self.bytes }
+    }
 
     /// Whether the body is still the one that the ID was made of, and so still obeys the rules.
     pub fn has_its_id(&self) -> bool {
@@ -154,7 +168,7 @@ impl Payment {
 
     /// The body and then the signatures that it came with, exactly as they were sent.
     #[inline]
-    pub fn submission(&self) -> &Bytes {
+    pub fn submission(&self) -> &B {
         &self.bytes
     }
 
