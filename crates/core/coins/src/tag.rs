@@ -7,6 +7,7 @@ use siphasher::sip128::SipHasher24;
 use tollgate_payment::{CoinId, PublicKey};
 
 const MAC_BITS: u32 = 96;
+const MAC_BYTES: usize = MAC_BITS as usize / 8;
 pub(crate) const MESSAGE_BYTES: usize = 62;
 
 /// The 32-bit prefix of a coin's ID, and then 96 bits of a MAC of the rest of the ID and the owner.
@@ -28,6 +29,20 @@ impl CoinTag {
         Self(u128::from(prefix) << MAC_BITS)
     }
 
+    /// The inverse of [`Self::prefix`] and [`Self::mac`].
+    #[inline]
+    pub fn of_mac(prefix: u32, mac: [u8; MAC_BYTES]) -> Self {
+        let [low @ .., a, b, c, d] = mac;
+        let high = u64::from(prefix) << 32 | u64::from(u32::from_le_bytes([a, b, c, d]));
+        Self(u128::from(high) << 64 | u128::from(u64::from_le_bytes(low)))
+    }
+
+    #[inline]
+    pub fn mac(self) -> [u8; MAC_BYTES] {
+        *self.0.to_le_bytes().first_chunk().expect("a tag is longer")
+    }
+
+    #[inline]
     pub fn prefix(self) -> u32 {
         (self.0 >> MAC_BITS) as u32
     }

@@ -1,6 +1,6 @@
 //! Makes many tags at once, eight to a vector.
 //!
-//! A payment needs about 18 tags on its three replicas, and one by one they were a tenth of a lane's instructions
+//! Made one by one, tags were a tenth of a lane's instructions
 //! (journal/decisions/batches.md). No library has SipHash for several messages, so its rounds are written out here, for a message of this
 //! one length. A test holds them to [`TagKey::tag`].
 
@@ -10,38 +10,37 @@ use crate::tag::{MESSAGE_BYTES, message};
 use crate::{CoinTag, TagKey};
 
 const LANES: usize = 8;
-/// Messages wait until there are this many blocks of them, so that the rounds of one block overlap with those of the next.
-const BLOCKS: usize = 4;
 
 /// One word of each lane.
 type Words = [u64; LANES];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Block {
     message: [Words; 8],
     prefixes: [u32; LANES],
 }
 
+/// It keeps its memory, so that it can be used again and again.
+#[derive(Default)]
 pub struct Tagger {
-    key: [u64; 2],
-    blocks: [Block; BLOCKS],
+    blocks: Vec<Block>,
     waiting: usize,
-    tags: Vec<CoinTag>,
 }
 
 impl Tagger {
-    /// `expected` is a guess at the number of tags.
+    /// How many coins have been pushed since the last [`Self::finish`].
     #[inline]
-    pub fn new(key: &TagKey, expected: usize) -> Self {
-        let key = u128::from_le_bytes(key.0);
-        let blocks = [Block { message: [[0; _]; _], prefixes: [0; _] }; _];
-        Self { key: [key as u64, (key >> 64) as u64], blocks, waiting: 0, tags: Vec::with_capacity(expected) }
+    pub fn count(&self) -> usize {
+        self.waiting
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, coin: &CoinId, owner: &PublicKey) {
-        let (block, lane) = (&mut self.blocks[self.waiting / LANES % BLOCKS], self.waiting % LANES);
+        if self.waiting / LANES >= self.blocks.len() {
+            self.grow();
+        }
+        let (block, lane) = (&mut self.blocks[self.waiting / LANES], self.waiting % LANES);
         // SipHash ends its last word with the message's length.
         let mut padded = [0; 64];
         padded[..MESSAGE_BYTES].copy_from_slice(&message(coin, owner));
@@ -51,26 +50,27 @@ impl Tagger {
         }
         block.prefixes[lane] = coin.payment.prefix();
         self.waiting += 1;
-        if self.waiting == BLOCKS * LANES {
-            self.flush(fastest());
-        }
     }
 
-    /// The tags, in the order in which their coins were pushed.
-    pub fn finish(&mut self) -> Vec<CoinTag> {
-        self.flush(fastest());
-        std::mem::take(&mut self.tags)
+    /// Appends the tags, in the order in which their coins were pushed.
+    pub fn finish(&mut self, key: &TagKey, tags: &mut Vec<CoinTag>) {
+        self.finish_with(fastest(), key, tags);
     }
 
-    fn flush(&mut self, hash: BlockHasher) {
-        let (count, end) = (self.waiting.div_ceil(LANES), self.tags.len() + self.waiting);
-        for block in &self.blocks[..count] {
-            let [low, high] = hash(self.key, &block.message);
+    fn finish_with(&mut self, hash: BlockHasher, key: &TagKey, tags: &mut Vec<CoinTag>) {
+        let (key, end) = (u128::from_le_bytes(key.0), tags.len() + self.waiting);
+        for block in &self.blocks[..self.waiting.div_ceil(LANES)] {
+            let [low, high] = hash([key as u64, (key >> 64) as u64], &block.message);
             let mac = |lane: usize| u128::from(high[lane]) << 64 | u128::from(low[lane]);
-            self.tags.extend((0..LANES).map(|lane| CoinTag::new(block.prefixes[lane], mac(lane))));
+            tags.extend((0..LANES).map(|lane| CoinTag::new(block.prefixes[lane], mac(lane))));
         }
-        self.tags.truncate(end);
+        tags.truncate(end);
         self.waiting = 0;
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.blocks.push(Block::default());
     }
 }
 
@@ -169,10 +169,10 @@ mod tests {
             let coins = Vec::from_iter(coins.into_iter().map(|(id, index, owner)| (PaymentId(id).coin(index), PublicKey(owner))));
             let expected = Vec::from_iter(coins.iter().map(|(coin, owner)| TagKey(key).tag(coin, owner)));
             for hasher in hashers() {
-                let mut tagger = Tagger::new(&TagKey(key), 0);
+                let (mut tagger, mut tags) = (Tagger::default(), Vec::new());
                 coins.iter().for_each(|(coin, owner)| tagger.push(coin, owner));
-                tagger.flush(hasher);
-                prop_assert_eq!(&tagger.finish(), &expected);
+                tagger.finish_with(hasher, &TagKey(key), &mut tags);
+                prop_assert_eq!(&tags, &expected);
             }
         }
     }

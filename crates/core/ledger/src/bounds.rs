@@ -7,25 +7,40 @@ use tollgate_payment::Expiry;
 use tollgate_topology::Timestamp;
 
 use crate::Write;
+use crate::entry::{Batch, EntryReader};
+use crate::step::Step;
 
 /// The most by which one entry can raise the bounds.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Rise {
+    pub steps: usize,
     commits: u64,
     time: Timestamp,
     expiry: Expiry,
 }
 
 impl Rise {
-    pub fn with(self, write: &Write) -> Self {
-        match write {
-            Write::Commit { payment, after, .. } => Self {
-                commits: self.commits + 1,
-                time: self.time.max(*after),
-                expiry: self.expiry.max(payment.expiry()),
-            },
-            Write::AdvanceTime(time) => Self { time: self.time.max(*time), ..self },
-            _ => self,
+    pub fn of(entry: &[u8]) -> Self {
+        let mut reader = EntryReader::new(entry);
+        let mut rise = Self { time: reader.time, ..Self::default() };
+        Batch::lend(|batch| {
+            while reader.fill(batch) {
+                batch.for_each(|step| rise.add(step));
+            }
+        });
+        rise
+    }
+
+    fn add(&mut self, step: Step) {
+        self.steps += 1;
+        match step {
+            Step::Commit(commit) => {
+                self.commits += 1;
+                self.time = self.time.max(commit.after);
+                self.expiry = self.expiry.max(commit.payment.expiry());
+            }
+            Step::Plain(&Write::AdvanceTime(time)) => self.time = self.time.max(time),
+            _ => {}
         }
     }
 

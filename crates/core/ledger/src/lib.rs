@@ -15,6 +15,7 @@ mod sealer;
 mod shard;
 mod spool;
 mod state;
+mod step;
 mod table;
 mod trace;
 mod tuning;

@@ -76,14 +76,6 @@ impl<T> Offers<T> {
         self.attempts.prefetch(&key(ticket, payment));
     }
 
-    /// The Commit that waits for this grant, and perhaps for others.
-    pub fn waiting_for(&self, grant: &Grant) -> Option<&Write> {
-        match &self.attempts.get(&key(grant.ticket, grant.payment))?.offer {
-            OfferStage::Waiting(commit, _) => Some(commit),
-            _ => None,
-        }
-    }
-
     /// Returns the Commit if this was the last grant that it needed.
     pub fn grant(&mut self, now: Now, client: ClientId, grant: Grant) -> Option<(Write, T)> {
         self.update(now, client, key(grant.ticket, grant.payment), |gathering| {

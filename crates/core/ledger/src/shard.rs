@@ -18,15 +18,12 @@ use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
     Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket,
-    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write, entry,
+    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
 };
 
 /// One request in this many is sampled, to find where the load lies.
 const SAMPLE_EVERY: u64 = 8;
 const SAMPLES: usize = 256;
-/// Writes are prefetched in batches of this size, small enough that their coins stay in cache until they are
-/// applied.
-const WARM_WRITES: usize = 128;
 
 /// A claim that is being resolved. It has a prefix in each of the two shards that this needs: the coin's shard and the
 /// home.
@@ -101,11 +98,12 @@ impl<H: History> Shard<H> {
     /// the more of their cache misses overlap.
     pub fn warm<'a>(&self, requests: impl Iterator<Item = &'a ShardRequest>) {
         if let Some(proposer) = &self.proposer {
-            proposer.warm_requests(&self.state, requests.map(|request| &request.op));
+            proposer.warm_offers(requests.map(|request| &request.op));
         }
     }
 
-    /// Takes requests from a validator. It gives them back if this replica does not lead.
+    /// Takes requests from a validator. It gives them back if this replica does not lead. Call [`Self::screen`] after
+    /// the last of a turn.
     pub fn take(
         &mut self,
         now: Now,
@@ -139,6 +137,11 @@ impl<H: History> Shard<H> {
         }
         self.stats.offers += std::mem::take(&mut proposer.offer_stats);
         Ok(())
+    }
+
+    /// Screens the writes that have been [taken](Self::take). They cost less together than one by one.
+    pub fn screen(&mut self) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.screen_arrivals(&self.state));
     }
 
     /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
@@ -359,30 +362,16 @@ impl<H: History> Shard<H> {
 
 impl<H: History> StateMachine for Shard<H> {
     fn apply(&mut self, now: Now, entry: &[u8], ours: bool) {
-        if ours {
-            self.tracer.note(
-                self.proposer.iter().flat_map(Proposer::oldest_entry),
-                self.tuning.sampling,
-                true,
-            );
-            return self
-                .proposer
-                .as_mut()
-                .expect("only a leader has entries of its own")
-                .apply(now, &mut self.state);
-        }
-        let (mut rest, mut writes) =
-            (entry::decode(entry).peekable(), Vec::with_capacity(WARM_WRITES.min(entry.len() / 64)));
-        while rest.peek().is_some() {
-            writes.extend(rest.by_ref().take(WARM_WRITES));
-            self.tracer.note(writes.iter(), self.tuning.sampling, false);
-            for (write, tags) in writes.iter().zip(self.state.prepare(writes.iter()).iter()) {
-                self.state.apply_prepared(write, tags);
-                if self.has_forked() {
-                    return;
-                }
+        let (tracer, sampling) = (&mut self.tracer, self.tuning.sampling);
+        match &mut self.proposer {
+            Some(proposer) if ours => {
+                proposer.apply(now, &mut self.state, entry, |step| tracer.note(step, sampling, true))
             }
-            writes.clear();
+            None if !ours => self.state.walk(entry, |state, step| {
+                tracer.note(step, sampling, false);
+                state.apply_step(step);
+            }),
+            _ => unreachable!("a leader applies its own entries, and no others"),
         }
     }
 
@@ -404,7 +393,7 @@ impl<H: History> StateMachine for Shard<H> {
             reached("split: claims went with the new shard");
         }
         if let Some(proposer) = &mut self.proposer {
-            proposer.screen_parked(&self.state);
+            proposer.note_split(&self.state);
         }
         new_shard
     }
@@ -417,8 +406,13 @@ impl<H: History> StateMachine for Shard<H> {
         }
         let closed = std::mem::replace(
             &mut self.proposer,
-            leading
-                .then(|| Proposer::new(self.tuning.clone(), Capacity::new(self.ceiling, self.is_disk_full))),
+            leading.then(|| {
+                Proposer::new(
+                    &self.state,
+                    self.tuning.clone(),
+                    Capacity::new(self.ceiling, self.is_disk_full),
+                )
+            }),
         );
         self.is_stalled = false;
         self.uploader.check(false);
@@ -438,11 +432,10 @@ impl<H: History> StateMachine for Shard<H> {
     fn bounds(&self, unapplied: &[Bytes]) -> Bounds {
         let (serial, expiry) = (self.state.spool().end().serial, self.state.authors().latest_expiry());
         let applied = Bounds { serial, time: self.state.watermark(), expiry };
-        let decode = |entry: &Bytes| entry::decode(entry).fold(Rise::default(), |rise, it| rise.with(&it));
         match &self.proposer {
             // A leader serves only once it has applied every entry but its own, so it decodes none.
             Some(proposer) => proposer.rises(unapplied.len()).fold(applied, Rise::raise),
-            None => unapplied.iter().map(decode).fold(applied, Rise::raise),
+            None => unapplied.iter().map(|entry| Rise::of(entry)).fold(applied, Rise::raise),
         }
     }
 

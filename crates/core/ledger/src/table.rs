@@ -10,6 +10,9 @@ use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use tollgate_coins::prefetch_at;
 
+/// A search reads this many control bytes at once.
+const GROUP_BYTES: usize = 16;
+
 #[derive(Clone)]
 pub(crate) struct Table<K, V = ()> {
     hasher: DefaultHashBuilder,
@@ -34,19 +37,28 @@ impl<K: Hash + Eq, V> Table<K, V> {
     #[inline]
     pub fn prefetch(&self, key: &K) {
         let (control, entry) = self.addresses(key);
-        prefetch_at(control, 1);
+        prefetch_at(control, GROUP_BYTES);
         prefetch_at(entry, size_of::<(K, V)>());
     }
 
+    /// Starts to fetch only what it usually takes to find that the key is absent.
+    #[inline]
+    pub fn prefetch_absent(&self, key: &K) {
+        prefetch_at(self.addresses(key).0, GROUP_BYTES);
+    }
+
+    #[inline]
     fn addresses(&self, key: &K) -> (usize, usize) {
         let index = self.hasher.hash_one(key) as usize & (self.entries.num_buckets() - 1);
         (self.middle + index, self.middle.wrapping_sub((index + 1) * size_of::<(K, V)>()))
     }
 
+    #[inline]
     pub fn get(&self, key: &K) -> Option<&V> {
         self.entries.find(self.hasher.hash_one(key), |(it, _)| it == key).map(|(_, value)| value)
     }
 
+    #[inline]
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
         self.entries.find_mut(self.hasher.hash_one(key), |(it, _)| it == key).map(|(_, value)| value)
     }
@@ -58,25 +70,31 @@ impl<K: Hash + Eq, V> Table<K, V> {
     /// The key's value, which is made by `new` if there is none yet.
     #[inline]
     pub fn get_or_insert_with(&mut self, key: K, new: impl FnOnce() -> V) -> &mut V {
+        self.find_or_insert(key, new).0
+    }
+
+    /// The same, and whether the key is new.
+    #[inline]
+    pub fn find_or_insert(&mut self, key: K, new: impl FnOnce() -> V) -> (&mut V, bool) {
         let hash = |key: &K| self.hasher.hash_one(key);
-        let entry = match self.entries.entry(hash(&key), |(it, _)| *it == key, |(it, _)| hash(it)) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert((key, new())),
+        let (entry, is_new) = match self.entries.entry(hash(&key), |(it, _)| *it == key, |(it, _)| hash(it)) {
+            Entry::Occupied(entry) => (entry, false),
+            Entry::Vacant(entry) => (entry.insert((key, new())), true),
         };
         // Any insertion may have moved the table.
         self.middle =
             std::ptr::from_ref(entry.get()).addr() + (entry.bucket_index() + 1) * size_of::<(K, V)>();
-        &mut entry.into_mut().1
+        (&mut entry.into_mut().1, is_new)
     }
 
-    /// Returns whether the key is new.
-    pub fn insert(&mut self, key: K, value: V) -> bool
-    where
-        V: Copy,
-    {
-        let before = self.len();
-        *self.get_or_insert_with(key, || value) = value;
-        self.len() > before
+    /// Lets `is_done` change the key's value, if it has one, and removes it if that returns true.
+    #[inline]
+    pub fn remove_if(&mut self, key: &K, is_done: impl FnOnce(&mut V) -> bool) {
+        if let Ok(mut entry) = self.entries.find_entry(self.hasher.hash_one(key), |(it, _)| it == key)
+            && is_done(&mut entry.get_mut().1)
+        {
+            entry.remove();
+        }
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {
@@ -103,7 +121,10 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
     /// Shrinks a table that a burst has left far too large, since it misses the cache at every use.
     pub fn shrink(&mut self) {
-        self.entries.shrink_to(2 * self.len() + 256, |(key, _)| self.hasher.hash_one(key));
+        let room = 2 * self.len() + 256;
+        if self.entries.num_buckets() > 4 * room {
+            self.entries.shrink_to(room, |(key, _)| self.hasher.hash_one(key));
+        }
     }
 }
 
@@ -114,11 +135,11 @@ mod tests {
     #[test]
     fn the_place_that_is_prefetched_is_the_one_that_a_key_gets_if_it_is_free() {
         let mut table = Table::default();
-        (0..1000u64).for_each(|key| assert!(table.insert(key, [key; 5])));
+        (0..1000u64).for_each(|key| assert!(table.find_or_insert(key, || [key; 5]).1));
         table.split_off(|_, _| true);
         for key in 0..100 {
             let (_, expected) = table.addresses(&key);
-            table.insert(key, [0; 5]);
+            table.find_or_insert(key, || [0; 5]);
             assert_eq!(
                 table.entries.iter().map(|entry| std::ptr::from_ref(entry).addr()).next(),
                 Some(expected)

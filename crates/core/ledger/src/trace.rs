@@ -6,6 +6,7 @@ use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::Now;
 use tollgate_trace::{Sampling, SpanId, SpanKind};
 
+use crate::step::Step;
 use crate::{Grant, Op, Ticket, Write};
 
 /// The most that one shard reports in one turn of its lane.
@@ -79,10 +80,22 @@ pub(crate) struct SyncTracer {
 }
 
 impl SyncTracer {
-    pub fn note<'a>(&mut self, writes: impl Iterator<Item = &'a Write>, sampling: Sampling, is_leader: bool) {
-        let Some(time) = &self.entry else { return };
-        let calls = writes.filter_map(|write| TracedCall::of_write(write, sampling));
-        let syncs = calls.map(|call| TracedSync { call, is_leader, time: time.clone() });
-        self.syncs.extend(syncs.take(MAX_SYNCS - self.syncs.len()));
+    #[inline]
+    pub fn note(&mut self, step: Step, sampling: Sampling, is_leader: bool) {
+        let (payment, ticket, kind, coin) = match step {
+            Step::Claim(claim) => (claim.payment, &claim.ticket, SpanKind::Claim, Some(&claim.coin)),
+            Step::Commit(commit) => (commit.payment.id(), &commit.ticket, SpanKind::Commit, None),
+            Step::Plain(Write::Abort { payment, ticket }) => (*payment, ticket, SpanKind::OtherCall, None),
+            _ => return,
+        };
+        if sampling.includes(&payment)
+            && let Some(time) = self.entry.clone().filter(|_| self.syncs.len() < MAX_SYNCS)
+        {
+            self.syncs.push(TracedSync {
+                call: TracedCall::new(payment, ticket, kind, coin),
+                is_leader,
+                time,
+            });
+        }
     }
 }

@@ -1,14 +1,11 @@
 //! A short form of payments and their parts, for nodes and their disks, which trust each other.
 //!
 //! Numbers take only the bytes that they need. An ID or a key that has just been written takes one byte.
-//! An expiry is written as its distance from the one before. A payment's ID is left out, and worked out
-//! again. The rest is digests, keys and signatures, which nothing can shorten.
-
-use bytes::BytesMut;
+//! The rest is digests, keys and signatures, which nothing can shorten.
 
 use crate::draft::encode_header;
-use crate::payment::{HEADER_BYTES, INPUT_BYTES, OUTPUT_BYTES, SIGNATURE_BYTES};
-use crate::{Amount, CoinId, Expiry, Input, Output, Payment, PaymentId, PublicKey};
+use crate::payment::SIGNATURE_BYTES;
+use crate::{Amount, CoinId, Output, Payment, PaymentId};
 
 /// The packer and the unpacker each cache this many recent IDs and keys (*names*), each at the index that its middle
 /// byte picks.
@@ -18,8 +15,6 @@ const NEW_NAME: u8 = 0xff;
 /// A payment's version, kind and placement, and the length of its reference.
 const FLAGS_BYTES: usize = 4;
 const LONGEST_NUMBER_BYTES: usize = 10;
-/// Unpacked payments share buffers of about this size.
-const BODIES_BYTES: usize = 16 << 10;
 
 /// A payment ID or a public key.
 type IdOrKey = [u8; 32];
@@ -27,12 +22,12 @@ type IdOrKey = [u8; 32];
 pub struct Packer {
     bytes: Vec<u8>,
     names: [IdOrKey; PLACES],
-    last_expiry: u32,
 }
 
 impl Packer {
+    #[inline]
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES], last_expiry: 0 }
+        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES] }
     }
 
     pub fn finish(self) -> Vec<u8> {
@@ -40,7 +35,7 @@ impl Packer {
     }
 
     /// Writes a varint: seven bits to a byte, lowest first, with the top bit set if more bytes follow.
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self, mut number: u64) {
         while number >= 0x80 {
             self.bytes.push(number as u8 | 0x80);
@@ -49,48 +44,46 @@ impl Packer {
         self.bytes.push(number as u8);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn id(&mut self, id: &PaymentId) {
         self.name(&id.0);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn coin(&mut self, coin: &CoinId) {
         self.id(&coin.payment);
         self.number(coin.index.into());
     }
 
-    pub fn input(&mut self, &Input { coin, owner, amount }: &Input) {
-        self.coin(&coin);
-        self.output(&Output { owner, amount });
+    #[inline(always)]
+    pub fn verbatim(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
     }
 
-    pub fn payment(&mut self, payment: &Payment) {
-        self.bytes.extend_from_slice(&payment.body()[..FLAGS_BYTES]);
+    /// The ID is written too, which costs less than hashing it again on each replica. It gives the expiry.
+    pub fn payment(&mut self, payment: &Payment<&[u8]>) {
+        self.id(&payment.id());
+        self.verbatim(&payment.body()[..FLAGS_BYTES]);
         self.number(payment.input_count().into());
         self.number(payment.output_count().into());
         let signatures = &payment.submission()[payment.body().len()..];
         self.number((signatures.len() / SIGNATURE_BYTES) as u64);
         self.number(payment.nonce());
-        self.expiry(payment.expiry());
-        payment.inputs().for_each(|input| self.input(&input));
+        for input in payment.inputs() {
+            self.coin(&input.coin);
+            self.output(&Output { owner: input.owner, amount: input.amount });
+        }
         payment.outputs().for_each(|output| self.output(&output));
-        self.bytes.extend_from_slice(payment.reference());
-        self.bytes.extend_from_slice(signatures);
+        self.verbatim(&payment.submission()[payment.body().len() - payment.reference().len()..]);
     }
 
-    /// Zigzag-encodes the distance, so that a small step either way takes one byte.
-    fn expiry(&mut self, Expiry(expiry): Expiry) {
-        let step = expiry.wrapping_sub(std::mem::replace(&mut self.last_expiry, expiry)).cast_signed();
-        self.number(((step << 1) ^ (step >> 31)).cast_unsigned().into());
-    }
-
+    #[inline(always)]
     fn output(&mut self, output: &Output) {
         self.name(&output.owner.0);
         self.number(output.amount.get());
     }
 
-    #[inline]
+    #[inline(always)]
     fn name(&mut self, name: &IdOrKey) {
         let place = place_of(name);
         if self.names[place] == *name {
@@ -106,13 +99,12 @@ impl Packer {
 pub struct Unpacker<'a> {
     bytes: &'a [u8],
     names: [IdOrKey; PLACES],
-    last_expiry: u32,
-    bodies: BytesMut,
 }
 
 impl<'a> Unpacker<'a> {
+    #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: [IdOrKey::default(); PLACES], last_expiry: 0, bodies: BytesMut::new() }
+        Self { bytes, names: [IdOrKey::default(); PLACES] }
     }
 
     #[inline]
@@ -120,7 +112,7 @@ impl<'a> Unpacker<'a> {
         self.bytes.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn number(&mut self) -> u64 {
         let mut number = 0;
         for (at, &byte) in self.bytes.iter().take(LONGEST_NUMBER_BYTES).enumerate() {
@@ -133,73 +125,49 @@ impl<'a> Unpacker<'a> {
         panic!("it was packed whole")
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn id(&mut self) -> PaymentId {
         PaymentId(self.name())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn coin(&mut self) -> CoinId {
         self.id().coin(self.number() as u16)
     }
 
-    #[inline]
-    pub fn input(&mut self) -> Input {
-        let (coin, Output { owner, amount }) = (self.coin(), self.output());
-        Input { coin, owner, amount }
+    #[inline(always)]
+    pub fn amount(&mut self) -> Amount {
+        Amount::new(self.number()).expect("only amounts are packed as amounts")
     }
 
-    pub fn payment(&mut self) -> Payment {
-        let (header, inputs, outputs, verbatim) = self.header();
-        let length = HEADER_BYTES + inputs * INPUT_BYTES + outputs * OUTPUT_BYTES + verbatim;
-        let mut body = std::mem::take(&mut self.bodies);
-        if body.capacity() < length {
-            body = BytesMut::with_capacity(length + (2 * self.bytes.len()).min(BODIES_BYTES));
-        }
-        body.extend_from_slice(&header);
-        (0..inputs).for_each(|_| body.extend_from_slice(&self.input().to_bytes()));
-        (0..outputs).for_each(|_| body.extend_from_slice(&self.output().to_bytes()));
-        body.extend_from_slice(self.verbatim(verbatim));
-        let payment = Payment::of_valid_bytes(body.split().freeze());
-        self.bodies = body;
-        payment
-    }
-
-    /// Reads past a payment, and neither builds nor hashes it.
-    pub fn skip_payment(&mut self) {
-        let (_, inputs, outputs, verbatim) = self.header();
-        (0..inputs).for_each(|_| _ = self.input());
-        (0..outputs).for_each(|_| _ = self.output());
-        self.verbatim(verbatim);
-    }
-
-    /// A payment's header, its numbers of inputs and outputs, and how many bytes follow those unpacked.
-    #[inline]
-    fn header(&mut self) -> ([u8; HEADER_BYTES], usize, usize, usize) {
-        let flags @ [.., reference_bytes] = self.take::<FLAGS_BYTES>();
+    /// Appends a payment's submission to `to`, and returns its ID.
+    pub fn payment(&mut self, to: &mut Vec<u8>) -> PaymentId {
+        let (id, flags @ [.., reference_bytes]) = (self.id(), self.take::<FLAGS_BYTES>());
         let (inputs, outputs) = (self.number() as u16, self.number() as u16);
-        let verbatim = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
-        let header = encode_header(flags, [inputs, outputs], self.number(), self.expiry());
-        (header, inputs.into(), outputs.into(), verbatim)
+        let rest = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
+        to.extend_from_slice(&encode_header(flags, [inputs, outputs], self.number(), id.expiry()));
+        for _ in 0..inputs {
+            to.extend_from_slice(&self.name());
+            to.extend_from_slice(&(self.number() as u16).to_be_bytes());
+            self.output(to);
+        }
+        (0..outputs).for_each(|_| self.output(to));
+        to.extend_from_slice(self.verbatim(rest));
+        id
     }
 
-    fn verbatim(&mut self, bytes: usize) -> &'a [u8] {
+    #[inline]
+    pub fn verbatim(&mut self, bytes: usize) -> &'a [u8] {
         self.bytes.split_off(..bytes).expect("it was packed whole")
     }
 
-    fn expiry(&mut self) -> Expiry {
-        let zigzag = self.number() as u32;
-        self.last_expiry = self.last_expiry.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg());
-        Expiry(self.last_expiry)
+    #[inline(always)]
+    fn output(&mut self, to: &mut Vec<u8>) {
+        to.extend_from_slice(&self.name());
+        to.extend_from_slice(&self.amount().get().to_be_bytes());
     }
 
-    #[inline]
-    fn output(&mut self) -> Output {
-        let owner = PublicKey(self.name());
-        Output { owner, amount: Amount::new(self.number()).expect("only amounts are packed as amounts") }
-    }
-
-    #[inline]
+    #[inline(always)]
     fn name(&mut self) -> IdOrKey {
         match self.take() {
             [NEW_NAME] => {
@@ -212,7 +180,7 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline]
-    fn take<const N: usize>(&mut self) -> [u8; N] {
+    pub fn take<const N: usize>(&mut self) -> [u8; N] {
         let (taken, rest) = self.bytes.split_first_chunk().expect("it was packed whole");
         self.bytes = rest;
         *taken

@@ -60,9 +60,10 @@ pub fn check(data: &[u8]) {
     assert_eq!(coins.len(), draft.inputs.len(), "a coin is spent twice");
 
     let mut packer = Packer::with_capacity(data.len());
-    packer.payment(payment);
-    let unpacked = Unpacker::new(&packer.finish()).payment();
-    assert_eq!((unpacked.id(), unpacked.submission()), (payment.id(), payment.submission()));
+    packer.payment(&payment.borrowed());
+    let mut unpacked = Vec::new();
+    assert_eq!(Unpacker::new(&packer.finish()).payment(&mut unpacked), payment.id());
+    assert_eq!(&unpacked, payment.submission());
 
     let verify = |backend| Verifier::new(ledger(), backend, [7; 32]).verify([&signed]);
     assert_eq!(verify(Backend::Ifma), verify(Backend::Fallback));

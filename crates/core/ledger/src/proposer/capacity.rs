@@ -7,7 +7,7 @@
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{MAX_OUTPUTS, Payment};
 
-use crate::{ShardState, Write};
+use crate::ShardState;
 
 /// How far the ceiling lies above the fewest coins held. This many coins take about 120 kB.
 const HEADROOM_COINS: u64 = 2 * MAX_OUTPUTS as u64;
@@ -45,18 +45,11 @@ impl Capacity {
         growth == 0 || (fits && payment.output_count() <= payment.input_count())
     }
 
-    pub fn note_queued(&mut self, write: &Write) {
-        self.queued_outputs += outputs_of(write);
+    pub fn note_queued(&mut self, outputs: u16) {
+        self.queued_outputs += u64::from(outputs);
     }
 
-    pub fn note_applied(&mut self, write: &Write) {
-        self.queued_outputs -= outputs_of(write);
-    }
-}
-
-fn outputs_of(write: &Write) -> u64 {
-    match write {
-        Write::Commit { payment, .. } => payment.output_count().into(),
-        _ => 0,
+    pub fn note_applied(&mut self, outputs: u16) {
+        self.queued_outputs -= u64::from(outputs);
     }
 }

@@ -12,6 +12,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
+use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
@@ -118,9 +119,10 @@ impl Contests {
 
     /// Records the seniority of a Claim that has passed a dry run. Call it when the Claim is queued, and again when
     /// it is granted, since the release of an earlier claim may have erased the record.
-    pub fn note_holder(&mut self, pending: &PendingWrite) {
-        if let (Write::Claim { input, .. }, Some(seniority)) = (&pending.write, pending.waiting.seniority) {
-            let holder = self.mark(input.coin);
+    #[inline]
+    pub fn note_holder(&mut self, coin: CoinId, seniority: Option<Ticket>) {
+        if let Some(seniority) = seniority {
+            let holder = self.mark(coin);
             holder.seniority = Some(holder.seniority.map_or(seniority, |other| other.min(seniority)));
         }
     }
@@ -146,6 +148,7 @@ impl Proposer {
         &mut self,
         state: &ShardState<H>,
         pending: &PendingWrite,
+        tags: &[CoinTag],
         judged: Result<(), ShardReply>,
     ) -> Result<(), ShardReply> {
         let met_holder = match judged {
@@ -161,13 +164,15 @@ impl Proposer {
             return if pending.is_dry_run { Ok(()) } else { judged };
         };
         let refuse = |obstacle| Err(ShardReply::Refused { input: 0, obstacle });
-        let holder = state.holder(&coin);
-        let is_stale = |proposer: &Self| proposer.is_stale(coin, state.claim_age(&coin, pending.arrived));
+        let claim = state.claim(tags[0]);
+        let holder = claim.map(|it| it.holder);
+        let is_stale =
+            |proposer: &Self| proposer.is_stale(coin, proposer.claim_age(state, &coin, pending.arrived));
         if pending.is_dry_run {
             self.contests.mark(coin);
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
             // holding no claims. Likewise if a queued Commit is about to spend the coin.
-            let spender = self.taking.get(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
+            let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
                 .filter(|_| is_stale(self))
                 .or(spender.copied())
@@ -175,8 +180,8 @@ impl Proposer {
         }
         // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent
         // often, so that must not let new tickets keep a stale claim alive.
-        let may_be_queued = || self.taking.get(&coin) == Some(&payment) && !is_stale(self);
-        let is_repeated = || state.has_ticket(&coin, ticket) || may_be_queued();
+        let may_be_queued = || self.busy.taker(&coin) == Some(&payment) && !is_stale(self);
+        let is_repeated = || claim.is_some_and(|it| it.tickets.contains(&ticket)) || may_be_queued();
         let is_contested = self.contests.has(&coin);
         // Adding another ticket would prolong the claim, so the request must not overtake a waiting rival or the
         // resolver. A junior copy of the holder waits too, or copies could fill the log with Claims and Releases.
@@ -230,8 +235,9 @@ impl Proposer {
         is_slow: bool,
     ) -> Option<CoinId> {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
-        let taker = self.taking.get(&coin).copied().filter(|_| is_slow);
-        let is_rival = state.holder(&coin).into_iter().chain(taker).any(|it| it != payment);
+        let taker = self.busy.taker(&coin).copied().filter(|_| is_slow);
+        let holder = self.busy.claim(state, &coin).map(|it| it.holder);
+        let is_rival = holder.into_iter().chain(taker).any(|it| it != payment);
         let has_priority = self.contests.seniority(&coin).is_some() && self.is_senior(pending, coin);
         (is_rival && !has_priority).then_some(coin)
     }
@@ -244,13 +250,14 @@ impl Proposer {
 
     /// Queues the most senior waiting Claim right behind the Release that will free its coin, so that one sync serves both.
     pub(super) fn queue_heir<H: History>(&mut self, state: &ShardState<H>, coin: CoinId, released: Ticket) {
-        if !self.contests.has(&coin) || !state.has_ticket(&coin, released) {
+        let Some(held) = self.busy.claim(state, &coin) else { return };
+        if !self.contests.has(&coin) || !held.tickets.contains(&released) {
             return;
         }
-        let (tickets, releasing) = (state.tickets(&coin), &mut self.contests.mark(coin).releasing);
+        let (tickets, releasing) = (&held.tickets, &mut self.contests.mark(coin).releasing);
         releasing.retain(|it| *it != released && tickets.contains(it));
         releasing.push(released);
-        if releasing.len() < tickets.len() || self.taking.get(&coin).is_some() {
+        if releasing.len() < tickets.len() || self.busy.taker(&coin).is_some() {
             return;
         }
         let waiters = self.parking.waiting_for(Awaited::Coin(coin));
@@ -260,13 +267,13 @@ impl Proposer {
         };
         let claim = heir.write.clone();
         // A copy of the holder would prolong its claim without a break.
-        if state.holder(&coin) != Some(senior.1) && self.refusal(state, &claim, false).is_none() {
+        if held.holder != senior.1 && self.refusal(state, &claim, false).is_none() {
             reached("proposer: a claim was queued behind a release");
             self.contests.mark(coin).heir = Some(senior);
             for Parked { pending, .. } in
                 self.parking.take_waiters(coin, |it| it.write == claim && !it.is_dry_run)
             {
-                self.enqueue(state.range(), pending);
+                self.enqueue(state.range(), &pending, &state.input_tags(&claim));
             }
         }
     }
@@ -282,7 +289,9 @@ impl Proposer {
             match winner.filter(|_| !pending.is_dry_run) {
                 None => self.backlog.push(pending),
                 // Screen the winner at once, so that nothing in the backlog can overtake it.
-                Some(senior) if claimant(&pending) == Some(senior) => self.screen(state, pending, false),
+                Some(senior) if claimant(&pending) == Some(senior) => {
+                    self.screen(state, &pending, &state.input_tags(&pending.write), false)
+                }
                 Some((_, holder)) => {
                     reached("proposer: a released coin went to the senior payment");
                     let mut wanted = coins_taken(IdRange::ALL, &pending.write);

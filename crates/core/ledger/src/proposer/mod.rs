@@ -6,48 +6,51 @@
 //! An offered Commit first waits for its grants. Screening is only a hint: every write is judged again when it is
 //! applied.
 
+mod applied;
+mod arrivals;
 mod backlog;
+mod busy;
 mod capacity;
 mod contest;
-mod crowding;
 mod drain;
 mod offered;
 mod pace;
 mod parking;
+mod queue;
 mod spenders;
 mod timekeeper;
 mod turn;
-mod warm;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hashbrown::HashSet;
 use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{ClientId, IdRange, Now, Timestamp, timeouts};
+use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
+use self::arrivals::Arrivals;
 use self::backlog::Backlog;
+use self::busy::BusyCoins;
 pub(crate) use self::capacity::{Capacity, Ceiling};
 use self::contest::{Contests, SlowedTicket};
-use self::crowding::QueuedClaims;
 use self::drain::Drain;
 pub use self::offered::OfferStats;
 use self::offered::Offerer;
 use self::pace::LogPace;
 use self::parking::{Awaited, Parked, Parking};
+use self::queue::{Queue, Sender};
 use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::bounds::Rise;
-use crate::state::WriteTags;
+use crate::step::Step;
 use crate::table::Table;
 use crate::{
     Grant, LedgerTuning, Obstacle, Offers, Op, Read, Requester, ShardReply, ShardRequest, ShardState,
-    SpoolStats, Ticket, Waiting, Write, entry,
+    SpoolStats, Ticket, Waiting, Write,
 };
 
 /// The queue holds at most this many entries' worth of writes. A longer one would take longer to drain than validators
@@ -98,6 +101,7 @@ impl ReplyTo {
     }
 }
 
+#[derive(Clone)]
 struct PendingWrite {
     caller: ReplyTo,
     client: ClientId,
@@ -131,22 +135,16 @@ pub(crate) struct Proposer {
     pub grants: Vec<(ClientId, Grant)>,
     offers: Offers<Offerer>,
     pub offer_stats: OfferStats,
-    /// Writes in log order: those in entries, then those that wait for one.
-    queue: VecDeque<PendingWrite>,
-    /// For each unapplied entry, the time that it begins with, how many queued writes it holds, and what it adds to a mark.
-    entries: VecDeque<(Option<Timestamp>, usize, Rise)>,
-    /// The sum of those counts.
-    proposed: usize,
-    queued_bytes: usize,
+    arrivals: Option<Box<Arrivals>>,
+    queue: Queue,
     pub drain: Drain,
     pace: LogPace,
     last_claim: Option<Ticket>,
-    /// The coins that queued writes would take and for whom, and the payments that they would accept.
-    taking: Table<CoinId, PaymentId>,
+    busy: BusyCoins,
+    /// The payments that queued writes would accept.
     accepting: Table<PaymentId>,
-    claiming: QueuedClaims,
-    /// The coins that queued writes would settle.
-    settling: Table<CoinId>,
+    /// The tickets whose Releases are queued.
+    releasing: BTreeSet<(CoinTag, Ticket)>,
     /// The tickets whose Aborts are queued.
     aborting: BTreeSet<(PaymentId, Ticket)>,
     parking: Parking,
@@ -167,7 +165,7 @@ pub(crate) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(tuning: LedgerTuning, capacity: Capacity) -> Self {
+    pub fn new<H>(state: &ShardState<H>, tuning: LedgerTuning, capacity: Capacity) -> Self {
         Self {
             spenders: Spenders::new(tuning.remembered_spenders),
             offers: Offers::new(tuning.max_parked_bytes / 4),
@@ -175,17 +173,14 @@ impl Proposer {
             tuning,
             replies: Replies::new(),
             grants: Vec::new(),
-            queue: VecDeque::new(),
-            entries: VecDeque::new(),
-            proposed: 0,
-            queued_bytes: 0,
+            arrivals: None,
+            queue: Queue::default(),
             drain: Drain::default(),
             pace: LogPace::default(),
             last_claim: None,
-            taking: Table::default(),
+            busy: BusyCoins::of(state),
             accepting: Table::default(),
-            claiming: QueuedClaims::default(),
-            settling: Table::default(),
+            releasing: BTreeSet::new(),
             aborting: BTreeSet::new(),
             parking: Parking::default(),
             contests: Contests::default(),
@@ -226,14 +221,15 @@ impl Proposer {
             Op::CommitOffer { payment, ticket, after } => {
                 self.commit_offer(now, state, caller, (payment, ticket, after))
             }
-            Op::Renew { coin, ticket } => self.contests.renew(coin, ticket, state.claim_age(&coin, now)),
-            Op::Withdraw { coin, ticket } => self.withdraw(coin, ticket),
+            Op::Renew { coin, ticket } => {
+                self.contests.renew(coin, ticket, self.claim_age(state, &coin, now))
+            }
+            Op::Withdraw { coin, ticket } => {
+                self.screen_arrivals(state);
+                self.withdraw(coin, ticket);
+            }
             Op::Read(read) => self.take_read(state, caller, read),
-            // When a log is slow, both the validator and the resolver settle. A copy would make it slower still.
-            Op::Write(Write::Settle { coin })
-                if state.holder(&coin).is_none() || !self.settling.insert(coin, ()) => {}
-            // Several replicas may resolve one claim, and one that is behind resolves claims that have ended.
-            Op::Write(Write::Release { coin, ticket }) if !self.claiming.knows(state, &coin, ticket) => {}
+            Op::Write(Write::Settle { coin }) => self.take_settle(state, coin),
             Op::Write(write) | Op::DryRun(write) | Op::Offer(write) => {
                 let pending = PendingWrite::new(caller, client, waiting, now, write);
                 self.take_write(state, PendingWrite { is_dry_run, is_offered, ..pending });
@@ -266,28 +262,33 @@ impl Proposer {
 
     /// Queues a write that the leader makes itself, and not on behalf of a validator.
     pub fn write<H: History>(&mut self, now: Now, state: &ShardState<H>, write: Write) {
-        self.enqueue(
-            state.range(),
-            PendingWrite::new(ReplyTo(None), ClientId(0), Waiting::default(), now, write),
-        );
+        let pending = PendingWrite::new(ReplyTo(None), ClientId(0), Waiting::default(), now, write);
+        self.enqueue(state.range(), &pending, &[]);
     }
 
-    fn screen<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite, is_new: bool) {
+    /// `tags` are those of the write's inputs here.
+    fn screen<H: History>(
+        &mut self,
+        state: &ShardState<H>,
+        pending: &PendingWrite,
+        tags: &[CoinTag],
+        is_new: bool,
+    ) {
         let range = state.range();
-        let tags = state.input_tags(&pending.write);
-        let judged = self.recall_spender(state, &pending.write, &tags);
-        let judged = judged.and_then(|()| {
-            state.judge_tagged(&pending.write, &tags, |parent| self.expects(&pending, parent))
+        let judged = self.recall_spender(state, &pending.write, tags).and_then(|()| {
+            Step::with(&pending.write, tags, |step| {
+                state.judge_step(step, |parent| self.expects(pending, parent))
+            })
         });
-        let patience = self.patience(&pending);
-        let (awaited, wait, reply) = match self.judge_contest(state, &pending, judged) {
+        let patience = self.patience(pending);
+        let (awaited, wait, reply) = match self.judge_contest(state, pending, tags, judged) {
             Ok(()) if pending.is_dry_run => {
                 let refusal = self.refusal(state, &pending.write, is_new);
                 let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
                 // On a slow log no holder finishes within the grace period.
                 let is_slow = reply == ShardReply::GrantedSlowly;
                 let wait = if is_slow { patience } else { self.tuning.grace };
-                match self.coin_to_watch(state, &pending, is_slow).filter(|_| refusal.is_none()) {
+                match self.coin_to_watch(state, pending, is_slow).filter(|_| refusal.is_none()) {
                     Some(coin) => (Awaited::Coin(coin), wait, reply),
                     None => return pending.caller.reply(&mut self.replies, reply),
                 }
@@ -312,12 +313,12 @@ impl Proposer {
                     _ => self.accepting.contains(taker),
                 };
                 let contested = coins_taken(range, &pending.write)
-                    .find(|(_, coin)| self.taking.get(coin).is_some_and(|taker| is_rival(coin, taker)));
+                    .find(|(_, coin)| self.busy.taker(coin).is_some_and(|taker| is_rival(coin, taker)));
                 match (contested, self.refusal(state, &pending.write, is_new)) {
                     (Some((_, coin)), _) => {
                         // The write may be waiting for a copy of itself, in which case the delay is the log's
                         // and not a rival's.
-                        let is_own = self.taking.get(&coin).copied() == payment_of(&pending.write);
+                        let is_own = self.busy.taker(&coin).copied() == payment_of(&pending.write);
                         let reason = if is_own { RetryReason::Overloaded } else { RetryReason::InputHeld };
                         (Awaited::Coin(coin), patience, ShardReply::Busy(reason))
                     }
@@ -325,26 +326,30 @@ impl Proposer {
                         return pending.caller.reply(&mut self.replies, ShardReply::Busy(reason));
                     }
                     (None, None)
-                        if self.claiming.crowds_out(state, &pending.write) || pending.write.is_damaged() =>
+                        if self.is_crowded_out(state, &pending.write) || pending.write.is_damaged() =>
                     {
                         let reply = ShardReply::Busy(RetryReason::Overloaded);
                         return pending.caller.reply(&mut self.replies, reply);
                     }
                     (None, None) => {
                         if planted(Bug::EarlyGrant) {
-                            self.grant(&pending, ShardReply::Claimed { watermark: state.watermark() });
+                            Step::with(&pending.write, tags, |step| {
+                                if let Step::Claim(claim) = step {
+                                    self.grant(&Sender::of(pending), claim, state.watermark());
+                                }
+                            });
                         }
                         if let Write::Release { coin, ticket } = pending.write {
-                            self.enqueue(range, pending);
+                            self.enqueue(range, pending, tags);
                             return self.queue_heir(state, coin, ticket);
                         }
-                        return self.enqueue(range, pending);
+                        return self.enqueue(range, pending, tags);
                     }
                 }
             }
             Err(reply @ ShardReply::Refused { input, obstacle: Obstacle::Held { holder } }) => {
                 let coin = coin_at(&pending.write, input);
-                let Some(wait) = self.wait_for_holder(&pending, coin, holder) else {
+                let Some(wait) = self.wait_for_holder(pending, coin, holder) else {
                     return pending.caller.reply(&mut self.replies, reply);
                 };
                 (Awaited::Coin(coin), wait, reply)
@@ -369,13 +374,23 @@ impl Proposer {
         self.park(pending, awaited, wait, reply);
     }
 
+    fn is_crowded_out<H>(&self, state: &ShardState<H>, write: &Write) -> bool {
+        matches!(write, Write::Claim { ticket, input, .. } if self.busy.crowds_out(state, &input.coin, *ticket))
+    }
+
+    /// Zero if the coin is not claimed.
+    fn claim_age<H>(&self, state: &ShardState<H>, coin: &CoinId, now: Now) -> Duration {
+        self.busy.claim(state, coin).map_or(Duration::ZERO, |claim| claim.age(now))
+    }
+
     /// Whether the write may count on a parent that is only queued. A dry run may not, since that parent may yet be
     /// refused, or lack the output.
     fn expects(&self, pending: &PendingWrite, parent: &PaymentId) -> bool {
         !pending.is_dry_run && self.accepting.contains(parent)
     }
 
-    fn park(&mut self, mut pending: PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
+    fn park(&mut self, pending: &PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
+        let mut pending = PendingWrite { progress: ScreeningProgress::Waited, ..pending.clone() };
         if let ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen } = reply {
             pending.progress = ScreeningProgress::WaitedForParent(input);
         }
@@ -442,156 +457,70 @@ impl Proposer {
             _ => 4,
         };
         let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
-        let is_backed_up = share == 1 && self.drain.is_backed_up(self.queued_bytes);
-        (is_new && (is_backed_up || self.queued_bytes >= share * room)).then_some(RetryReason::Overloaded)
+        let is_backed_up = share == 1 && self.drain.is_backed_up(self.queue.bytes());
+        (is_new && (is_backed_up || self.queue.bytes() >= share * room)).then_some(RetryReason::Overloaded)
     }
 
-    fn enqueue(&mut self, range: IdRange, pending: PendingWrite) {
-        if let Some(taker) = payment_of(&pending.write) {
-            coins_taken(range, &pending.write).for_each(|(_, coin)| _ = self.taking.insert(coin, taker));
+    fn enqueue(&mut self, range: IdRange, pending: &PendingWrite, tags: &[CoinTag]) {
+        let (bytes, max_bytes) = (pending.write.size_bytes(), self.tuning.max_entry_bytes);
+        match pending.write {
+            Write::Claim { payment, ticket, input: Input { coin, .. } } => {
+                self.busy.note_queued(coin, tags[0], payment, Some(ticket));
+                self.contests.note_holder(coin, pending.waiting.seniority);
+                self.last_claim = Some(ticket);
+            }
+            Write::Commit { ref payment, .. } => {
+                let (id, mut tags) = (payment.id(), tags.iter());
+                pending.write.inputs_in(range, |input| {
+                    self.busy.note_queued(
+                        input.coin,
+                        *tags.next().expect("each input here has a tag"),
+                        id,
+                        None,
+                    )
+                });
+                self.accepting.get_or_insert_with(id, || ());
+                self.capacity.note_queued(payment.output_count());
+                self.parking.wake(Awaited::Parent(id), &mut self.backlog);
+            }
+            Write::Settle { coin } => return self.enqueue_settle(range, coin),
+            Write::Release { coin, ticket } => {
+                let Some(tag) = self.busy.tag(&coin) else { return };
+                self.releasing.insert((tag, ticket));
+                return self.queue.push(Step::Release(tag, ticket), bytes, range, max_bytes);
+            }
+            Write::Abort { payment, ticket } => _ = self.aborting.insert((payment, ticket)),
+            _ => {}
         }
-        if let Write::Commit { payment, .. } = &pending.write {
-            self.accepting.insert(payment.id(), ());
-            self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
+        Step::with(&pending.write, tags, |step| self.queue.push(step, bytes, range, max_bytes));
+        self.queue.push_sender(pending);
+    }
+
+    /// When a log is slow, both the validator and the resolver settle. A copy would make it slower still, and is dropped.
+    fn enqueue_settle(&mut self, range: IdRange, coin: CoinId) {
+        if let Some(tag) = self.busy.begin_settling(&coin) {
+            let bytes = Write::Settle { coin }.size_bytes();
+            self.queue.push(Step::Settle(tag), bytes, range, self.tuning.max_entry_bytes);
         }
-        if let Write::Claim { ticket, input, .. } = pending.write {
-            self.claiming.push(input.coin, ticket);
-            self.contests.note_holder(&pending);
-            self.last_claim = Some(ticket);
-        }
-        if let Write::Abort { payment, ticket } = pending.write {
-            self.aborting.insert((payment, ticket));
-        }
-        self.queued_bytes += pending.write.size_bytes();
-        self.capacity.note_queued(&pending.write);
-        self.queue.push_back(pending);
     }
 
     pub fn has_proposal(&self) -> bool {
-        self.proposed < self.queue.len() || self.timekeeper.wants_entry()
+        self.queue.has_unproposed() || self.timekeeper.wants_entry()
     }
 
     /// The next entry, and how many writes it holds.
     pub fn take_proposal(&mut self) -> (Vec<u8>, usize) {
-        let (mut writes, mut bytes) = (Vec::with_capacity(self.queue.len() - self.proposed), 0);
-        for pending in self.queue.range(self.proposed..) {
-            if bytes >= self.tuning.max_entry_bytes {
-                break;
-            }
-            bytes += pending.write.size_bytes();
-            pending.write.prefetch_payment();
-            writes.push(&pending.write);
-        }
-        let count = writes.len();
-        self.proposed += count;
-        let time = self.timekeeper.take_time();
-        let (first, mut rise) = (time.map(Write::AdvanceTime), Rise::default());
-        let writes = first.iter().chain(writes).inspect(|write| rise = rise.with(write));
-        let entry = entry::encode(writes, bytes);
-        self.entries.push_back((time, count, rise));
-        entry::assert_decodable(&entry, first.iter().count() + count);
-        (entry, count)
+        self.queue.propose(self.timekeeper.take_time().unwrap_or_default())
     }
 
     /// The rises of this many of its unapplied entries, from the oldest on.
     pub fn rises(&self, entries: usize) -> impl Iterator<Item = Rise> {
-        self.entries.range(..entries).map(|&(.., rise)| rise)
-    }
-
-    /// The writes of this leader's oldest unapplied entry.
-    pub fn oldest_entry(&self) -> impl Iterator<Item = &Write> {
-        self.queue
-            .iter()
-            .take(self.entries.front().map_or(0, |&(_, count, _)| count))
-            .map(|pending| &pending.write)
-    }
-
-    /// Applies this leader's oldest entry, from the writes that it was made of.
-    pub fn apply<H: History>(&mut self, now: Now, state: &mut ShardState<H>) {
-        let (time, count, _) = self.entries.pop_front().expect("the entry is ours");
-        self.proposed -= count;
-        self.pace.note_applied();
-        if let Some(time) = time {
-            state.apply(&Write::AdvanceTime(time));
-            for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
-                self.take_read(state, caller, read);
-            }
-        }
-        self.warm_oldest(state.range(), count);
-        for tags in state.prepare(self.queue.range(..count).map(|pending| &pending.write)).iter() {
-            let pending = self.queue.pop_front().expect("the entry was made of the queue");
-            let bytes = pending.write.size_bytes();
-            self.queued_bytes -= bytes;
-            self.drain.note_applied(bytes);
-            self.capacity.note_applied(&pending.write);
-            match self.apply_write(state, &pending.write, tags) {
-                ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. } => {
-                    reached("proposer: the log overruled the screening");
-                    self.backlog.push(pending);
-                }
-                reply => {
-                    if let (ShardReply::Claimed { .. }, &Write::Claim { ticket, input, .. }) =
-                        (reply, &pending.write)
-                    {
-                        self.contests.note_holder(&pending);
-                        if pending.waiting.is_slowed {
-                            self.contests.note_slowed(input.coin, ticket, state.claim_age(&input.coin, now));
-                        }
-                    }
-                    self.grant(&pending, reply);
-                    pending.caller.reply(&mut self.replies, reply);
-                }
-            }
-        }
-        self.screen_backlog(state);
-    }
-
-    fn apply_write<H: History>(
-        &mut self,
-        state: &mut ShardState<H>,
-        write: &Write,
-        tags: WriteTags,
-    ) -> ShardReply {
-        if let Write::Settle { coin } = write {
-            self.settling.remove(coin);
-            if let Some(spender) = state.holder(coin) {
-                self.spenders.remember(*coin, spender);
-            }
-        }
-        let releases = matches!(write, Write::Release { coin, ticket } if state.has_ticket(coin, *ticket));
-        let reply = state.apply_prepared(write, tags);
-        match *write {
-            Write::Settle { coin } => self.parking.wake(Awaited::Coin(coin), &mut self.backlog),
-            Write::Release { coin, .. } if releases && state.holder(&coin).is_none() => {
-                self.hand_over(state, coin)
-            }
-            Write::Release { coin, ticket } => self.contests.note_release(coin, ticket),
-            Write::Claim { input, .. } => self.claiming.pop(&input.coin),
-            Write::Abort { payment, ticket } => {
-                self.aborting.remove(&(payment, ticket));
-                self.parking.wake(Awaited::Abort(payment), &mut self.backlog);
-            }
-            _ => {}
-        }
-        // Use the whole range of IDs, since a split may have narrowed the shard's range since the write was queued.
-        for (_, coin) in coins_taken(IdRange::ALL, write) {
-            // Each Claim may make the holder more senior, and then some of those who wait must give way.
-            if self.taking.remove(&coin).is_some() || matches!(reply, ShardReply::Claimed { .. }) {
-                self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
-            }
-            if let (Write::Commit { payment, .. }, ShardReply::Accepted) = (write, reply) {
-                self.spenders.remember(coin, payment.id());
-            }
-        }
-        if let Write::Commit { payment, .. } = write {
-            self.accepting.remove(&payment.id());
-            self.parking.wake(Awaited::Parent(payment.id()), &mut self.backlog);
-        }
-        reply
+        self.queue.rises(entries)
     }
 
     /// Screens the parked requests again after a split, since some of them now belong to the new shard.
-    pub fn screen_parked<H: History>(&mut self, state: &ShardState<H>) {
+    pub fn note_split<H: History>(&mut self, state: &ShardState<H>) {
+        self.busy.note_split(state.range());
         self.backlog.extend(self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending));
         if self
             .backlog
@@ -605,19 +534,14 @@ impl Proposer {
 
     /// Shrinks the tables that a burst has left far too large, since those miss the cache at every use.
     pub fn shrink(&mut self) {
-        self.taking.shrink();
+        self.busy.shrink();
         self.accepting.shrink();
-        self.claiming.shrink();
-        self.settling.shrink();
-        let room = 2 * self.queue.len() + 256;
-        if self.queue.capacity() > 4 * room {
-            self.queue.shrink_to(room);
-        }
+        self.queue.shrink();
     }
 
     pub fn expire(&mut self, now: Now) {
-        self.pace.tick(now, !self.queue.is_empty());
-        self.drain.tick(now, self.queued_bytes);
+        self.pace.tick(now, self.queue.bytes() > 0);
+        self.drain.tick(now, self.queue.bytes());
         self.contests.expire(now);
         self.offers.expire(now.saturating_sub(timeouts::OFFER_LIFE));
         for Parked { pending, reply, .. } in self.parking.take_if(|parked| parked.until <= now) {
@@ -653,7 +577,7 @@ impl Proposer {
             reached("proposer: parked requests sent on to the next leader");
         }
         let parked = self.parking.take_if(|_| true).into_iter().map(|parked| parked.pending);
-        let writers = self.queue.into_iter().chain(parked).map(|pending| pending.caller);
+        let writers = self.queue.callers().chain(parked.map(|pending| pending.caller));
         let writers = writers.chain(self.backlog.iter().map(|pending| pending.caller));
         let readers = self.open_reads.into_iter().chain(self.closed_reads).map(|waiter| match waiter {
             Waiter::Read(caller, _) | Waiter::LastLook(PendingWrite { caller, .. }) => caller,
@@ -681,20 +605,14 @@ impl Proposer {
 
     /// Drops the tickets whose Settle or Release is already queued. Resolving them again would only lengthen the queue.
     pub fn omit_resolved(&self, stale: &mut Vec<StaleTicket>) {
-        if stale.is_empty() {
-            return;
-        }
-        let end = |pending: &PendingWrite| match pending.write {
-            Write::Settle { coin } => Some((coin, None)),
-            Write::Release { coin, ticket } => Some((coin, Some(ticket))),
-            _ => None,
+        let is_releasing = |it: &StaleTicket| {
+            self.busy.tag(&it.coin).is_some_and(|tag| self.releasing.contains(&(tag, it.ticket)))
         };
-        let ends: HashSet<_> = self.queue.iter().filter_map(end).collect();
-        stale.retain(|it| !ends.contains(&(it.coin, None)) && !ends.contains(&(it.coin, Some(it.ticket))));
+        stale.retain(|it| !self.busy.is_settling(&it.coin) && !is_releasing(it));
     }
 
     pub fn bytes_queued_and_parked(&self) -> (usize, usize) {
-        (self.queued_bytes, self.parking.bytes() + self.backlog.bytes() + self.offers.bytes())
+        (self.queue.bytes(), self.parking.bytes() + self.backlog.bytes() + self.offers.bytes())
     }
 }
 

@@ -5,8 +5,10 @@ use tollgate_payment::PaymentId;
 use tollgate_probe::reached;
 use tollgate_topology::{ClientId, Now, Timestamp};
 
+use super::queue::Sender;
 use super::{PendingWrite, Proposer, ReplyTo};
-use crate::{Grant, NoOffer, ShardReply, ShardState, Ticket, Waiting, Write};
+use crate::step::ClaimStep;
+use crate::{Grant, NoOffer, Op, ShardReply, ShardState, Ticket, Waiting, Write};
 
 /// How the Offers to a home became Commits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -37,12 +39,23 @@ pub(super) struct Offerer {
 
 impl Proposer {
     /// Tells the home of an offered Claim that has just been applied. Until then the Claim could still be lost.
-    pub(super) fn grant(&mut self, pending: &PendingWrite, reply: ShardReply) {
-        if let (true, &Write::Claim { payment, ticket, input }, ShardReply::Claimed { watermark }) =
-            (pending.is_offered, &pending.write, reply)
-        {
-            self.grants.push((pending.client, Grant { payment, ticket, coin: input.coin, watermark }));
+    #[inline]
+    pub(super) fn grant(&mut self, sender: &Sender, claim: &ClaimStep, watermark: Timestamp) {
+        if sender.is_offered {
+            let &ClaimStep { payment, ticket, coin, .. } = claim;
+            self.grants.push((sender.client, Grant { payment, ticket, coin, watermark }));
         }
+    }
+
+    /// Starts to fetch the Offers that these requests name.
+    pub fn warm_offers<'a>(&self, ops: impl Iterator<Item = &'a Op>) {
+        ops.for_each(|op| match op {
+            Op::Offer(Write::Commit { payment, ticket, .. }) => self.offers.prefetch(*ticket, payment.id()),
+            Op::CommitOffer { payment, ticket, .. } | Op::Grant(Grant { payment, ticket, .. }) => {
+                self.offers.prefetch(*ticket, *payment)
+            }
+            _ => {}
+        });
     }
 
     pub(super) fn take_granted<H: History>(

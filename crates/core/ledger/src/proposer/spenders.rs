@@ -6,31 +6,45 @@
 
 use tollgate_payment::{CoinId, PaymentId};
 
-/// The cache is direct-mapped: a new entry overwrites whatever was in its place.
-pub(super) struct Spenders(Vec<Option<(CoinId, PaymentId)>>);
+/// A ring, which is written in order and so seldom waits for memory. Its index is small, and direct-mapped: a new entry
+/// overwrites whatever was in its place.
+pub(super) struct Spenders {
+    ring: Vec<(CoinId, PaymentId)>,
+    next: u16,
+    index: Vec<u16>,
+}
+
+/// The index has this many places for each one in the ring.
+const SPREAD: usize = 2;
 
 impl Spenders {
     pub fn new(places: usize) -> Self {
-        Self(vec![None; places.next_power_of_two()])
+        let places = places.next_power_of_two().min(1 << 15);
+        Self { ring: Vec::with_capacity(places), next: 0, index: vec![0; SPREAD * places] }
     }
 
+    #[inline]
     pub fn remember(&mut self, coin: CoinId, spender: PaymentId) {
-        let place = self.place(&coin);
-        self.0[place] = Some((coin, spender));
-    }
-
-    pub fn prefetch(&self, coin: &CoinId) {
-        crate::prefetch(&self.0[self.place(coin)]);
+        let (place, next) = (self.place(&coin), usize::from(self.next));
+        match self.ring.get_mut(next) {
+            Some(oldest) => *oldest = (coin, spender),
+            None => self.ring.push((coin, spender)),
+        }
+        self.ring.get(next + 4).into_iter().for_each(crate::prefetch);
+        self.index[place] = self.next;
+        self.next = (self.next + 1) & (self.index.len() / SPREAD - 1) as u16;
     }
 
     pub fn of(&self, coin: &CoinId) -> Option<PaymentId> {
-        self.0[self.place(coin)].as_ref().filter(|(spent, _)| spent == coin).map(|(_, spender)| *spender)
+        let (spent, spender) = self.ring.get(usize::from(self.index[self.place(coin)]))?;
+        (spent == coin).then_some(*spender)
     }
 
+    #[inline]
     fn place(&self, coin: &CoinId) -> usize {
         // Both ends of an ID are shared by many: the first bytes are its slot, and the last its expiry.
         let [a, b] = [16, 17].map(|at| coin.payment.0[at]);
-        usize::from(u16::from_le_bytes([a, b]) ^ coin.index) & (self.0.len() - 1)
+        usize::from(u16::from_le_bytes([a, b]) ^ coin.index) & (self.index.len() - 1)
     }
 }
 

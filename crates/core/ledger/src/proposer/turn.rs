@@ -3,6 +3,7 @@
 //! One small request can wake tens of megabytes of parked ones, while the lane has heartbeats to send. So a
 //! turn has an allowance, counted in inputs, and what does not fit waits in the backlog for the next.
 
+use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::RetryReason;
 use tollgate_probe::reached;
@@ -38,28 +39,42 @@ impl Proposer {
         !self.backlog.is_empty()
     }
 
-    pub(super) fn take_write<H: History>(&mut self, state: &ShardState<H>, pending: PendingWrite) {
+    /// Screens a write that has just arrived, now or in a later turn. `tags` are those of its inputs here.
+    #[inline]
+    pub(super) fn admit<H: History>(
+        &mut self,
+        state: &ShardState<H>,
+        pending: &PendingWrite,
+        tags: &[CoinTag],
+    ) {
+        // Several replicas may resolve one claim, and one that is behind resolves claims that have ended.
+        if let Write::Release { coin, ticket } = &pending.write
+            && !self.busy.knows(state, coin, *ticket)
+        {
+            return;
+        }
         // Writes that end a claim skip the backlog, since they are cheap and free the coins that others wait for.
         let ends_a_claim = !matches!(pending.write, Write::Claim { .. } | Write::Commit { .. });
         if ends_a_claim || self.has_allowance() {
-            self.resume(state, pending);
+            self.resume(state, pending, tags);
             self.screen_backlog(state);
         } else if self.backlog.is_over_share(pending.client, self.tuning.max_parked_bytes) {
             pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
         } else {
             reached("proposer: a write waited for the next turn");
-            self.backlog.push(pending);
+            self.backlog.push(pending.clone());
         }
     }
 
     /// Screens the backlog until it is empty or the allowance is spent. Each payment of a chain can add its
     /// child to the backlog.
     pub(super) fn screen_backlog<H: History>(&mut self, state: &ShardState<H>) {
-        while self.has_allowance()
+        while self.has_backlog()
+            && self.has_allowance()
             && let Some(pending) = self.backlog.pop()
         {
             let (client, before) = (pending.client, self.screened);
-            self.resume(state, pending);
+            self.resume(state, &pending, &state.input_tags(&pending.write));
             self.backlog.charge(client, self.screened - before);
         }
     }
@@ -69,17 +84,17 @@ impl Proposer {
     }
 
     /// Continues screening a write from where it stopped, and counts the inputs that it looks at.
-    fn resume<H: History>(&mut self, state: &ShardState<H>, mut pending: PendingWrite) {
-        let progress = std::mem::replace(&mut pending.progress, ScreeningProgress::Waited);
+    fn resume<H: History>(&mut self, state: &ShardState<H>, pending: &PendingWrite, tags: &[CoinTag]) {
+        let progress = pending.progress;
         // Judging all of a child's inputs as each of its parents arrives would be quadratic.
         if let (ScreeningProgress::WaitedForParent(last), Write::Commit { payment, .. }) =
             (progress, &pending.write)
-            && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.expects(&pending, it))
+            && let Some(input) = state.unseen_parent(payment, last + 1, |it| self.expects(pending, it))
         {
             self.screened += usize::from(input - last);
             let parent = Awaited::Parent(coin_at(&pending.write, input).payment);
             let reply = ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen };
-            let patience = self.patience(&pending);
+            let patience = self.patience(pending);
             return self.park(pending, parent, patience, reply);
         }
         self.screened += match &pending.write {
@@ -91,6 +106,6 @@ impl Proposer {
         {
             return pending.caller.reply(&mut self.replies, reply);
         }
-        self.screen(state, pending, progress == ScreeningProgress::New);
+        self.screen(state, pending, tags, progress == ScreeningProgress::New);
     }
 }

@@ -247,7 +247,7 @@ impl Spool {
         (SlicePage { number: self.pages().end, start, bytes: Some(bytes) }, end)
     }
 
-    pub(crate) fn push_payment(&mut self, payment: &Payment, timestamp: u64) {
+    pub(crate) fn push_payment(&mut self, payment: &Payment<&[u8]>, timestamp: u64) {
         self.open.push_payment(payment.id(), timestamp, payment.submission());
         if self.open.summary.size_bytes >= self.limits.page_bytes {
             // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.

@@ -8,7 +8,7 @@ use tollgate_topology::ClientId;
 
 use super::reservations::Reservation;
 use super::{ShardState, Totals};
-use crate::{Ticket, spool::SpoolPiece};
+use crate::{Ticket, spool::SpoolPiece, step::ClaimStep};
 
 /// Claims, abort records, revoked clients or reservations in one piece.
 const ROWS_PER_PIECE: usize = 4096;
@@ -33,12 +33,10 @@ impl StateChunk {
 impl<H: History> ShardState<H> {
     /// Everything but the coins is small, and is copied at once.
     pub fn begin_capture(&mut self) {
-        let tickets = |(coin, claim): (&CoinId, &super::Claim)| {
-            claim
-                .tickets
-                .iter()
-                .map(|ticket| (*coin, claim.tag, claim.amount, claim.holder, *ticket))
-                .collect::<Vec<_>>()
+        let tickets = |(tag, claim): (CoinTag, &super::Claim)| {
+            Vec::from_iter(
+                claim.tickets.iter().map(|ticket| (claim.coin, tag, claim.amount, claim.holder, *ticket)),
+            )
         };
         let mut claims: Vec<_> = self.claims.iter().flat_map(tickets).collect();
         claims.sort_unstable();
@@ -67,8 +65,8 @@ impl<H: History> ShardState<H> {
     pub fn restore_piece(&mut self, piece: &[u8]) {
         match borsh::from_slice(piece).expect("a piece that passed its checksum is whole") {
             StateChunk::Totals(totals) => self.totals = totals,
-            StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, holder, ticket)| {
-                self.claim(coin, tag, amount, holder, ticket)
+            StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, payment, ticket)| {
+                self.claims.add(&ClaimStep { payment, ticket, coin, tag, amount })
             }),
             StateChunk::Spool(piece) => self.spool.restore(piece),
             StateChunk::Aborts(rows) => {

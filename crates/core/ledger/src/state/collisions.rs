@@ -41,9 +41,8 @@ fn coin_and_twin() -> (ShardState<NoHistory>, Input, Input) {
 
 /// Applies the write as if each of its inputs had the tag of `coin`.
 fn apply_as(state: &mut ShardState<NoHistory>, write: &Write, coin: Input) -> ShardReply {
-    let (prepared, inputs) =
-        (state.prepare([write].into_iter()), vec![state.tag(&coin); state.input_tags(write).len()]);
-    state.apply_prepared(write, WriteTags { inputs: &inputs, ..prepared.iter().next().unwrap() })
+    let tags = vec![state.tag(&coin); state.input_tags(write).len()];
+    Step::with(write, &tags, |step| state.apply_step(step))
 }
 
 #[test]

@@ -47,7 +47,7 @@ impl<H> ShardState<H> {
     }
 
     #[inline]
-    pub(super) fn check_terms(&self, payment: &Payment) -> Result<(), ShardReply> {
+    pub(super) fn check_terms(&self, payment: &Payment<&[u8]>) -> Result<(), ShardReply> {
         let (terms, Tenure { issuer, since, .. }) = (payment.terms(), &self.totals.tenure);
         let reason = match since {
             _ if self.ledger_time().seconds() < terms.not_before.into() => RetryReason::TooEarly,

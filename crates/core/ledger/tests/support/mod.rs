@@ -84,6 +84,7 @@ impl TestLeader {
         let request = ShardRequest { call: self.replies.len() as u64, client: self.client, waiting, op };
         self.replies.push(None);
         self.shard.take(self.now, from, vec![request]).unwrap();
+        self.shard.screen();
         self.replies.len() - 1
     }
 

@@ -1,0 +1,119 @@
+//! What a leader does as its own entry is applied: it replies, and wakes the writes that waited.
+
+use tollgate_multiraft::disk::History;
+use tollgate_probe::reached;
+use tollgate_topology::{IdRange, Now};
+
+use super::Proposer;
+use super::parking::Awaited;
+use crate::step::{ClaimStep, CommitStep, Step};
+use crate::{Obstacle, ShardReply, ShardState, Write};
+
+impl Proposer {
+    /// Applies this leader's oldest entry, and shows each step to `observe`.
+    pub fn apply<H: History>(
+        &mut self,
+        now: Now,
+        state: &mut ShardState<H>,
+        entry: &[u8],
+        mut observe: impl FnMut(Step),
+    ) {
+        let (summary, time) = (self.queue.pop_entry(), state.ledger_time());
+        self.pace.note_applied();
+        self.drain.note_applied(summary.bytes);
+        state.walk(entry, |state, step| {
+            observe(step);
+            self.apply_step(now, state, step, summary.range);
+        });
+        if state.ledger_time() != time {
+            for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
+                self.take_read(state, caller, read);
+            }
+        }
+        self.screen_backlog(state);
+    }
+
+    /// The step was queued while the shard had at most this `range`.
+    #[inline]
+    fn apply_step<H: History>(&mut self, now: Now, state: &mut ShardState<H>, step: Step, range: IdRange) {
+        let claimed = match step {
+            Step::Settle(tag) | Step::Release(tag, _) => state.claim(tag).map(|it| (it.coin, it.holder)),
+            _ => None,
+        };
+        if let Step::Release(tag, ticket) = step {
+            self.releasing.remove(&(tag, ticket));
+        }
+        let reply = state.apply_step(step);
+        match (step, claimed) {
+            (Step::Settle(_), Some((coin, spender))) => {
+                self.busy.note_end(&coin);
+                self.spenders.remember(coin, spender);
+                return self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
+            }
+            (Step::Release(tag, _), Some((coin, _))) if state.claim(tag).is_none() => {
+                self.busy.note_end(&coin);
+                return self.hand_over(state, coin);
+            }
+            (Step::Release(_, ticket), Some((coin, _))) => return self.contests.note_release(coin, ticket),
+            (Step::Settle(_) | Step::Release(..), None) => return,
+            (Step::Claim(claim), _) => self.note_claim(claim, reply),
+            (Step::Commit(commit), _) => self.note_commit(state, commit, range, reply),
+            (Step::Plain(&Write::Abort { payment, ticket }), _) => {
+                self.aborting.remove(&(payment, ticket));
+                self.parking.wake(Awaited::Abort(payment), &mut self.backlog);
+            }
+            (Step::Plain(_), _) => {}
+        }
+        let sender = self.queue.pop_sender();
+        match (step, reply) {
+            (_, ShardReply::Refused { obstacle: Obstacle::Held { .. } | Obstacle::ParentUnseen, .. }) => {
+                reached("proposer: the log overruled the screening");
+                return self.backlog.push(sender.into_pending(step));
+            }
+            (Step::Claim(claim), ShardReply::Claimed { watermark }) => {
+                self.contests.note_holder(claim.coin, sender.waiting.seniority);
+                if sender.waiting.is_slowed {
+                    self.contests.note_slowed(
+                        claim.coin,
+                        claim.ticket,
+                        self.claim_age(state, &claim.coin, now),
+                    );
+                }
+                self.grant(&sender, claim, watermark);
+            }
+            _ => {}
+        }
+        sender.caller.reply(&mut self.replies, reply);
+    }
+
+    #[inline]
+    fn note_claim(&mut self, claim: &ClaimStep, reply: ShardReply) {
+        let is_granted = matches!(reply, ShardReply::Claimed { .. });
+        // Each Claim may make the holder more senior, and then some of those who wait must give way.
+        if self.busy.note_claim(&claim.coin, is_granted.then_some(claim.tag)) || is_granted {
+            self.parking.wake(Awaited::Coin(claim.coin), &mut self.backlog);
+        }
+    }
+
+    #[inline]
+    fn note_commit<H>(
+        &mut self,
+        state: &ShardState<H>,
+        commit: &CommitStep,
+        range: IdRange,
+        reply: ShardReply,
+    ) {
+        let id = commit.payment.id();
+        for (_, input) in commit.inputs_in(range) {
+            if self.busy.note_commit(state, &input.coin) {
+                self.parking.wake(Awaited::Coin(input.coin), &mut self.backlog);
+            }
+            if matches!(reply, ShardReply::Accepted) {
+                self.spenders.remember(input.coin, id);
+            }
+        }
+        self.capacity.note_applied(commit.payment.output_count());
+        self.accepting.remove(&id);
+        self.parking.wake(Awaited::Parent(id), &mut self.backlog);
+    }
+}

@@ -1,0 +1,100 @@
+//! The claims on a shard's coins, in one table.
+//!
+//! It is keyed by tag, as the coins are. So a rival is kept out even if it names another coin whose tag is the same.
+
+use smallvec::SmallVec;
+use tollgate_coins::CoinTag;
+use tollgate_payment::{Amount, CoinId, PaymentId};
+use tollgate_probe::{Bug, planted};
+use tollgate_topology::{IdRange, Now};
+
+use crate::Ticket;
+use crate::step::ClaimStep;
+use crate::table::Table;
+
+#[derive(Clone)]
+pub(crate) struct Claim {
+    pub coin: CoinId,
+    pub amount: Amount,
+    pub holder: PaymentId,
+    /// There is at least one.
+    pub tickets: SmallVec<[Ticket; 1]>,
+    /// When this replica's periodic scan first found the claim, or `u64::MAX`. This is not replicated.
+    seen_ns: u64,
+}
+
+impl Claim {
+    pub fn age(&self, now: Now) -> Now {
+        now.saturating_sub(Now::from_nanos(self.seen_ns))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Claims(Table<CoinTag, Claim>);
+
+impl Claims {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, tag: CoinTag) {
+        self.0.prefetch(&tag);
+    }
+
+    /// Fetches only what it takes to find that the coin has no claim.
+    #[inline]
+    pub fn prefetch_absent(&self, tag: CoinTag) {
+        self.0.prefetch_absent(&tag);
+    }
+
+    #[inline]
+    pub fn get(&self, tag: CoinTag) -> Option<&Claim> {
+        self.0.get(&tag)
+    }
+
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = (CoinTag, &Claim)> {
+        self.0.iter().map(|(tag, claim)| (*tag, claim))
+    }
+
+    #[inline]
+    pub fn add(&mut self, &ClaimStep { payment: holder, ticket, coin, tag, amount }: &ClaimStep) {
+        let new = || Claim { coin, amount, holder, tickets: SmallVec::from_buf([ticket]), seen_ns: u64::MAX };
+        if let (claim, false) = self.0.find_or_insert(tag, new) {
+            assert_eq!((claim.holder, claim.coin), (holder, coin), "a coin was claimed for two payments");
+            if !claim.tickets.contains(&ticket) {
+                claim.tickets.push(ticket);
+            }
+        }
+    }
+
+    pub fn release(&mut self, tag: CoinTag, ticket: Ticket) {
+        self.0.remove_if(&tag, |claim| {
+            claim.tickets.retain(|held| *held != ticket);
+            claim.tickets.is_empty() || planted(Bug::NoTickets)
+        });
+    }
+
+    /// Ends the claim, if there is one, after showing it to `read`.
+    #[inline]
+    pub fn end(&mut self, tag: CoinTag, read: impl FnOnce(&Claim)) {
+        self.0.remove_if(&tag, |claim| {
+            read(claim);
+            true
+        });
+    }
+
+    pub fn split_off(&mut self, upper: IdRange) -> Self {
+        Self(self.0.split_off(|tag, _| upper.contains_prefix(tag.prefix())))
+    }
+
+    /// Has each claim date from `since` at the latest.
+    pub fn note_seen(&mut self, since: Now) {
+        self.0.iter_mut().for_each(|(_, claim)| claim.seen_ns = claim.seen_ns.min(since.as_nanos() as u64));
+    }
+
+    pub fn shrink(&mut self) {
+        self.0.shrink();
+    }
+}

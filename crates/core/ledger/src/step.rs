@@ -1,0 +1,107 @@
+//! A write in the form that a shard's rules read: with its coins' tags, and owning nothing.
+
+use tollgate_coins::CoinTag;
+use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId};
+use tollgate_topology::{IdRange, Timestamp};
+
+use crate::{Ticket, Write};
+
+/// See [`Write`] for what each one does.
+#[derive(Clone, Copy)]
+pub(crate) enum Step<'a> {
+    Claim(&'a ClaimStep),
+    Commit(&'a CommitStep<'a>),
+    Settle(CoinTag),
+    Release(CoinTag, Ticket),
+    /// Any write that takes no coin. In a log it is never a Settle or a Release.
+    Plain(&'a Write),
+}
+
+/// The tag stands in for the coin's owner.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ClaimStep {
+    pub payment: PaymentId,
+    pub ticket: Ticket,
+    pub coin: CoinId,
+    pub tag: CoinTag,
+    pub amount: Amount,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct CommitStep<'a> {
+    pub payment: Payment<&'a [u8]>,
+    pub ticket: Ticket,
+    pub claimed: &'a [u16],
+    pub after: Timestamp,
+    /// The tags of the inputs in the shard's range, in order. They hold until the range changes.
+    pub inputs: &'a [CoinTag],
+    /// The tags of the outputs. Judging needs none.
+    pub outputs: &'a [CoinTag],
+}
+
+impl Step<'_> {
+    /// Shows `read` the write as it must be judged. `tags` are those of its [inputs here](Write::inputs_in).
+    #[inline]
+    pub fn with<T>(write: &Write, tags: &[CoinTag], read: impl FnOnce(Step) -> T) -> T {
+        match *write {
+            Write::Claim { payment, ticket, input: Input { coin, amount, .. } } => {
+                read(Step::Claim(&ClaimStep { payment, ticket, coin, tag: tags[0], amount }))
+            }
+            Write::Commit { ref payment, ticket, ref claimed, after } => {
+                let payment = payment.borrowed();
+                read(Step::Commit(&CommitStep {
+                    payment,
+                    ticket,
+                    claimed,
+                    after,
+                    inputs: tags,
+                    outputs: &[],
+                }))
+            }
+            _ => read(Step::Plain(write)),
+        }
+    }
+
+    /// The prefix of the ID whose shard this is for. The leader's own writes have none.
+    #[inline]
+    pub fn prefix(self) -> Option<u32> {
+        match self {
+            Self::Claim(&ClaimStep { tag, .. }) | Self::Settle(tag) | Self::Release(tag, _) => {
+                Some(tag.prefix())
+            }
+            Self::Commit(commit) => Some(commit.payment.id().prefix()),
+            Self::Plain(write) => write.address().map(|id| id.prefix()),
+        }
+    }
+}
+
+impl CommitStep<'_> {
+    /// The inputs in `range`, each with its position.
+    #[inline]
+    pub fn inputs_in(&self, range: IdRange) -> impl Iterator<Item = (u16, Input)> {
+        (0..).zip(self.payment.inputs()).filter(move |(_, input)| range.contains(&input.coin.payment))
+    }
+
+    pub fn to_write(self) -> Write {
+        let payment = Payment::of_parts(self.payment.id(), self.payment.submission().to_vec().into());
+        Write::Commit { payment, ticket: self.ticket, claimed: self.claimed.into(), after: self.after }
+    }
+}
+
+impl Write {
+    /// Visits the inputs that a Claim or a Commit would take from a shard with this range. A Claim's is always visited.
+    #[inline(always)]
+    pub(crate) fn inputs_in(&self, range: IdRange, mut visit: impl FnMut(&Input)) {
+        match self {
+            Self::Claim { input, .. } => visit(input),
+            Self::Commit { payment, .. } => {
+                for input in payment.inputs() {
+                    if range.contains(&input.coin.payment) {
+                        visit(&input);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
