@@ -367,9 +367,11 @@ impl<H: History> StateMachine for Shard<H> {
             Some(proposer) if ours => {
                 proposer.apply(now, &mut self.state, entry, |step| tracer.note(step, sampling, true))
             }
-            None if !ours => self.state.walk(entry, |state, step| {
-                tracer.note(step, sampling, false);
-                state.apply_step(step);
+            None if !ours => self.state.each_batch(entry, |state, batch| {
+                state.each_step(batch, |state, step| {
+                    tracer.note(step, sampling, false);
+                    state.apply_step(step);
+                })
             }),
             _ => unreachable!("a leader applies its own entries, and no others"),
         }

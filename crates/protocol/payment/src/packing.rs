@@ -30,6 +30,10 @@ impl Packer {
         Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES] }
     }
 
+    pub fn written(&self) -> &[u8] {
+        &self.bytes
+    }
+
     pub fn finish(self) -> Vec<u8> {
         self.bytes
     }
@@ -108,8 +112,8 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline]
-    pub fn is_finished(&self) -> bool {
-        self.bytes.is_empty()
+    pub fn rest(&self) -> &'a [u8] {
+        self.bytes
     }
 
     #[inline(always)]

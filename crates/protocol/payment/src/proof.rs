@@ -26,7 +26,7 @@ pub struct Terms {
     pub issuer: Option<PublicKey>,
 }
 
-impl Payment {
+impl<B: std::ops::Deref<Target = [u8]>> Payment<B> {
     #[inline]
     pub fn terms(&self) -> Terms {
         read_terms(&mut &self.submission()[self.body().len()..]).unwrap_or_default()

@@ -60,8 +60,8 @@ impl Batch {
         result
     }
 
-    /// Gives each Commit its tags, for a shard with this range. Returns the tags of all the coins that the steps name.
-    pub fn make_tags(&mut self, key: &TagKey, range: IdRange) -> &[CoinTag] {
+    /// Gives each Commit its tags, for a shard with this range.
+    pub fn make_tags(&mut self, key: &TagKey, range: IdRange) {
         let mut count = self.tags.len() as u32;
         for row in &mut self.rows {
             let Row::Commit(commit) = row else { continue };
@@ -80,6 +80,10 @@ impl Batch {
             count = commit.tags[2];
         }
         self.tagger.finish(key, &mut self.tags);
+    }
+
+    /// Of all the coins that the steps take or create.
+    pub fn tags(&self) -> &[CoinTag] {
         &self.tags
     }
 

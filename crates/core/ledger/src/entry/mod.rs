@@ -8,7 +8,7 @@ mod batch;
 mod tests;
 
 use borsh::BorshDeserialize;
-use tollgate_coins::CoinTag;
+use tollgate_coins::{CoinTag, prefetch_at};
 use tollgate_payment::{Packer, Unpacker};
 use tollgate_topology::Timestamp;
 
@@ -21,6 +21,8 @@ const COMMIT: u8 = 1;
 const SETTLE: u8 = 2;
 const RELEASE: u8 = 3;
 const PLAIN: u8 = 4;
+/// An entry has left the cache while it was replicated. It is fetched in pieces of this size, a piece ahead.
+const FETCHED_BYTES: usize = 1024;
 
 pub(crate) struct EntryWriter {
     to: Packer,
@@ -32,6 +34,12 @@ impl EntryWriter {
         let mut to = Packer::with_capacity(bytes);
         to.verbatim(&Timestamp::ZERO.0.to_le_bytes());
         Self { to, last: Ticket::default() }
+    }
+
+    /// Starts to fetch the writer into the cache, and the room for its next bytes.
+    pub fn prefetch(&self, bytes: usize) {
+        prefetch_at(std::ptr::from_ref(self).addr(), size_of::<Self>());
+        prefetch_at(self.to.written().as_ptr_range().end.addr(), bytes);
     }
 
     #[inline]
@@ -86,6 +94,8 @@ pub(crate) struct EntryReader<'a> {
     /// Zero if the entry leaves the ledger time as it is.
     pub time: Timestamp,
     from: Unpacker<'a>,
+    /// The address up to which the entry has been fetched.
+    fetched: usize,
     last: Ticket,
 }
 
@@ -93,20 +103,27 @@ impl<'a> EntryReader<'a> {
     /// The entry must have passed its checksum.
     #[inline]
     pub fn new(entry: &'a [u8]) -> Self {
+        prefetch_at(entry.as_ptr().addr(), entry.len().min(FETCHED_BYTES));
         let (time, steps) = entry.split_first_chunk().expect("an entry begins with the time");
         Self {
             time: Timestamp(u64::from_le_bytes(*time)),
             from: Unpacker::new(steps),
+            fetched: entry.as_ptr().addr() + FETCHED_BYTES,
             last: Ticket::default(),
         }
     }
 
     /// Replaces the batch's steps with the next ones. Returns false if there are none.
     pub fn fill(&mut self, batch: &mut Batch) -> bool {
-        let Self { from, last, .. } = self;
-        let has_steps = !from.is_finished();
+        let Self { from, fetched, last, .. } = self;
+        let has_steps = !from.rest().is_empty();
         batch.clear();
-        while !from.is_finished() && !batch.is_full() {
+        while !from.rest().is_empty() && !batch.is_full() {
+            let rest = from.rest().as_ptr_range();
+            if *fetched < rest.end.addr().min(rest.start.addr() + FETCHED_BYTES) {
+                *fetched = rest.start.addr().max(*fetched) + FETCHED_BYTES;
+                prefetch_at(*fetched - FETCHED_BYTES, FETCHED_BYTES);
+            }
             match from.take() {
                 [CLAIM] => {
                     let (payment, ticket, coin) = (from.id(), Ticket::unpack(from, last), from.coin());

@@ -21,9 +21,12 @@ impl Proposer {
         let (summary, time) = (self.queue.pop_entry(), state.ledger_time());
         self.pace.note_applied();
         self.drain.note_applied(summary.bytes);
-        state.walk(entry, |state, step| {
-            observe(step);
-            self.apply_step(now, state, step, summary.range);
+        state.each_batch(entry, |state, batch| {
+            batch.for_each(|step| self.prefetch(state, step, summary.range));
+            state.each_step(batch, |state, step| {
+                observe(step);
+                self.apply_step(now, state, step, summary.range);
+            });
         });
         if state.ledger_time() != time {
             for (caller, read) in std::mem::take(&mut self.reads_awaiting_time) {
@@ -31,6 +34,23 @@ impl Proposer {
             }
         }
         self.screen_backlog(state);
+    }
+
+    #[inline]
+    fn prefetch<H>(&self, state: &ShardState<H>, step: Step, range: IdRange) {
+        let spend = |coin| {
+            self.busy.prefetch(&coin);
+            self.spenders.prefetch(&coin);
+        };
+        match step {
+            Step::Claim(claim) => self.busy.prefetch(&claim.coin),
+            Step::Commit(commit) => {
+                commit.inputs_in(range).for_each(|(_, input)| spend(input.coin));
+                self.accepting.prefetch(&commit.payment.id());
+            }
+            Step::Settle(tag) if let Some(claim) = state.claim(tag) => spend(claim.coin),
+            _ => {}
+        }
     }
 
     /// The step was queued while the shard had at most this `range`.

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use tollgate_coins::prefetch_at;
 use tollgate_payment::{Input, PublicKey};
 use tollgate_topology::{ClientId, IdRange, Now, Timestamp};
 
@@ -17,6 +18,7 @@ use crate::{Waiting, Write, prefetch};
 
 /// A new entry has room for this much more than the last one's bytes and a quarter.
 const SPARE_BYTES: usize = 1024;
+const USUAL_STEP_BYTES: usize = 192;
 /// Senders have left the cache while their entry was replicated, and are fetched this far ahead.
 const FETCH_AHEAD: usize = 6;
 
@@ -87,6 +89,16 @@ impl Queue {
 
     pub fn has_unproposed(&self) -> bool {
         self.open.is_some() || !self.full.is_empty()
+    }
+
+    /// Starts to fetch into the cache what pushing so many writes will touch.
+    pub fn prefetch(&self, writes: usize) {
+        if let Some(draft) = self.open.as_ref().filter(|_| writes > 2) {
+            draft.writer.prefetch(writes * USUAL_STEP_BYTES);
+        }
+        if let Some(last) = self.senders.back() {
+            prefetch_at(std::ptr::from_ref(last).addr(), (writes + 1) * size_of::<Sender>());
+        }
     }
 
     /// Appends a step that counts as so many `bytes`. Unless it is a Settle or a Release, [its sender](Self::push_sender) must follow.

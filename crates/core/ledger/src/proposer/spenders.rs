@@ -35,6 +35,11 @@ impl Spenders {
         self.next = (self.next + 1) & (self.index.len() / SPREAD - 1) as u16;
     }
 
+    #[inline]
+    pub fn prefetch(&self, coin: &CoinId) {
+        crate::prefetch(&self.index[self.place(coin)]);
+    }
+
     pub fn of(&self, coin: &CoinId) -> Option<PaymentId> {
         let (spent, spender) = self.ring.get(usize::from(self.index[self.place(coin)]))?;
         (spent == coin).then_some(*spender)

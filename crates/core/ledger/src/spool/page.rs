@@ -7,7 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tollgate_archive_rules::{Accepted, Record, Split};
+use tollgate_coins::prefetch_at;
 use tollgate_payment::{Expiry, PaymentId};
+
+const USUAL_RECORD_BYTES: usize = 448;
+const FETCH_AHEAD_BYTES: usize = 2 * USUAL_RECORD_BYTES;
 
 /// A place between two records of a stream.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -71,6 +75,8 @@ impl OpenPage {
     }
 
     fn push(&mut self, id: PaymentId, time: u64, submission: &[u8], watermark_before: u64) {
+        // A page is cold, and whatever next reads its own stores would wait for these.
+        prefetch_at(self.bytes.as_ptr_range().end.addr() + FETCH_AHEAD_BYTES, USUAL_RECORD_BYTES);
         self.bytes.extend_from_slice(&(submission.len() as u32).to_le_bytes());
         self.bytes.extend_from_slice(&time.to_le_bytes());
         self.bytes.extend_from_slice(&id.0);

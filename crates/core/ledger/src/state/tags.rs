@@ -12,12 +12,13 @@ use crate::step::{ClaimStep, Step};
 impl<H> ShardState<H> {
     /// Readies the batch to be applied.
     pub(crate) fn prepare(&self, batch: &mut Batch) {
-        self.coins.warm(batch.make_tags(&self.tag_key, self.range));
+        batch.make_tags(&self.tag_key, self.range);
         batch.for_each(|step| match step {
             Step::Claim(&ClaimStep { tag, .. }) | Step::Settle(tag) => self.claims.prefetch(tag),
             Step::Commit(commit) => commit.inputs.iter().for_each(|&tag| self.claims.prefetch_absent(tag)),
             Step::Release(..) | Step::Plain(_) => {}
         });
+        self.coins.warm(batch.tags());
     }
 
     /// Readies inputs to be judged, and replaces `tags` with theirs.
