@@ -42,8 +42,8 @@ impl Bench {
             (self.unspent.start..).take(spent as usize).chain((self.unspent.end..).take(created as usize));
         let tags: Vec<CoinTag> = numbers.map(|number| self.tag(number)).collect();
         self.unspent = self.unspent.start + spent..self.unspent.end + created;
-        self.table.warm(&tags);
         let (inputs, outputs) = tags.split_at(spent as usize);
+        self.table.warm(inputs, outputs);
         inputs.iter().for_each(|&tag| assert!(self.table.contains(tag, ONE) && self.table.remove(tag, ONE)));
         outputs.iter().for_each(|&tag| self.table.insert(tag, ONE));
     }

@@ -7,12 +7,15 @@ use tollgate_payment::Amount;
 use wide::i16x32;
 
 use crate::CoinTag;
+use crate::prefetch::prefetch_line;
 
 pub(crate) const CELLS: usize = 31;
+/// The fingerprint of an empty cell.
+pub(crate) const VACANT: u16 = 0;
 const TAG_REST_BYTES: usize = 14;
 
 /// A tag without its fingerprint, and then the amount.
-pub(crate) type Cell = [u8; TAG_REST_BYTES + 8];
+type Cell = [u8; TAG_REST_BYTES + 8];
 
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
@@ -36,29 +39,34 @@ impl Bucket {
         &mut self.header[CELLS]
     }
 
+    #[inline]
     pub fn find(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> Option<usize> {
         set_bits(self.matching(tag.fingerprint()))
             .find(|&cell| self.tag(cell) == tag && fits(self.amount(cell)))
     }
 
+    #[inline]
     pub fn vacant(&self) -> Option<usize> {
-        set_bits(self.matching(0)).next()
+        set_bits(self.matching(VACANT)).next()
     }
 
     pub fn occupied(&self) -> impl Iterator<Item = usize> + use<> {
-        set_bits(self.matching(0) ^ ((1 << CELLS) - 1))
+        set_bits(self.matching(VACANT) ^ ((1 << CELLS) - 1))
     }
 
+    #[inline]
     pub fn tag(&self, cell: usize) -> CoinTag {
         let rest = u128::from_le_bytes(*self.cells[cell].first_chunk().expect("a cell is longer"));
         CoinTag(rest << u16::BITS | u128::from(self.header[cell]))
     }
 
+    #[inline]
     pub fn amount(&self, cell: usize) -> Amount {
         let amount = u64::from_le_bytes(*self.cells[cell].last_chunk().expect("a cell is longer"));
         Amount::new(amount).expect("the cell holds a coin")
     }
 
+    #[inline]
     pub fn fill(&mut self, cell: usize, tag: CoinTag, amount: Amount) {
         self.header[cell] = tag.fingerprint();
         self.cells[cell][..TAG_REST_BYTES].copy_from_slice(&tag.0.to_le_bytes()[2..]);
@@ -69,15 +77,25 @@ impl Bucket {
         self.header[cell] = 0;
     }
 
-    /// The cell, in this bucket or the next, that probably holds the coin or would receive it. The code has no
-    /// branches, so it suits prefetching.
     #[inline]
-    pub fn likely_cell<'a>(&'a self, next: &'a Self, tag: CoinTag) -> &'a Cell {
-        let in_both =
-            |fingerprint| u64::from(self.matching(fingerprint)) | u64::from(next.matching(fingerprint)) << 32;
-        let found = in_both(tag.fingerprint());
-        let first = select_unpredictable(found != 0, found, in_both(0)).trailing_zeros() as usize;
-        &select_unpredictable(first < 32, self, next).cells[(first % 32).min(CELLS - 1)]
+    pub fn prefetch_header(&self) {
+        prefetch_line(self.header.as_ptr().cast());
+    }
+
+    /// Starts to fetch the first cell with this fingerprint, and returns whether there is one. If not, it fetches the
+    /// `next` bucket's header. The code has no branches.
+    #[inline]
+    pub fn prefetch_cell(&self, fingerprint: u16, next: &Self) -> bool {
+        let found = self.matching(fingerprint);
+        let [first, .., last] = &self.cells[(found.trailing_zeros() as usize).min(CELLS - 1)];
+        for end in [first, last] {
+            prefetch_line(select_unpredictable(
+                found != 0,
+                std::ptr::from_ref(end),
+                next.header.as_ptr().cast(),
+            ));
+        }
+        found != 0
     }
 
     /// A bit for each cell with this fingerprint.
@@ -88,6 +106,7 @@ impl Bucket {
     }
 }
 
+#[inline]
 fn set_bits(mut bits: u32) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let lowest = (bits != 0).then(|| bits.trailing_zeros() as usize);

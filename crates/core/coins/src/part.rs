@@ -135,15 +135,18 @@ impl Part {
         self.len() * 100 < (self.buckets.len() - 1) * CELLS * MIN_LOAD
     }
 
+    #[inline]
     pub fn contains(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> bool {
         self.find(tag, fits).is_some()
     }
 
     /// Adds a coin. The caller must have checked that the part is not [too full](Self::is_crowded).
+    #[inline]
     pub fn insert(&mut self, tag: CoinTag, amount: Amount) {
         self.place(tag, amount, true);
     }
 
+    #[inline]
     pub fn remove(&mut self, tag: CoinTag, amount: Amount) -> bool {
         let Some((bucket, cell)) = self.find(tag, |found| found == amount) else { return false };
         let mut passed = self.home(tag);
@@ -210,6 +213,7 @@ impl Part {
         }
     }
 
+    #[inline]
     fn find(&self, tag: CoinTag, fits: impl Fn(Amount) -> bool) -> Option<(usize, usize)> {
         let mut bucket = self.home(tag);
         for _ in 0..self.buckets.len() {
@@ -224,6 +228,7 @@ impl Part {
         None
     }
 
+    #[inline]
     fn place(&mut self, tag: CoinTag, amount: Amount, is_new: bool) {
         assert!(self.len() < self.buckets.len() * CELLS, "a part is replaced before it is full");
         let mut bucket = self.home(tag);
@@ -241,10 +246,12 @@ impl Part {
         }
     }
 
+    #[inline]
     fn home(&self, tag: CoinTag) -> usize {
         ((u64::from(tag.position()) * self.buckets.len() as u64) >> u32::BITS) as usize
     }
 
+    #[inline]
     fn after(&self, bucket: usize) -> usize {
         if bucket + 1 == self.buckets.len() { 0 } else { bucket + 1 }
     }

@@ -22,7 +22,7 @@ pub fn prefetch_at(address: usize, bytes: usize) {
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 #[inline]
-fn prefetch_line(address: *const u8) {
+pub(crate) fn prefetch_line(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: Every x86-64 processor has this instruction. It is only a hint, and never faults.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
@@ -31,7 +31,7 @@ fn prefetch_line(address: *const u8) {
 #[cfg(target_arch = "aarch64")]
 #[allow(unsafe_code)]
 #[inline]
-fn prefetch_line(address: *const u8) {
+pub(crate) fn prefetch_line(address: *const u8) {
     // SAFETY: Every AArch64 processor has this instruction. It is only a hint, and never faults.
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags))
@@ -39,4 +39,4 @@ fn prefetch_line(address: *const u8) {
 }
 
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-fn prefetch_line(_: *const u8) {}
+pub(crate) fn prefetch_line(_: *const u8) {}

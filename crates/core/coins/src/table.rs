@@ -9,13 +9,13 @@
 //! undo log, which is applied to the copy. So the copy shows the table as it was at one moment, though the shard
 //! neither pauses nor doubles its memory.
 
-use std::hint::black_box;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tollgate_payment::Amount;
 
-use crate::bucket::{Bucket, Cell};
+use crate::bucket::VACANT;
 use crate::part::Part;
 use crate::starts::Starts;
 use crate::{CoinTag, CoinTotals};
@@ -75,6 +75,7 @@ impl CoinTable {
         self.parts.iter().map(Part::memory_bytes).sum()
     }
 
+    #[inline]
     pub fn contains(&self, tag: CoinTag, amount: Amount) -> bool {
         self.parts[self.starts.part_of(tag)].contains(tag, |found| found == amount)
     }
@@ -110,24 +111,31 @@ impl CoinTable {
         true
     }
 
-    /// Prefetches the memory that finding or creating these coins will touch. Each coin costs two dependent cache
-    /// misses. The loops are short and have no branches, so the processor overlaps the misses of many coins.
-    pub fn warm(&self, tags: &[CoinTag]) {
-        tags.chunks(WARM_AT_ONCE).for_each(|tags| self.warm_batch(tags));
+    /// Prefetches the memory that finding some coins and creating others will touch. Each coin costs two dependent cache
+    /// misses, and a few cost three. The loops are short and have no branches, so the misses of many coins overlap.
+    pub fn warm(&self, sought: &[CoinTag], created: &[CoinTag]) {
+        let (mut sought, mut created) = (sought.chunks(WARM_AT_ONCE), created.chunks(WARM_AT_ONCE));
+        while let chunks @ ([Some(_), _] | [_, Some(_)]) = [sought.next(), created.next()] {
+            self.warm_batch(chunks.map(Option::unwrap_or_default));
+        }
     }
 
-    fn warm_batch(&self, tags: &[CoinTag]) {
-        let mut buckets = [[&Bucket::EMPTY; 2]; WARM_AT_ONCE];
-        let buckets = &mut buckets[..tags.len()];
-        for (pair, &tag) in buckets.iter_mut().zip(tags) {
-            *pair = self.parts[self.starts.part_of(tag)].first_buckets(tag);
+    fn warm_batch(&self, [sought, created]: [&[CoinTag]; 2]) {
+        let begin = |tag: CoinTag, fingerprint| {
+            let buckets = self.parts[self.starts.part_of(tag)].first_buckets(tag);
+            buckets[0].prefetch_header();
+            (buckets, fingerprint)
+        };
+        let mut probes = SmallVec::<[_; 2 * WARM_AT_ONCE]>::new();
+        probes.extend(sought.iter().map(|&tag| begin(tag, tag.fingerprint())));
+        probes.extend(created.iter().map(|&tag| begin(tag, VACANT)));
+        let (probes, mut left) = (&mut probes[..], 0);
+        for at in 0..probes.len() {
+            let probe @ ([home, next], fingerprint) = probes[at];
+            probes[left] = probe;
+            left += usize::from(!home.prefetch_cell(fingerprint, next));
         }
-        black_box(buckets.as_flattened().iter().fold(0, |any, bucket| any ^ bucket.overflow()));
-        let mut cells: [&Cell; WARM_AT_ONCE] = [&[0; _]; _];
-        for ((cell, [home, next]), &tag) in cells.iter_mut().zip(buckets).zip(tags) {
-            *cell = home.likely_cell(next, tag);
-        }
-        black_box(cells[..tags.len()].iter().fold(0, |any, [first, .., last]| any ^ first ^ last));
+        probes[..left].iter().for_each(|&([_, next], fingerprint)| _ = next.prefetch_cell(fingerprint, next));
     }
 
     /// Moves the coins whose prefix is `at` or more into a new table.

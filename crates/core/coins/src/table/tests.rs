@@ -73,7 +73,7 @@ impl TableAndMap {
 
     fn apply(&mut self, spread: Spread, change: Change) {
         let tags: Vec<CoinTag> = change.coins.map(|n| spread.tag(n)).collect();
-        self.table.warm(&tags);
+        self.table.warm(&tags, &tags);
         for tag in tags {
             if change.creates {
                 self.created += 1;

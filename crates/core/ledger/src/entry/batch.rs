@@ -26,9 +26,10 @@ pub(crate) struct Batch {
     submissions: Vec<u8>,
     claimed: Vec<u16>,
     plain: Vec<Write>,
-    /// The tags that the entry itself gives, and then those of each Commit's inputs and outputs.
-    tags: Vec<CoinTag>,
-    tagger: Tagger,
+    sought: Vec<CoinTag>,
+    created: Vec<CoinTag>,
+    inputs: Tagger,
+    outputs: Tagger,
 }
 
 /// The numbers are places in the batch's lists.
@@ -46,8 +47,8 @@ struct CommitRow {
     after: Timestamp,
     submission: Range<usize>,
     claimed: Range<usize>,
-    /// Where the tags of the inputs begin, where those of the outputs do, and where they end.
-    tags: [u32; 3],
+    inputs: Range<usize>,
+    outputs: Range<usize>,
 }
 
 impl Batch {
@@ -62,29 +63,33 @@ impl Batch {
 
     /// Gives each Commit its tags, for a shard with this range.
     pub fn make_tags(&mut self, key: &TagKey, range: IdRange) {
-        let mut count = self.tags.len() as u32;
-        for row in &mut self.rows {
+        let Self { rows, submissions, sought, created, inputs, outputs, .. } = self;
+        for row in rows {
             let Row::Commit(commit) = row else { continue };
-            let payment = Payment::of_parts(commit.id, &self.submissions[commit.submission.clone()]);
-            let first = count;
+            let payment = Payment::of_parts(commit.id, &submissions[commit.submission.clone()]);
+            let (first_input, first_output) = (inputs.count(), outputs.count());
             for input in payment.inputs() {
                 if range.contains(&input.coin.payment) {
-                    self.tagger.push(&input.coin, &input.owner);
-                    count += 1;
+                    inputs.push(&input.coin, &input.owner);
                 }
             }
             for (index, output) in (0..).zip(payment.outputs()) {
-                self.tagger.push(&commit.id.coin(index), &output.owner);
+                outputs.push(&commit.id.coin(index), &output.owner);
             }
-            commit.tags = [first, count, count + u32::from(payment.output_count())];
-            count = commit.tags[2];
+            commit.inputs = sought.len() + first_input..sought.len() + inputs.count();
+            commit.outputs = first_output..outputs.count();
         }
-        self.tagger.finish(key, &mut self.tags);
+        inputs.finish(key, sought);
+        outputs.finish(key, created);
     }
 
-    /// Of all the coins that the steps take or create.
-    pub fn tags(&self) -> &[CoinTag] {
-        &self.tags
+    /// The tags of the Claims and the Settles, and then those of the Commits' inputs once they are made.
+    pub fn sought(&self) -> &[CoinTag] {
+        &self.sought
+    }
+
+    pub fn created(&self) -> &[CoinTag] {
+        &self.created
     }
 
     /// A Commit has no tags unless they [have been made](Self::make_tags).
@@ -95,14 +100,13 @@ impl Batch {
             visit(match row {
                 Row::Claim(claim) => Step::Claim(claim),
                 Row::Commit(row) => {
-                    let [inputs, outputs, end] = row.tags.map(|at| at as usize);
                     commit = CommitStep {
                         payment: Payment::of_parts(row.id, &self.submissions[row.submission.clone()]),
                         ticket: row.ticket,
                         claimed: &self.claimed[row.claimed.clone()],
                         after: row.after,
-                        inputs: &self.tags[inputs..outputs],
-                        outputs: &self.tags[outputs..end],
+                        inputs: &self.sought[row.inputs.clone()],
+                        outputs: &self.created[row.outputs.clone()],
                     };
                     Step::Commit(&commit)
                 }
@@ -118,7 +122,8 @@ impl Batch {
         self.submissions.clear();
         self.claimed.clear();
         self.plain.clear();
-        self.tags.clear();
+        self.sought.clear();
+        self.created.clear();
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -127,7 +132,7 @@ impl Batch {
 
     #[inline]
     pub(super) fn push_claim(&mut self, claim: ClaimStep) {
-        self.tags.push(claim.tag);
+        self.sought.push(claim.tag);
         self.rows.push(Row::Claim(claim));
     }
 
@@ -142,12 +147,20 @@ impl Batch {
         let (claimed, submission) = (self.claimed.len(), self.submissions.len());
         let id = unpack(&mut self.claimed, &mut self.submissions);
         let (claimed, submission) = (claimed..self.claimed.len(), submission..self.submissions.len());
-        self.rows.push(Row::Commit(CommitRow { id, ticket, after, submission, claimed, tags: [0; 3] }));
+        self.rows.push(Row::Commit(CommitRow {
+            id,
+            ticket,
+            after,
+            submission,
+            claimed,
+            inputs: 0..0,
+            outputs: 0..0,
+        }));
     }
 
     #[inline]
     pub(super) fn push_settle(&mut self, tag: CoinTag) {
-        self.tags.push(tag);
+        self.sought.push(tag);
         self.rows.push(Row::Settle(tag));
     }
 

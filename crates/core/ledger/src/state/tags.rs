@@ -7,18 +7,15 @@ use tollgate_payment::Input;
 use super::ShardState;
 use crate::Write;
 use crate::entry::Batch;
-use crate::step::{ClaimStep, Step};
 
 impl<H> ShardState<H> {
     /// Readies the batch to be applied.
     pub(crate) fn prepare(&self, batch: &mut Batch) {
+        let claimed = batch.sought().len();
+        batch.sought().iter().for_each(|&tag| self.claims.prefetch(tag));
         batch.make_tags(&self.tag_key, self.range);
-        batch.for_each(|step| match step {
-            Step::Claim(&ClaimStep { tag, .. }) | Step::Settle(tag) => self.claims.prefetch(tag),
-            Step::Commit(commit) => commit.inputs.iter().for_each(|&tag| self.claims.prefetch_absent(tag)),
-            Step::Release(..) | Step::Plain(_) => {}
-        });
-        self.coins.warm(batch.tags());
+        batch.sought()[claimed..].iter().for_each(|&tag| self.claims.prefetch_absent(tag));
+        self.coins.warm(batch.sought(), batch.created());
     }
 
     /// Readies inputs to be judged, and replaces `tags` with theirs.
@@ -26,7 +23,7 @@ impl<H> ShardState<H> {
         tags.clear();
         inputs.finish(&self.tag_key, tags);
         tags.iter().for_each(|&tag| self.claims.prefetch_absent(tag));
-        self.coins.warm(tags);
+        self.coins.warm(tags, &[]);
     }
 
     /// The tags of one write's inputs here.
