@@ -28,7 +28,7 @@ pub struct CoinTotals {
 }
 
 impl CoinTotals {
-    fn add(&mut self, tag: CoinTag, amount: Amount) {
+    pub fn add(&mut self, tag: CoinTag, amount: Amount) {
         self.coins += 1;
         self.amount += u128::from(amount.get());
         self.digest = self.digest.wrapping_add(digest(tag, amount));

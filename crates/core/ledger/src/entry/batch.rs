@@ -28,6 +28,7 @@ pub(crate) struct Batch {
     plain: Vec<Write>,
     sought: Vec<CoinTag>,
     created: Vec<CoinTag>,
+    settled: Vec<CoinTag>,
     inputs: Tagger,
     outputs: Tagger,
 }
@@ -83,9 +84,13 @@ impl Batch {
         outputs.finish(key, created);
     }
 
-    /// The tags of the Claims and the Settles, and then those of the Commits' inputs once they are made.
+    /// The tags of the Claims, and then those of the Commits' inputs once they are made.
     pub fn sought(&self) -> &[CoinTag] {
         &self.sought
+    }
+
+    pub fn settled(&self) -> &[CoinTag] {
+        &self.settled
     }
 
     pub fn created(&self) -> &[CoinTag] {
@@ -124,6 +129,7 @@ impl Batch {
         self.plain.clear();
         self.sought.clear();
         self.created.clear();
+        self.settled.clear();
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -160,7 +166,7 @@ impl Batch {
 
     #[inline]
     pub(super) fn push_settle(&mut self, tag: CoinTag) {
-        self.sought.push(tag);
+        self.settled.push(tag);
         self.rows.push(Row::Settle(tag));
     }
 

@@ -21,10 +21,11 @@ pub struct ShardAudit {
 }
 
 impl<H> ShardState<H> {
-    /// Summarises the state without reading any coin. The table keeps running sums, and checks them against its coins
+    /// Summarises the state without reading any free coin. The table keeps running sums, and checks them against its coins
     /// at every checkpoint.
     pub fn audit(&self) -> ShardAudit {
-        let table = self.coins.totals();
+        let mut table = self.coins.totals();
+        self.claims.iter().for_each(|(tag, claim)| table.add(tag, claim.amount));
         let (minted, redeemed) = (self.totals.minted, self.totals.redeemed);
         ShardAudit {
             range: self.range,

@@ -66,7 +66,7 @@ impl<H: History> ShardState<H> {
         match borsh::from_slice(piece).expect("a piece that passed its checksum is whole") {
             StateChunk::Totals(totals) => self.totals = totals,
             StateChunk::Claims(rows) => rows.into_iter().for_each(|(coin, tag, amount, payment, ticket)| {
-                self.claims.add(&ClaimStep { payment, ticket, coin, tag, amount })
+                self.claims.add(&ClaimStep { payment, ticket, coin, tag, amount });
             }),
             StateChunk::Spool(piece) => self.spool.restore(piece),
             StateChunk::Aborts(rows) => {
@@ -79,6 +79,6 @@ impl<H: History> ShardState<H> {
     }
 
     pub fn size_bytes(&self) -> u64 {
-        self.coins.count() * STORED_COIN_BYTES as u64
+        self.coin_count() * STORED_COIN_BYTES as u64
     }
 }

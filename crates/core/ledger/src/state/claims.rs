@@ -58,31 +58,31 @@ impl Claims {
         self.0.iter().map(|(tag, claim)| (*tag, claim))
     }
 
+    /// Returns whether the claim is new.
     #[inline]
-    pub fn add(&mut self, &ClaimStep { payment: holder, ticket, coin, tag, amount }: &ClaimStep) {
+    pub fn add(&mut self, &ClaimStep { payment: holder, ticket, coin, tag, amount }: &ClaimStep) -> bool {
         let new = || Claim { coin, amount, holder, tickets: SmallVec::from_buf([ticket]), seen_ns: u64::MAX };
-        if let (claim, false) = self.0.find_or_insert(tag, new) {
+        let (claim, is_new) = self.0.find_or_insert(tag, new);
+        if !is_new {
             assert_eq!((claim.holder, claim.coin), (holder, coin), "a coin was claimed for two payments");
             if !claim.tickets.contains(&ticket) {
                 claim.tickets.push(ticket);
             }
         }
+        is_new
     }
 
-    pub fn release(&mut self, tag: CoinTag, ticket: Ticket) {
-        self.0.remove_if(&tag, |claim| {
-            claim.tickets.retain(|held| *held != ticket);
-            claim.tickets.is_empty() || planted(Bug::NoTickets)
-        });
+    /// Returns the coin's amount if this has ended the claim.
+    pub fn release(&mut self, tag: CoinTag, ticket: Ticket) -> Option<Amount> {
+        let tickets = &mut self.0.get_mut(&tag)?.tickets;
+        tickets.retain(|held| *held != ticket);
+        (tickets.is_empty() || planted(Bug::NoTickets)).then(|| Some(self.0.remove(&tag)?.amount))?
     }
 
-    /// Ends the claim, if there is one, after showing it to `read`.
+    /// Ends the claim, if there is one, and returns its holder.
     #[inline]
-    pub fn end(&mut self, tag: CoinTag, read: impl FnOnce(&Claim)) {
-        self.0.remove_if(&tag, |claim| {
-            read(claim);
-            true
-        });
+    pub fn end(&mut self, tag: CoinTag) -> Option<PaymentId> {
+        Some(self.0.remove(&tag)?.holder)
     }
 
     pub fn split_off(&mut self, upper: IdRange) -> Self {

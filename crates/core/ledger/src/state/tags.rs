@@ -12,7 +12,7 @@ impl<H> ShardState<H> {
     /// Readies the batch to be applied.
     pub(crate) fn prepare(&self, batch: &mut Batch) {
         let claimed = batch.sought().len();
-        batch.sought().iter().for_each(|&tag| self.claims.prefetch(tag));
+        batch.sought().iter().chain(batch.settled()).for_each(|&tag| self.claims.prefetch(tag));
         batch.make_tags(&self.tag_key, self.range);
         batch.sought()[claimed..].iter().for_each(|&tag| self.claims.prefetch_absent(tag));
         self.coins.warm(batch.sought(), batch.created());
