@@ -73,7 +73,7 @@ impl<T> Offers<T> {
     }
 
     pub(crate) fn prefetch(&self, ticket: Ticket, payment: PaymentId) {
-        self.attempts.prefetch(&key(ticket, payment));
+        self.attempts.prefetch_row(&key(ticket, payment));
     }
 
     /// Returns the Commit if this was the last grant that it needed.

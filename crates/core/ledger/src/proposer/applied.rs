@@ -1,11 +1,14 @@
 //! What a leader does as its own entry is applied: it replies, and wakes the writes that waited.
 
+use smallvec::SmallVec;
 use tollgate_multiraft::disk::History;
+use tollgate_payment::{CoinId, PaymentId};
 use tollgate_probe::reached;
 use tollgate_topology::{IdRange, Now};
 
 use super::Proposer;
 use super::parking::Awaited;
+use crate::entry::Batch;
 use crate::step::{ClaimStep, CommitStep, Step};
 use crate::{Obstacle, ShardReply, ShardState, Write};
 
@@ -22,7 +25,7 @@ impl Proposer {
         self.pace.note_applied();
         self.drain.note_applied(summary.bytes);
         state.each_batch(entry, |state, batch| {
-            batch.for_each(|step| self.prefetch(state, step, summary.range));
+            self.prefetch(state, batch, summary.range);
             state.each_step(batch, |state, step| {
                 observe(step);
                 self.apply_step(now, state, step, summary.range);
@@ -36,21 +39,24 @@ impl Proposer {
         self.screen_backlog(state);
     }
 
-    #[inline]
-    fn prefetch<H>(&self, state: &ShardState<H>, step: Step, range: IdRange) {
-        let spend = |coin| {
-            self.busy.prefetch(&coin);
-            self.spenders.prefetch(&coin);
-        };
-        match step {
-            Step::Claim(claim) => self.busy.prefetch(&claim.coin),
+    fn prefetch<H>(&self, state: &ShardState<H>, batch: &Batch, range: IdRange) {
+        let (mut coins, mut payments) = (SmallVec::<[CoinId; 96]>::new(), SmallVec::<[PaymentId; 64]>::new());
+        batch.for_each(|step| match step {
+            Step::Claim(claim) => coins.push(claim.coin),
             Step::Commit(commit) => {
-                commit.inputs_in(range).for_each(|(_, input)| spend(input.coin));
-                self.accepting.prefetch(&commit.payment.id());
+                commit.inputs_in(range).for_each(|(_, input)| coins.push(input.coin));
+                payments.push(commit.payment.id());
             }
-            Step::Settle(tag) if let Some(claim) = state.claim(tag) => spend(claim.coin),
             _ => {}
+        });
+        coins.extend(batch.settled().iter().filter_map(|&tag| Some(state.claim(tag)?.coin)));
+        for coin in &coins {
+            self.busy.prefetch(coin);
+            self.spenders.prefetch(coin);
         }
+        payments.iter().for_each(|payment| self.accepting.prefetch(payment));
+        coins.iter().for_each(|coin| self.busy.prefetch_row(coin));
+        payments.iter().for_each(|payment| self.accepting.prefetch_row(payment));
     }
 
     /// The step was queued while the shard had at most this `range`.

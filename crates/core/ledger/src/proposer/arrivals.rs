@@ -66,6 +66,7 @@ impl Proposer {
             }
             ends.push(inputs.count());
         }
+        settles.iter().for_each(|coin| self.busy.prefetch_row(coin));
         self.queue.prefetch(writes.len());
         state.prepare_inputs(inputs, tags);
         settles.drain(..).for_each(|coin| self.enqueue_settle(state.range(), coin));

@@ -56,6 +56,11 @@ impl BusyCoins {
         self.0.prefetch(coin);
     }
 
+    #[inline]
+    pub fn prefetch_row(&self, coin: &CoinId) {
+        self.0.prefetch_row(coin);
+    }
+
     pub fn tag(&self, coin: &CoinId) -> Option<CoinTag> {
         Some(self.0.get(coin)?.tag)
     }

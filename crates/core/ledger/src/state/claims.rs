@@ -42,10 +42,9 @@ impl Claims {
         self.0.prefetch(&tag);
     }
 
-    /// Fetches only what it takes to find that the coin has no claim.
     #[inline]
-    pub fn prefetch_absent(&self, tag: CoinTag) {
-        self.0.prefetch_absent(&tag);
+    pub fn prefetch_row(&self, tag: CoinTag) {
+        self.0.prefetch_row(&tag);
     }
 
     #[inline]

@@ -11,18 +11,17 @@ use crate::entry::Batch;
 impl<H> ShardState<H> {
     /// Readies the batch to be applied.
     pub(crate) fn prepare(&self, batch: &mut Batch) {
-        let claimed = batch.sought().len();
-        batch.sought().iter().chain(batch.settled()).for_each(|&tag| self.claims.prefetch(tag));
         batch.make_tags(&self.tag_key, self.range);
-        batch.sought()[claimed..].iter().for_each(|&tag| self.claims.prefetch_absent(tag));
+        batch.settled().iter().chain(batch.sought()).for_each(|&tag| self.claims.prefetch(tag));
         self.coins.warm(batch.sought(), batch.created());
+        batch.settled().iter().for_each(|&tag| self.claims.prefetch_row(tag));
     }
 
     /// Readies inputs to be judged, and replaces `tags` with theirs.
     pub(crate) fn prepare_inputs(&self, inputs: &mut Tagger, tags: &mut Vec<CoinTag>) {
         tags.clear();
         inputs.finish(&self.tag_key, tags);
-        tags.iter().for_each(|&tag| self.claims.prefetch_absent(tag));
+        tags.iter().for_each(|&tag| self.claims.prefetch(tag));
         self.coins.warm(tags, &[]);
     }
 
