@@ -4,9 +4,7 @@
 //! (journal/decisions/batches.md). No library has SipHash for several messages, so its rounds are written out here, for a message of this
 //! one length. A test holds them to [`TagKey::tag`].
 
-use tollgate_payment::{CoinId, PublicKey};
-
-use crate::tag::{MESSAGE_BYTES, message};
+use crate::tag::MESSAGE_BYTES;
 use crate::{CoinTag, TagKey};
 
 const LANES: usize = 8;
@@ -35,20 +33,21 @@ impl Tagger {
         self.waiting
     }
 
+    /// Adds the coin that is this output of this parent.
     #[inline(always)]
-    pub fn push(&mut self, coin: &CoinId, owner: &PublicKey) {
+    pub fn push(&mut self, parent: &[u8; 32], index: u16, owner: &[u8; 32]) {
         if self.waiting / LANES >= self.blocks.len() {
             self.grow();
         }
         let (block, lane) = (&mut self.blocks[self.waiting / LANES], self.waiting % LANES);
-        // SipHash ends its last word with the message's length.
-        let mut padded = [0; 64];
-        padded[..MESSAGE_BYTES].copy_from_slice(&message(coin, owner));
-        padded[63] = MESSAGE_BYTES as u8;
-        for (words, bytes) in block.message.iter_mut().zip(padded.as_chunks().0) {
+        let (halves, parent_words) = (parent.as_chunks().0, parent[4..].as_chunks().0);
+        for (words, bytes) in block.message.iter_mut().zip(owner.as_chunks().0.iter().chain(parent_words)) {
             words[lane] = u64::from_le_bytes(*bytes);
         }
-        block.prefixes[lane] = coin.payment.prefix();
+        // SipHash ends its last word with the message's length.
+        block.message[7][lane] =
+            u64::from(u32::from_le_bytes(halves[7])) | u64::from(index) << 32 | (MESSAGE_BYTES as u64) << 56;
+        block.prefixes[lane] = u32::from_be_bytes(halves[0]);
         self.waiting += 1;
     }
 
@@ -158,7 +157,7 @@ impl SipState {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use tollgate_payment::PaymentId;
+    use tollgate_payment::{PaymentId, PublicKey};
 
     use super::*;
 
@@ -170,7 +169,7 @@ mod tests {
             let expected = Vec::from_iter(coins.iter().map(|(coin, owner)| TagKey(key).tag(coin, owner)));
             for hasher in hashers() {
                 let (mut tagger, mut tags) = (Tagger::default(), Vec::new());
-                coins.iter().for_each(|(coin, owner)| tagger.push(coin, owner));
+                coins.iter().for_each(|(coin, owner)| tagger.push(&coin.payment.0, coin.index, &owner.0));
                 tagger.finish_with(hasher, &TagKey(key), &mut tags);
                 prop_assert_eq!(&tags, &expected);
             }

@@ -1,7 +1,9 @@
 //! A write in the form that a shard's rules read: with its coins' tags, and owning nothing.
 
+use std::ops::Deref;
+
 use tollgate_coins::CoinTag;
-use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId};
+use tollgate_payment::{Amount, CoinId, Input, InputRecord, Payment, PaymentId};
 use tollgate_topology::{IdRange, Timestamp};
 
 use crate::{Ticket, Write};
@@ -40,7 +42,7 @@ pub(crate) struct CommitStep<'a> {
 }
 
 impl Step<'_> {
-    /// Shows `read` the write as it must be judged. `tags` are those of its [inputs here](Write::inputs_in).
+    /// Shows `read` the write as it must be judged. `tags` are those of its inputs here.
     #[inline]
     pub fn with<T>(write: &Write, tags: &[CoinTag], read: impl FnOnce(Step) -> T) -> T {
         match *write {
@@ -69,39 +71,24 @@ impl Step<'_> {
             Self::Claim(&ClaimStep { tag, .. }) | Self::Settle(tag) | Self::Release(tag, _) => {
                 Some(tag.prefix())
             }
-            Self::Commit(commit) => Some(commit.payment.id().prefix()),
+            Self::Commit(commit) => Some(commit.payment.id_in_place().prefix()),
             Self::Plain(write) => write.address().map(|id| id.prefix()),
         }
     }
 }
 
 impl CommitStep<'_> {
-    /// The inputs in `range`, each with its position.
-    #[inline]
-    pub fn inputs_in(&self, range: IdRange) -> impl Iterator<Item = (u16, Input)> {
-        (0..).zip(self.payment.inputs()).filter(move |(_, input)| range.contains(&input.coin.payment))
-    }
-
     pub fn to_write(self) -> Write {
         let payment = Payment::of_parts(self.payment.id(), self.payment.submission().to_vec().into());
         Write::Commit { payment, ticket: self.ticket, claimed: self.claimed.into(), after: self.after }
     }
 }
 
-impl Write {
-    /// Visits the inputs that a Claim or a Commit would take from a shard with this range. A Claim's is always visited.
-    #[inline(always)]
-    pub(crate) fn inputs_in(&self, range: IdRange, mut visit: impl FnMut(&Input)) {
-        match self {
-            Self::Claim { input, .. } => visit(input),
-            Self::Commit { payment, .. } => {
-                for input in payment.inputs() {
-                    if range.contains(&input.coin.payment) {
-                        visit(&input);
-                    }
-                }
-            }
-            _ => {}
-        }
-    }
+/// The inputs that a Commit would take from a shard with this range.
+#[inline]
+pub(crate) fn inputs_in(
+    payment: &Payment<impl Deref<Target = [u8]>>,
+    range: IdRange,
+) -> impl Iterator<Item = InputRecord<'_>> {
+    payment.inputs_in_place().filter(move |input| range.contains_prefix(input.prefix()))
 }

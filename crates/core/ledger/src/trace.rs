@@ -83,16 +83,16 @@ impl SyncTracer {
     #[inline]
     pub fn note(&mut self, step: Step, sampling: Sampling, is_leader: bool) {
         let (payment, ticket, kind, coin) = match step {
-            Step::Claim(claim) => (claim.payment, &claim.ticket, SpanKind::Claim, Some(&claim.coin)),
-            Step::Commit(commit) => (commit.payment.id(), &commit.ticket, SpanKind::Commit, None),
-            Step::Plain(Write::Abort { payment, ticket }) => (*payment, ticket, SpanKind::OtherCall, None),
+            Step::Claim(claim) => (&claim.payment, &claim.ticket, SpanKind::Claim, Some(&claim.coin)),
+            Step::Commit(commit) => (commit.payment.id_in_place(), &commit.ticket, SpanKind::Commit, None),
+            Step::Plain(Write::Abort { payment, ticket }) => (payment, ticket, SpanKind::OtherCall, None),
             _ => return,
         };
-        if sampling.includes(&payment)
+        if sampling.includes(payment)
             && let Some(time) = self.entry.clone().filter(|_| self.syncs.len() < MAX_SYNCS)
         {
             self.syncs.push(TracedSync {
-                call: TracedCall::new(payment, ticket, kind, coin),
+                call: TracedCall::new(*payment, ticket, kind, coin),
                 is_leader,
                 time,
             });

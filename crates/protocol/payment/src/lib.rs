@@ -18,6 +18,7 @@ mod policy;
 mod policy_text;
 mod proof;
 mod proposal;
+mod records;
 mod request;
 mod rotation;
 mod signed;
@@ -44,6 +45,7 @@ pub use policy::{
 };
 pub use proof::{MAX_PROOF_BYTES, Proof, Terms};
 pub use proposal::Proposal;
+pub use records::{InputRecord, OutputRecord};
 pub use request::{Payee, PaymentRequest};
 pub use rotation::{Appointment, Rotation};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};

@@ -5,7 +5,7 @@
 
 use crate::draft::encode_header;
 use crate::payment::SIGNATURE_BYTES;
-use crate::{Amount, CoinId, Output, Payment, PaymentId};
+use crate::{Amount, OutputRecord, Payment, PaymentId};
 
 /// The packer and the unpacker each cache this many recent IDs and keys (*names*), each at the index that its middle
 /// byte picks.
@@ -21,13 +21,14 @@ type IdOrKey = [u8; 32];
 
 pub struct Packer {
     bytes: Vec<u8>,
-    names: [IdOrKey; PLACES],
+    /// A sample of each name, and where it begins in `bytes`, or zero.
+    names: [(u32, u32); PLACES],
 }
 
 impl Packer {
     #[inline]
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { bytes: Vec::with_capacity(bytes), names: [IdOrKey::default(); PLACES] }
+        Self { bytes: Vec::with_capacity(bytes), names: [(0, 0); PLACES] }
     }
 
     pub fn written(&self) -> &[u8] {
@@ -49,52 +50,45 @@ impl Packer {
     }
 
     #[inline(always)]
-    pub fn id(&mut self, id: &PaymentId) {
-        self.name(&id.0);
-    }
-
-    #[inline(always)]
-    pub fn coin(&mut self, coin: &CoinId) {
-        self.id(&coin.payment);
-        self.number(coin.index.into());
-    }
-
-    #[inline(always)]
     pub fn verbatim(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
 
     /// The ID is written too, which costs less than hashing it again on each replica. It gives the expiry.
     pub fn payment(&mut self, payment: &Payment<&[u8]>) {
-        self.id(&payment.id());
+        self.name(&payment.id_in_place().0);
         self.verbatim(&payment.body()[..FLAGS_BYTES]);
         self.number(payment.input_count().into());
         self.number(payment.output_count().into());
         let signatures = &payment.submission()[payment.body().len()..];
         self.number((signatures.len() / SIGNATURE_BYTES) as u64);
         self.number(payment.nonce());
-        for input in payment.inputs() {
-            self.coin(&input.coin);
-            self.output(&Output { owner: input.owner, amount: input.amount });
+        for input in payment.inputs_in_place() {
+            self.name(input.parent());
+            self.number(input.index().into());
+            self.output(input.spent());
         }
-        payment.outputs().for_each(|output| self.output(&output));
+        payment.outputs_in_place().for_each(|output| self.output(output));
         self.verbatim(&payment.submission()[payment.body().len() - payment.reference().len()..]);
     }
 
     #[inline(always)]
-    fn output(&mut self, output: &Output) {
-        self.name(&output.owner.0);
-        self.number(output.amount.get());
+    fn output(&mut self, output: OutputRecord) {
+        self.name(output.owner());
+        self.number(output.amount().get());
     }
 
     #[inline(always)]
-    fn name(&mut self, name: &IdOrKey) {
-        let place = place_of(name);
-        if self.names[place] == *name {
+    pub fn name(&mut self, name: &IdOrKey) {
+        let (place, sample) = (place_of(name), sample_of(name));
+        if let (known, at @ 1..) = self.names[place]
+            && known == sample
+            && self.bytes[at as usize..].first_chunk() == Some(name)
+        {
             return self.bytes.push(place as u8);
         }
-        self.names[place] = *name;
         self.bytes.push(NEW_NAME);
+        self.names[place] = (sample, self.bytes.len() as u32);
         self.bytes.extend_from_slice(name);
     }
 }
@@ -102,13 +96,13 @@ impl Packer {
 /// Reads what a [`Packer`] wrote, in the same order. It panics on any other input.
 pub struct Unpacker<'a> {
     bytes: &'a [u8],
-    names: [IdOrKey; PLACES],
+    names: [&'a IdOrKey; PLACES],
 }
 
 impl<'a> Unpacker<'a> {
     #[inline]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { bytes, names: [IdOrKey::default(); PLACES] }
+        Self { bytes, names: [&[0; _]; PLACES] }
     }
 
     #[inline]
@@ -130,28 +124,23 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline(always)]
-    pub fn id(&mut self) -> PaymentId {
-        PaymentId(self.name())
-    }
-
-    #[inline(always)]
-    pub fn coin(&mut self) -> CoinId {
-        self.id().coin(self.number() as u16)
-    }
-
-    #[inline(always)]
     pub fn amount(&mut self) -> Amount {
         Amount::new(self.number()).expect("only amounts are packed as amounts")
     }
 
     /// Appends a payment's submission to `to`, and returns its ID.
-    pub fn payment(&mut self, to: &mut Vec<u8>) -> PaymentId {
-        let (id, flags @ [.., reference_bytes]) = (self.id(), self.take::<FLAGS_BYTES>());
+    pub fn payment(&mut self, to: &mut Vec<u8>) -> &'a IdOrKey {
+        let (id, flags @ [.., reference_bytes]) = (self.name(), *self.take::<FLAGS_BYTES>());
         let (inputs, outputs) = (self.number() as u16, self.number() as u16);
         let rest = usize::from(reference_bytes) + self.number() as usize * SIGNATURE_BYTES;
-        to.extend_from_slice(&encode_header(flags, [inputs, outputs], self.number(), id.expiry()));
+        to.extend_from_slice(&encode_header(
+            flags,
+            [inputs, outputs],
+            self.number(),
+            PaymentId(*id).expiry(),
+        ));
         for _ in 0..inputs {
-            to.extend_from_slice(&self.name());
+            to.extend_from_slice(self.name());
             to.extend_from_slice(&(self.number() as u16).to_be_bytes());
             self.output(to);
         }
@@ -167,16 +156,16 @@ impl<'a> Unpacker<'a> {
 
     #[inline(always)]
     fn output(&mut self, to: &mut Vec<u8>) {
-        to.extend_from_slice(&self.name());
+        to.extend_from_slice(self.name());
         to.extend_from_slice(&self.amount().get().to_be_bytes());
     }
 
     #[inline(always)]
-    fn name(&mut self) -> IdOrKey {
-        match self.take() {
+    pub fn name(&mut self) -> &'a IdOrKey {
+        match *self.take() {
             [NEW_NAME] => {
                 let name = self.take();
-                self.names[place_of(&name)] = name;
+                self.names[place_of(name)] = name;
                 name
             }
             [place] => self.names[usize::from(place)],
@@ -184,16 +173,21 @@ impl<'a> Unpacker<'a> {
     }
 
     #[inline]
-    pub fn take<const N: usize>(&mut self) -> [u8; N] {
+    pub fn take<const N: usize>(&mut self) -> &'a [u8; N] {
         let (taken, rest) = self.bytes.split_first_chunk().expect("it was packed whole");
         self.bytes = rest;
-        *taken
+        taken
     }
 }
 
-/// The name's index in the cache. It comes from a middle byte, because many IDs share their first bytes (the slot) and
+/// The name's index in the cache. It comes from middle bytes, because many IDs share their first bytes (the slot) and
 /// their last (the expiry).
 #[inline]
 fn place_of(name: &IdOrKey) -> usize {
-    usize::from(name[16]) % PLACES
+    sample_of(name) as usize % PLACES
+}
+
+#[inline]
+fn sample_of(name: &IdOrKey) -> u32 {
+    u32::from_le_bytes(name.as_chunks().0[4])
 }

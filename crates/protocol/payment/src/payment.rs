@@ -12,7 +12,7 @@ use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
 
 use crate::proof::{MARKER, MAX_PROOF_BYTES};
-use crate::{Amount, CoinId, Expiry, InvalidPayment, PaymentId, PublicKey};
+use crate::{Amount, CoinId, Expiry, InputRecord, InvalidPayment, OutputRecord, PaymentId, PublicKey};
 
 pub const MAX_INPUTS: usize = 2048;
 pub const MAX_OUTPUTS: usize = 2048;
@@ -233,6 +233,21 @@ impl<B: Deref<Target = [u8]>> Payment<B> {
     #[inline]
     pub fn outputs(&self) -> impl ExactSizeIterator<Item = Output> + Clone {
         self.output_records().iter().map(|bytes| read_output(bytes).expect("the rules forbid zero"))
+    }
+
+    #[inline]
+    pub fn id_in_place(&self) -> &PaymentId {
+        &self.id
+    }
+
+    #[inline]
+    pub fn inputs_in_place(&self) -> impl Iterator<Item = InputRecord<'_>> {
+        self.input_records().iter().map(InputRecord)
+    }
+
+    #[inline]
+    pub fn outputs_in_place(&self) -> impl Iterator<Item = OutputRecord<'_>> {
+        self.output_records().iter().map(OutputRecord)
     }
 
     /// The input by which a later payment would spend this one's output `index`.

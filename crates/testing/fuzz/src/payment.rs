@@ -62,7 +62,7 @@ pub fn check(data: &[u8]) {
     let mut packer = Packer::with_capacity(data.len());
     packer.payment(&payment.borrowed());
     let mut unpacked = Vec::new();
-    assert_eq!(Unpacker::new(&packer.finish()).payment(&mut unpacked), payment.id());
+    assert_eq!(Unpacker::new(&packer.finish()).payment(&mut unpacked), &payment.id().0);
     assert_eq!(&unpacked, payment.submission());
 
     let verify = |backend| Verifier::new(ledger(), backend, [7; 32]).verify([&signed]);

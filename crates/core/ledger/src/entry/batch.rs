@@ -9,7 +9,7 @@ use tollgate_coins::{CoinTag, TagKey, Tagger};
 use tollgate_payment::{Payment, PaymentId};
 use tollgate_topology::{IdRange, Timestamp};
 
-use crate::step::{ClaimStep, CommitStep, Step};
+use crate::step::{ClaimStep, CommitStep, Step, inputs_in};
 use crate::{Ticket, Write};
 
 /// A batch ends at either limit, so that its coins stay in the cache from when they are fetched until they are used.
@@ -69,13 +69,11 @@ impl Batch {
             let Row::Commit(commit) = row else { continue };
             let payment = Payment::of_parts(commit.id, &submissions[commit.submission.clone()]);
             let (first_input, first_output) = (inputs.count(), outputs.count());
-            for input in payment.inputs() {
-                if range.contains(&input.coin.payment) {
-                    inputs.push(&input.coin, &input.owner);
-                }
+            for input in inputs_in(&payment, range) {
+                inputs.push(input.parent(), input.index(), input.spent().owner());
             }
-            for (index, output) in (0..).zip(payment.outputs()) {
-                outputs.push(&commit.id.coin(index), &output.owner);
+            for (index, output) in payment.outputs_in_place().enumerate() {
+                outputs.push(&commit.id.0, index as u16, output.owner());
             }
             commit.inputs = sought.len() + first_input..sought.len() + inputs.count();
             commit.outputs = first_output..outputs.count();

@@ -9,7 +9,7 @@ mod tests;
 
 use borsh::BorshDeserialize;
 use tollgate_coins::{CoinTag, prefetch_at};
-use tollgate_payment::{Packer, Unpacker};
+use tollgate_payment::{Packer, PaymentId, Unpacker};
 use tollgate_topology::Timestamp;
 
 pub(crate) use self::batch::Batch;
@@ -48,9 +48,10 @@ impl EntryWriter {
         match step {
             Step::Claim(claim) => {
                 to.verbatim(&[CLAIM]);
-                to.id(&claim.payment);
+                to.name(&claim.payment.0);
                 claim.ticket.pack(to, last);
-                to.coin(&claim.coin);
+                to.name(&claim.coin.payment.0);
+                to.number(claim.coin.index.into());
                 to.verbatim(&claim.tag.mac());
                 to.number(claim.amount.get());
             }
@@ -124,18 +125,20 @@ impl<'a> EntryReader<'a> {
                 *fetched = rest.start.addr().max(*fetched) + FETCHED_BYTES;
                 prefetch_at(*fetched - FETCHED_BYTES, FETCHED_BYTES);
             }
-            match from.take() {
+            match *from.take() {
                 [CLAIM] => {
-                    let (payment, ticket, coin) = (from.id(), Ticket::unpack(from, last), from.coin());
-                    let tag = CoinTag::of_mac(coin.payment.prefix(), from.take());
-                    batch.push_claim(ClaimStep { payment, ticket, coin, tag, amount: from.amount() });
+                    let (payment, ticket, parent) = (from.name(), Ticket::unpack(from, last), from.name());
+                    let (index, mac, amount) = (from.number() as u16, from.take(), from.amount());
+                    let tag = CoinTag::of_mac(PaymentId(*parent).prefix(), *mac);
+                    let (payment, coin) = (PaymentId(*payment), PaymentId(*parent).coin(index));
+                    batch.push_claim(ClaimStep { payment, ticket, coin, tag, amount });
                 }
                 [COMMIT] => {
                     let ticket = Ticket::unpack(from, last);
                     let after = Timestamp(shorten(from.number(), ticket));
                     batch.push_commit(ticket, after, |claimed, submissions| {
                         (0..from.number()).for_each(|_| claimed.push(from.number() as u16));
-                        from.payment(submissions)
+                        PaymentId(*from.payment(submissions))
                     });
                 }
                 [SETTLE] => batch.push_settle(unpack_tag(from)),
@@ -161,7 +164,7 @@ fn pack_tag(to: &mut Packer, tag: CoinTag) {
 
 #[inline]
 fn unpack_tag(from: &mut Unpacker) -> CoinTag {
-    CoinTag::of_mac(u32::from_le_bytes(from.take()), from.take())
+    CoinTag::of_mac(u32::from_le_bytes(*from.take()), *from.take())
 }
 
 /// Makes a Commit's `after` small, so that it packs into few bytes. It is either zero or close to its ticket's time,

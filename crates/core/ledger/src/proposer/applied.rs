@@ -9,7 +9,7 @@ use tollgate_topology::{IdRange, Now};
 use super::Proposer;
 use super::parking::Awaited;
 use crate::entry::Batch;
-use crate::step::{ClaimStep, CommitStep, Step};
+use crate::step::{ClaimStep, CommitStep, Step, inputs_in};
 use crate::{Obstacle, ShardReply, ShardState, Write};
 
 impl Proposer {
@@ -44,7 +44,7 @@ impl Proposer {
         batch.for_each(|step| match step {
             Step::Claim(claim) => coins.push(claim.coin),
             Step::Commit(commit) => {
-                commit.inputs_in(range).for_each(|(_, input)| coins.push(input.coin));
+                inputs_in(&commit.payment, range).for_each(|input| coins.push(input.coin()));
                 payments.push(commit.payment.id());
             }
             _ => {}
@@ -73,7 +73,7 @@ impl Proposer {
         match (step, claimed) {
             (Step::Settle(_), Some((coin, spender))) => {
                 self.busy.note_end(&coin);
-                self.spenders.remember(coin, spender);
+                self.spenders.remember(&coin, &spender);
                 return self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
             (Step::Release(tag, _), Some((coin, _))) if state.claim(tag).is_none() => {
@@ -129,17 +129,18 @@ impl Proposer {
         range: IdRange,
         reply: ShardReply,
     ) {
-        let id = commit.payment.id();
-        for (_, input) in commit.inputs_in(range) {
-            if self.busy.note_commit(state, &input.coin) {
-                self.parking.wake(Awaited::Coin(input.coin), &mut self.backlog);
+        let id = commit.payment.id_in_place();
+        for input in inputs_in(&commit.payment, range) {
+            let coin = input.coin();
+            if self.busy.note_commit(state, &coin) {
+                self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
             }
             if matches!(reply, ShardReply::Accepted) {
-                self.spenders.remember(input.coin, id);
+                self.spenders.remember(&coin, id);
             }
         }
         self.capacity.note_applied(commit.payment.output_count());
-        self.accepting.remove(&id);
-        self.parking.wake(Awaited::Parent(id), &mut self.backlog);
+        self.accepting.remove(id);
+        self.parking.wake(Awaited::Parent(*id), &mut self.backlog);
     }
 }

@@ -7,9 +7,10 @@ use std::cell::RefCell;
 
 use tollgate_coins::{CoinTag, Tagger};
 use tollgate_multiraft::disk::History;
-use tollgate_payment::CoinId;
+use tollgate_payment::{CoinId, Input};
 
 use super::{PendingWrite, Proposer};
+use crate::step::inputs_in;
 use crate::{ShardState, Write};
 
 /// With more, the first writes' coins would leave the cache again before they are used.
@@ -57,12 +58,19 @@ impl Proposer {
         let Some(mut arrivals) = self.arrivals.take() else { return };
         let Arrivals { writes, settles, inputs, ends, tags } = &mut *arrivals;
         for PendingWrite { write, .. } in writes.iter() {
-            write.inputs_in(state.range(), |input| {
-                self.busy.prefetch(&input.coin);
-                inputs.push(&input.coin, &input.owner);
-            });
-            if let Write::Commit { payment, .. } = write {
-                self.accepting.prefetch(&payment.id());
+            match write {
+                Write::Claim { input: Input { coin, owner, .. }, .. } => {
+                    self.busy.prefetch(coin);
+                    inputs.push(&coin.payment.0, coin.index, &owner.0);
+                }
+                Write::Commit { payment, .. } => {
+                    for input in inputs_in(payment, state.range()) {
+                        self.busy.prefetch(&input.coin());
+                        inputs.push(input.parent(), input.index(), input.spent().owner());
+                    }
+                    self.accepting.prefetch(payment.id_in_place());
+                }
+                _ => {}
             }
             ends.push(inputs.count());
         }

@@ -19,7 +19,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{IdRange, Now};
 
 use super::parking::{Awaited, Parked};
-use super::{PendingWrite, Proposer, coin_at, coins_taken, payment_of};
+use super::{PendingWrite, Proposer, coin_at, find_taken, payment_of};
 use crate::{Obstacle, ShardReply, ShardState, Ticket, Write};
 
 /// Contested coins are kept in two generations, which last this long each. So a coin stays contested for one to two
@@ -294,8 +294,10 @@ impl Proposer {
                 }
                 Some((_, holder)) => {
                     reached("proposer: a released coin went to the senior payment");
-                    let mut wanted = coins_taken(IdRange::ALL, &pending.write);
-                    let (input, _) = wanted.find(|(_, it)| *it == coin).expect("it waited for the coin");
+                    let input = find_taken(IdRange::ALL, &pending.write, |input, it, _| {
+                        (*it == coin).then_some(input)
+                    })
+                    .expect("it waited for the coin");
                     pending.caller.reply(
                         &mut self.replies,
                         ShardReply::Refused { input, obstacle: Obstacle::Held { holder } },

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
-use tollgate_payment::{CoinId, Input, PaymentId, RetryReason};
+use tollgate_payment::{Amount, CoinId, Input, PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ClientId, IdRange, Now, timeouts};
 
@@ -46,7 +46,7 @@ use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
 use self::turn::ScreeningProgress;
 use crate::bounds::Rise;
-use crate::step::Step;
+use crate::step::{Step, inputs_in};
 use crate::table::Table;
 use crate::{
     Grant, LedgerTuning, Obstacle, Offers, Op, Read, Requester, ShardReply, ShardRequest, ShardState,
@@ -312,10 +312,11 @@ impl Proposer {
                     }
                     _ => self.accepting.contains(taker),
                 };
-                let contested = coins_taken(range, &pending.write)
-                    .find(|(_, coin)| self.busy.taker(coin).is_some_and(|taker| is_rival(coin, taker)));
+                let contested = find_taken(range, &pending.write, |_, coin, _| {
+                    is_rival(coin, self.busy.taker(coin)?).then_some(*coin)
+                });
                 match (contested, self.refusal(state, &pending.write, is_new)) {
-                    (Some((_, coin)), _) => {
+                    (Some(coin), _) => {
                         // The write may be waiting for a copy of itself, in which case the delay is the log's
                         // and not a rival's.
                         let is_own = self.busy.taker(&coin).copied() == payment_of(&pending.write);
@@ -414,10 +415,11 @@ impl Proposer {
         tags: &[CoinTag],
     ) -> Result<(), ShardReply> {
         // The coins are in the CPU's cache by now, while the table of spenders is not, so the coins are checked first.
-        let mut gone = coins_taken(state.range(), write)
-            .zip(tags)
-            .filter(|&((at, _), &tag)| !state.has_tagged(tag, input_at(write, at).amount));
-        match gone.find_map(|((input, coin), _)| Some((input, self.spenders.of(&coin)?))) {
+        let mut tags = tags.iter();
+        let gone = find_taken(state.range(), write, |input, coin, amount| {
+            (!state.has_tagged(*tags.next()?, amount)).then(|| Some((input, self.spenders.of(coin)?)))?
+        });
+        match gone {
             Some((input, spender)) if payment_of(write) != Some(spender) => {
                 Err(ShardReply::Refused { input, obstacle: Obstacle::Spent { spender: Some(spender) } })
             }
@@ -470,15 +472,10 @@ impl Proposer {
                 self.last_claim = Some(ticket);
             }
             Write::Commit { ref payment, .. } => {
-                let (id, mut tags) = (payment.id(), tags.iter());
-                pending.write.inputs_in(range, |input| {
-                    self.busy.note_queued(
-                        input.coin,
-                        *tags.next().expect("each input here has a tag"),
-                        id,
-                        None,
-                    )
-                });
+                let id = payment.id();
+                for (input, &tag) in inputs_in(payment, range).zip(tags) {
+                    self.busy.note_queued(input.coin(), tag, id, None);
+                }
                 self.accepting.get_or_insert_with(id, || ());
                 self.capacity.note_queued(payment.output_count());
                 self.parking.wake(Awaited::Parent(id), &mut self.backlog);
@@ -616,28 +613,29 @@ impl Proposer {
     }
 }
 
-/// The coins in `range` that a Claim or a Commit would take, each with its position among the inputs.
-fn coins_taken(range: IdRange, write: &Write) -> impl Iterator<Item = (u16, CoinId)> {
-    let count = match write {
-        Write::Claim { .. } => 1,
-        Write::Commit { payment, .. } => payment.input_count(),
-        _ => 0,
-    };
-    (0..count)
-        .map(move |input| (input, coin_at(write, input)))
-        .filter(move |(_, coin)| range.contains(&coin.payment))
-}
-
-#[inline]
-fn coin_at(write: &Write, position: u16) -> CoinId {
-    input_at(write, position).coin
-}
-
+/// Searches the coins in `range` that a Claim or a Commit would take. `find` is given each one's position among the inputs.
 #[inline(always)]
-fn input_at(write: &Write, position: u16) -> Input {
+fn find_taken<T>(
+    range: IdRange,
+    write: &Write,
+    mut find: impl FnMut(u16, &CoinId, Amount) -> Option<T>,
+) -> Option<T> {
     match write {
-        Write::Claim { input, .. } => *input,
-        Write::Commit { payment, .. } => payment.input(position),
+        Write::Claim { input, .. } if range.contains(&input.coin.payment) => {
+            find(0, &input.coin, input.amount)
+        }
+        Write::Commit { payment, .. } => (0..)
+            .zip(payment.inputs_in_place())
+            .filter(|(_, input)| range.contains_prefix(input.prefix()))
+            .find_map(|(position, input)| find(position, &input.coin(), input.spent().amount())),
+        _ => None,
+    }
+}
+
+fn coin_at(write: &Write, position: u16) -> CoinId {
+    match write {
+        Write::Claim { input, .. } => input.coin,
+        Write::Commit { payment, .. } => payment.input(position).coin,
         _ => unreachable!("only a Claim or a Commit has inputs"),
     }
 }

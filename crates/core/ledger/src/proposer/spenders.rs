@@ -23,12 +23,12 @@ impl Spenders {
         Self { ring: Vec::with_capacity(places), next: 0, index: vec![0; SPREAD * places] }
     }
 
-    #[inline]
-    pub fn remember(&mut self, coin: CoinId, spender: PaymentId) {
-        let (place, next) = (self.place(&coin), usize::from(self.next));
+    #[inline(never)]
+    pub fn remember(&mut self, coin: &CoinId, spender: &PaymentId) {
+        let (place, next) = (self.place(coin), usize::from(self.next));
         match self.ring.get_mut(next) {
-            Some(oldest) => *oldest = (coin, spender),
-            None => self.ring.push((coin, spender)),
+            Some(oldest) => *oldest = (*coin, *spender),
+            None => self.ring.push((*coin, *spender)),
         }
         self.ring.get(next + 4).into_iter().for_each(crate::prefetch);
         self.index[place] = self.next;
@@ -67,7 +67,7 @@ mod tests {
             parent.coin(0)
         };
         let (mut spenders, spender) = (Spenders::new(4096), PaymentId([1; 32]));
-        (0..100).for_each(|byte| spenders.remember(coin(byte), spender));
+        (0..100).for_each(|byte| spenders.remember(&coin(byte), &spender));
         assert!((0..100).all(|byte| spenders.of(&coin(byte)) == Some(spender)));
     }
 }

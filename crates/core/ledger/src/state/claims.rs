@@ -81,16 +81,25 @@ impl Claims {
     /// Ends the claim, if there is one, and returns its holder.
     #[inline]
     pub fn end(&mut self, tag: CoinTag) -> Option<PaymentId> {
-        Some(self.0.remove(&tag)?.holder)
+        let mut holder = None;
+        self.0.remove_if(&tag, |claim| {
+            holder = Some(claim.holder);
+            true
+        });
+        holder
     }
 
     pub fn split_off(&mut self, upper: IdRange) -> Self {
         Self(self.0.split_off(|tag, _| upper.contains_prefix(tag.prefix())))
     }
 
-    /// Has each claim date from `since` at the latest.
-    pub fn note_seen(&mut self, since: Now) {
-        self.0.iter_mut().for_each(|(_, claim)| claim.seen_ns = claim.seen_ns.min(since.as_nanos() as u64));
+    /// Has each claim date from `since` at the latest, and returns those that date from before `now`.
+    pub fn scan(&mut self, now: Now, since: Now) -> impl Iterator<Item = &Claim> {
+        let [now_ns, since_ns] = [now, since].map(|it| it.as_nanos() as u64);
+        self.0.iter_mut().filter_map(move |(_, claim)| {
+            claim.seen_ns = claim.seen_ns.min(since_ns);
+            (claim.seen_ns < now_ns).then_some(&*claim)
+        })
     }
 
     pub fn shrink(&mut self) {

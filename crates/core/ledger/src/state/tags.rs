@@ -27,9 +27,15 @@ impl<H> ShardState<H> {
 
     /// The tags of one write's inputs here.
     pub(crate) fn input_tags(&self, write: &Write) -> SmallVec<[CoinTag; 2]> {
-        let mut tags = SmallVec::new();
-        write.inputs_in(self.range, |input| tags.push(self.tag(input)));
-        tags
+        match write {
+            Write::Claim { input, .. } => SmallVec::from_slice(&[self.tag(input)]),
+            Write::Commit { payment, .. } => payment
+                .inputs()
+                .filter(|it| self.range.contains(&it.coin.payment))
+                .map(|it| self.tag(&it))
+                .collect(),
+            _ => SmallVec::new(),
+        }
     }
 
     pub(super) fn tag(&self, input: &Input) -> CoinTag {
@@ -40,10 +46,10 @@ impl<H> ShardState<H> {
 /// Where a tag occurs for the second time, if any does.
 #[inline]
 pub(super) fn repeated(tags: &[CoinTag]) -> Option<usize> {
-    if tags.len() < 2 {
-        return None;
+    if tags.len() <= 8 {
+        return (1..tags.len()).find(|&at| tags[..at].contains(&tags[at]));
     }
-    let mut sorted: SmallVec<[(CoinTag, usize); 8]> = tags.iter().copied().zip(0..).collect();
+    let mut sorted: Vec<(CoinTag, usize)> = tags.iter().copied().zip(0..).collect();
     sorted.sort_unstable();
     sorted.windows(2).find(|pair| pair[0].0 == pair[1].0).map(|pair| pair[1].1)
 }
