@@ -126,6 +126,7 @@ fn a_rotation_reaches_followers_checkpoints_and_new_shards() {
     let mut leader = TestLeader::new();
     leader.call(set_tenure(1, Some(Timestamp::ZERO)));
     let [mut follower, mut restored] = [(); 2].map(|()| TestLeader::new().shard);
+    follower.lead(Duration::ZERO, false);
     leader.log.iter().for_each(|entry| follower.apply(Duration::ZERO, entry, false));
     leader.shard.begin_capture();
     std::iter::from_fn(|| leader.shard.capture_piece(1 << 20)).for_each(|it| restored.restore_piece(&it));
