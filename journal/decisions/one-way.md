@@ -68,6 +68,6 @@ Files that join several parts, such as `messages.rs` and `copying.rs`, are still
 - Deleting the archived revocations first failed three tests of old disks: the voters' word let a revoked admin read the audit log. Hence the two levels above.
 - With the archive's copy gone, a voter on an old disk and one that missed a revocation let that admin abandon witnesses. A review found it. An abandonment now takes
   every voter, or a majority that the directory has answered since their start. It costs an abandonment while one voter is lost and another has restarted
-  in the outage. Metrics, alarms and the status keep the plain majority, since that is when they are needed. A signature by `ca.key` would cost neither, and [has since replaced that rule](../open-bugs/revoked-admin-beside-old-disks.md#the-last-resorts).
+  in the outage. Metrics, alarms and the status keep the plain majority, since that is when they are needed. A signature by `ca.key` would cost neither, and [has since replaced that rule](../fixed-bugs/revoked-admin-beside-old-disks.md#the-last-resorts).
 - With witnesses, no test catches the planted bugs in `forget_support` and in keeping a removed member's start. Those rules may be needless. They stay until a model says so.
 - The panel, the probes and the inodes that detect two processes on one directory are as they were. A simpler rule was proposed, and was not tried.

@@ -17,7 +17,7 @@ The other rows were judged by their names and notes, and not by comparing old an
 | --- | --- | --- |
 | The chaos checker, on a destroyed cluster | In the whole record, any `spent` and any unspent output of a sent payment passed. | `spent` needs a spender in doubt, a parent that was never acked, or an answer of the last 6 s, whose cause may be unrecorded. A rejected or expired parent has no outputs. Payments may still stay in doubt, since nobody is left to ask. |
 | `a_revoked_admin_does_not_make_up_for_the_last_one` (92f4866b) | A dead node passed for a refusal. | It demands `directory_unavailable` or `no_majority`. |
-| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | Its check of `witness abandon` was expected to fail. | [Fixed](../open-bugs/revoked-admin-beside-old-disks.md#the-last-resorts). Every test of a powerless token now tries both last resorts. |
+| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | Its check of `witness abandon` was expected to fail. | [Fixed](../fixed-bugs/revoked-admin-beside-old-disks.md#the-last-resorts). Every test of a powerless token now tries both last resorts. |
 | Two tests of `moved_archive` (6d530b7a) | They stopped restarting the witnesses, since a shard then waits for a true store. | `nor_do_they_after_the_witnesses_have_restarted_too` makes that fault. It allows the wait, and no loss. |
 | `slow_machines` | Four rows of slow rounds had become rows of slow uploads, for which no answer waits. | They run with slow marks, as below. |
 

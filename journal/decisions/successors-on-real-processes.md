@@ -22,7 +22,7 @@ The restores in these tests salvage no disk, since the old tests gave theirs up 
 
 ## What the new tests found
 
-- Voters on old disks let a revoked admin list the credentials and run the audit, if the archive lacked the revocation. Those now need a shard's lease. Metrics do not, which is [an open bug](../open-bugs/revoked-admin-beside-old-disks.md). `witness abandon` did not either, and now needs `ca.key`.
+- Voters on old disks let a revoked admin list the credentials and run the audit, if the archive lacked the revocation. Those now need a shard's lease. Metrics do not, which is [an open bug](../fixed-bugs/revoked-admin-beside-old-disks.md). `witness abandon` did not either, and now needs `ca.key`.
 - Nothing else gave a wrong answer.
 
 ## Tests that kept their names and changed
@@ -214,7 +214,7 @@ Tests that went with the old log's format belong to [the stamped log](stamped-lo
 | `a_node_that_missed_a_revocation_takes_no_vouch_from_that_admin_and_shows_it_no_payment` | `missed_revocations::a_node_that_missed_a_revocation_takes_no_command_from_that_admin_and_shows_it_no_payment` |  |
 | `nodes_that_all_missed_a_revocation_learn_of_it_from_the_archive` | `revoked_tokens::nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one` | It needs no archive. |
 | `nodes_that_all_missed_a_revocation_take_no_payment_with_that_token` | `revoked_tokens::nodes_that_know_nothing_of_a_revocation_serve_every_token_but_that_one` | It was expected to fail. |
-| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | The same name, in `missed_revocations` | Its check of metrics is [expected to fail](../open-bugs/revoked-admin-beside-old-disks.md). The last resorts must be refused. |
+| `a_voter_on_an_old_disk_does_not_confirm_a_revoked_token` | The same name, in `missed_revocations` | Its check of metrics is [expected to fail](../fixed-bugs/revoked-admin-beside-old-disks.md). The last resorts must be refused. |
 | `a_cluster_that_is_restored_without_its_archive_takes_no_vouch_from_a_revoked_admin` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` | It was expected to fail. |
 | `a_cluster_that_is_restored_without_its_archive_issues_no_token_for_a_revoked_admin` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` |  |
 | `a_replaced_store_does_not_stand_in_for_the_one_that_has_a_revocation` | `missed_revocations::nodes_that_all_go_back_while_the_archive_is_down_do_nothing_for_a_revoked_admin` | The archive keeps no revocations. |

@@ -171,6 +171,7 @@
 - [A revived shard that had made more moves than the true one went on serving](revived-shard-wins.md)
 - [A revocation whose first try failed could miss the archive for good](revocation-never-archived.md)
 - [A replaced store was never given the list of revoked tokens](revocations-not-copied.md)
+- [A revoked admin was served by directory voters on old disks, while no shard answered](revoked-admin-beside-old-disks.md)
 - [A revoked admin can declare nodes lost at a node that has missed the revocation](revoked-admin-may-rebuild.md)
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)

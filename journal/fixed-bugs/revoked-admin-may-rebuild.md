@@ -16,4 +16,4 @@ By reading, one case is worse: a node that was cut off after its replica of a sh
 
 ## The fix
 
-The command demands [a signature by `ca.key`](../open-bugs/revoked-admin-beside-old-disks.md#the-last-resorts).
+The command demands [a signature by `ca.key`](../fixed-bugs/revoked-admin-beside-old-disks.md#the-last-resorts).

@@ -13,7 +13,6 @@
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [A clock that no other node can outvote keeps a shard from catching up](one-clock-of-three.md)
-- [A revoked admin is served by directory voters on old disks, while no shard answers](revoked-admin-beside-old-disks.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)

@@ -18,7 +18,7 @@ const WATCH_PATIENCE: Duration = Duration::from_secs(120);
 pub async fn connect(args: &ConnectArgs) -> Result<Admin> {
     let (mut unreachable, mut starting) = (None, None);
     for endpoint in args.endpoints()? {
-        let admin = Admin::new(endpoint)?;
+        let admin = crate::last_resort::admin(endpoint)?;
         match admin.stats().await {
             Err(Error::Unreachable(error)) => unreachable = Some(error),
             Err(Error::Refused { code, .. }) if code == "starting" => starting = Some(admin),

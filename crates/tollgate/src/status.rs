@@ -8,7 +8,7 @@ use comfy_table::{Table, presets::NOTHING};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tollgate_admin::{
-    Admin, Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RollCall, ShardStatus, TrafficStatus,
+    Alarm, AlarmKind, ClusterStatus, Error, NodeStatus, RollCall, ShardStatus, TrafficStatus,
     WitnessLifecycle, WitnessStatus,
 };
 use tollgate_client::ConnectArgs;
@@ -127,7 +127,7 @@ async fn find_stall(args: &Args) -> Option<PartialStatus> {
 async fn ask_endpoints(args: &Args, directory_unavailable: String) -> Result<PartialStatus> {
     let mut asking = JoinSet::new();
     for endpoint in args.connect.endpoints()? {
-        let (url, admin) = (endpoint.url().to_owned(), Admin::new(endpoint)?);
+        let (url, admin) = (endpoint.url().to_owned(), crate::last_resort::admin(endpoint)?);
         asking.spawn(async move { admin.roll_call().await.map_err(|error| (url, error)) });
     }
     let mut status = PartialStatus { directory_unavailable, ..Default::default() };

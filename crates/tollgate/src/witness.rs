@@ -134,7 +134,7 @@ async fn abandon(
     proof: &ProofArgs,
     to: &ConnectArgs,
 ) -> Result<()> {
-    let (admin, names) = (connect(to).await?, witnesses.join(", "));
+    let (admin, names) = (connect(to).await?.with_key_in(&proof.admin_dir), witnesses.join(", "));
     for witness in admin.witnesses().await?.witnesses {
         match witness.process {
             Some(process) => println!("{} has been running for {} s", witness.profile.name, process.uptime_s),

@@ -203,6 +203,12 @@ pub struct LostNodes {
 
 /// Holds the authority's signature of a [`Statement`] and of the node's challenge.
 pub const PROOF_HEADER: &str = "tollgate-proof";
+/// Comes with the refusal of a token that the node cannot confirm. A proof over [`request_statement`] makes up for that.
+pub const CHALLENGE_HEADER: &str = "tollgate-challenge";
+
+pub fn request_statement(method: &str, path: &str) -> String {
+    format!("request {method} {path}")
+}
 
 /// A request that a secure cluster takes only from the holder of `ca.key`.
 pub trait Statement: Serialize {

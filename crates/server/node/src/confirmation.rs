@@ -1,14 +1,15 @@
 //! Whether an operator's token can be judged while no shard gives a [lease](crate::lease), as when the witnesses are down.
 //!
 //! A revocation is not acknowledged until a majority of the directory's voters have saved a view that holds it. Every node
-//! asks each voter once a second whether it has newer credentials, and takes those. So once a majority have answered, the
-//! node knows every revocation that was acknowledged before it asked, unless a voter's disk has gone back in time. That takes
-//! only running processes, and no leader.
+//! asks each voter once a second whether it has newer credentials, and takes those. A voter's disk may have gone back in
+//! time, so it **vouches** only if it has held a lease since it started. That told it of every earlier revocation. So once a
+//! majority vouch for the same revocations as the node's, it knows all that were acknowledged before it asked. That takes only
+//! running processes, and no leader.
 //!
 //! | what is asked for | needs |
 //! | --- | --- |
 //! | payments, their statuses and records, the feed, the audit, traces and the list of credentials | a shard's lease |
-//! | metrics, alarms and the status | that, or a majority's answers within [`LEASE`] |
+//! | metrics, alarms and the status | that, or a majority that has vouched within [`LEASE`], or a signature by `ca.key` |
 //! | a command that goes through the directory | the same, and the directory judges the token again |
 //! | abandoning witnesses, or rebuilding shards | none of this, but [a signature](tollgate_pki::Challenge) by `ca.key` |
 //!
@@ -49,6 +50,7 @@ struct State {
 pub struct Answer {
     pub asked_at: Instant,
     pub saved_version: u64,
+    pub vouches: bool,
 }
 
 impl Confirmation {
@@ -78,21 +80,21 @@ impl Confirmation {
 
     /// Whether a majority of the directory's voters have lately had no newer credentials.
     pub fn is_confirmed(&self) -> bool {
-        self.has_majority(|answer| answer.asked_at.elapsed() < LEASE)
+        self.has_majority(false, |_| true)
     }
 
     /// Waits a few seconds, and returns whether the node is that sure.
     pub async fn wait_until(&self, certainty: Certainty, lease: &Lease) -> bool {
         let is_sure = || match certainty {
             Certainty::Leased => !self.requires_tokens || lease.is_held(),
-            Certainty::Confirmed => lease.is_held() || self.is_confirmed(),
+            Certainty::Confirmed => lease.is_held() || self.has_majority(lease.was_held(), |it| it.vouches),
         };
         self.wait(WAIT_FOR, is_sure).await
     }
 
     /// Waits until a majority of the voters have saved the view of this version. Returns whether they have.
     pub async fn save_revocation(&self, version: u64) -> bool {
-        self.wait(SAVED_WITHIN, || self.has_majority(|answer| answer.saved_version >= version)).await
+        self.wait(SAVED_WITHIN, || self.has_majority(false, |answer| answer.saved_version >= version)).await
     }
 
     async fn wait(&self, limit: Duration, holds: impl Fn() -> bool) -> bool {
@@ -101,13 +103,15 @@ impl Confirmation {
         timeout(limit, until).await.is_ok()
     }
 
-    fn has_majority(&self, counts: impl Fn(Answer) -> bool) -> bool {
+    /// Counts the answers of the last [`LEASE`], and the node's own, in which it `vouches` or not.
+    fn has_majority(&self, vouches: bool, counts: impl Fn(Answer) -> bool) -> bool {
         if !self.requires_tokens {
             return true;
         }
         let (view, state) = (self.view.borrow().clone(), self.state.borrow());
-        let own = Answer { asked_at: Instant::now(), saved_version: state.saved_version };
+        let own = Answer { asked_at: Instant::now(), saved_version: state.saved_version, vouches };
+        let counts = |answer: Answer| answer.asked_at.elapsed() < LEASE && counts(answer);
         let answer_of = |voter| if voter == self.me { Some(own) } else { state.answers.get(&voter).copied() };
-        view.directory.membership.has_quorum(|voter| answer_of(voter).is_some_and(&counts))
+        view.directory.membership.has_quorum(|voter| answer_of(voter).is_some_and(counts))
     }
 }

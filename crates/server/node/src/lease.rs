@@ -33,6 +33,10 @@ impl Lease {
     pub fn is_held(&self) -> bool {
         self.last.lock().is_some_and(|(asked, _)| asked.elapsed() < LEASE)
     }
+
+    pub fn was_held(&self) -> bool {
+        self.last.lock().is_some()
+    }
 }
 
 pub async fn keep(access: Arc<Access>, lanes: Lanes, view: watch::Receiver<Arc<View>>) {

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use tokio::time::{sleep, timeout};
 use tollgate_directory::{NodeRecord, View};
+use tollgate_lane::Tally;
 use tollgate_mesh::{CallSession, Mesh};
 use tollgate_payment::LedgerId;
 use tollgate_pki::Identity;
@@ -79,6 +80,7 @@ pub struct ViewAnswer {
     pub has_access_changed: bool,
     /// The credentials on the node's disk are those of this version.
     pub saved_version: u64,
+    pub vouched_revocations: Option<Tally>,
     view: Option<View>,
     /// For an asker that searches: this node's own address, and those of the members that it knows to have moved.
     addresses: BTreeMap<NodeId, String>,
@@ -110,6 +112,7 @@ pub fn answer(peers: &PeerViews, caller: &str, query: &ViewQuery) -> Option<View
         node: peers.id,
         has_access_changed,
         saved_version,
+        vouched_revocations: peers.access.vouched_revocations(),
         view: sends_view.then(|| View::clone(&view)),
         addresses,
     })

@@ -5,6 +5,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use tollgate_admission::{ANYONE, Keyring, client_of, refusal_of_unknown};
 use tollgate_api::{Caller, Denied, Scope};
 use tollgate_directory::View;
+use tollgate_lane::Tally;
 use tollgate_operator::{Certainty, Tokens};
 use tollgate_topology::{ClientId, GroupId};
 
@@ -37,6 +38,15 @@ impl Access {
 
     pub fn ban_client(&self, client: ClientId) {
         self.keyring.write().ban([client]);
+    }
+
+    /// The revoked clients, if the node [vouches](crate::confirmation) for them.
+    pub fn vouched_revocations(&self) -> Option<Tally> {
+        self.lease.was_held().then(|| self.revocations())
+    }
+
+    pub fn revocations(&self) -> Tally {
+        Tally::of(self.keyring().banned(), u32::MIN, u32::MAX)
     }
 
     /// Whether the keyring lacks no revocation that has been acknowledged.

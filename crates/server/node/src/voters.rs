@@ -44,10 +44,9 @@ async fn keep_asking(peers: Arc<PeerViews>, voter: NodeId) {
         let answer = peer_views::ask(&peers, &mut session, &address, wants).await;
         is_behind = answer.as_ref().is_none_or(|answer| answer.has_access_changed);
         if let Some(answer) = answer.as_ref().filter(|answer| answer.node == voter && !is_behind) {
-            peers
-                .access
-                .confirmation
-                .note_answer(voter, Answer { asked_at, saved_version: answer.saved_version });
+            let vouches = answer.vouched_revocations == Some(peers.access.revocations());
+            let answer = Answer { asked_at, saved_version: answer.saved_version, vouches };
+            peers.access.confirmation.note_answer(voter, answer);
         }
         sleep(if answer.is_some() { ASK_EVERY } else { RETRY_AFTER }).await;
     }

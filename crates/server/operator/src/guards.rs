@@ -3,21 +3,30 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::{middleware::Next, response::Response};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use tollgate_admin_api::{CHALLENGE_HEADER, PROOF_HEADER, request_statement};
 use tollgate_api::{ApiError, Denied, bearer_token};
 
 use crate::handles::{Certainty, Tokens};
+use crate::operator::Operator;
 
 type Result = std::result::Result<Response, ApiError>;
 
 /// Goes outside the check of the token, so that the node takes a token that was issued while it was down.
-pub async fn if_confirmed(State(tokens): State<Arc<dyn Tokens>>, request: Request, next: Next) -> Result {
-    if !tokens.wait_until(Certainty::Confirmed).await {
-        // A revocation is final, so it needs no confirming.
-        let denied = tokens.authenticate(bearer_token(request.headers())).err();
-        return Err(denied.filter(|it| matches!(it, Denied::Revoked)).unwrap_or(Denied::Unconfirmed).into());
+/// If nothing can confirm the token, its bearer must also sign a challenge with `ca.key`.
+pub async fn if_confirmed(State(node): State<Arc<Operator>>, request: Request, next: Next) -> Result {
+    let proof = request.headers().get(PROOF_HEADER).and_then(|it| it.to_str().ok());
+    let statement = request_statement(request.method().as_str(), request.uri().path());
+    let is_proven = proof.is_some_and(|it| node.challenge.redeem(&node.identity, &statement, it));
+    if is_proven || node.tokens.wait_until(Certainty::Confirmed).await {
+        return Ok(next.run(request).await);
     }
-    Ok(next.run(request).await)
+    // A revocation is final, so it needs no confirming.
+    if let Err(Denied::Revoked) = node.tokens.authenticate(bearer_token(request.headers())) {
+        return Err(Denied::Revoked.into());
+    }
+    Ok(([(CHALLENGE_HEADER, node.challenge.current())], ApiError::from(Denied::Unconfirmed)).into_response())
 }
 
 /// For what a revoked admin must not read, even if the directory's voters are on old disks.

@@ -64,7 +64,7 @@ pub fn router(node: Arc<Operator>) -> Router {
     let guarded = require(Scope::Admin, for_admins)
         .merge(require(Scope::View, for_viewers))
         .merge(require(Scope::Metrics, for_monitoring));
-    let guarded = guarded.route_layer(from_fn_with_state(node.tokens.clone(), guards::if_confirmed));
+    let guarded = guarded.route_layer(from_fn_with_state(node.clone(), guards::if_confirmed));
     // These are needed when nothing can confirm a token, so they go by a proof of `ca.key`.
     let last_resorts = Router::new()
         .route("/v1/admin/challenge", get(challenge))
@@ -313,11 +313,6 @@ async fn revoke(node: ThisNode, headers: HeaderMap, name: Param<String>) -> Resu
 async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) -> Result {
     let reply = give(node, headers, command).await.map_err(refused)?;
     let CommandReply::Revoked { version, token_sha256 } = reply else { return Ok(StatusCode::NO_CONTENT) };
-    if !node.tokens.save_revocation(version).await {
-        let message =
-            "the credential is revoked, but that has yet to be saved by most of the directory's members";
-        return Err(directory_unavailable(message));
-    }
     if let Err(shard) = node.tokens.enforce_revocation(token_sha256).await {
         let message = format!(
             "the credential is revoked, but shard {shard} has yet to log that, so it may still pay there through a node \
@@ -326,6 +321,12 @@ async fn order(node: &Operator, headers: &HeaderMap, command: DirectoryCommand) 
         return Err(
             ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "no_majority", message).retry_after(RETRY_AFTER)
         );
+    }
+    // This comes second, so that a voter which then restarts on an old disk learns of the revocation with its first lease.
+    if !node.tokens.save_revocation(version).await {
+        let message =
+            "the credential is revoked, but that has yet to be saved by most of the directory's members";
+        return Err(directory_unavailable(message));
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -5,7 +5,6 @@ use std::time::Instant;
 use tollgate_admin::{AbandonWitnesses, Admin, CredentialInfo, LostNodes, Scope};
 use tollgate_client::Client;
 use tollgate_directory::Credential;
-use tollgate_known_bug::known_bug;
 use tollgate_local::Spec;
 use tollgate_node::DataDir;
 use tollgate_payment::Draft;
@@ -118,9 +117,8 @@ async fn a_voter_on_an_old_disk_does_not_confirm_a_revoked_token() {
     assert_powerless(&cluster, 2, &leaked).await;
     // No shard can commit, so only the directory's voters judge tokens for metrics.
     let answer = ask_for_metrics(&cluster, 2, &leaked).await;
-    known_bug("revoked-admin-beside-old-disks", "the revoked admin was served", || {
-        assert_ne!(answer, "ok", "the revoked admin was served")
-    });
+    assert_ne!(answer, "ok", "the revoked admin was served");
+    cluster.admin(2).metrics().await.expect("the holder of ca.key is served");
     cluster.local.node_mut(0).start().unwrap();
     wait_for_answer(&cluster, 2, &leaked, "credential_revoked").await;
 }

@@ -67,7 +67,7 @@ impl TestCluster {
     }
 
     pub fn admin(&self, node: usize) -> Admin {
-        Admin::new(self.endpoints[node].clone()).unwrap()
+        Admin::new(self.endpoints[node].clone()).unwrap().with_key_in(&self.local.admin_dir())
     }
 
     /// For a bare gRPC client of a secure cluster.

@@ -1,10 +1,12 @@
 //! One call for each route.
 
+use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use reqwest::{Method, RequestBuilder, Response};
 use serde::{Deserialize, de::DeserializeOwned};
-use tollgate_admin_api::{PROOF_HEADER, Statement};
+use tollgate_admin_api::{CHALLENGE_HEADER, PROOF_HEADER, Statement, request_statement};
 use tollgate_client::Endpoint;
 use tollgate_payment::{PaymentId, Rotation};
 use tollgate_pki::Authority;
@@ -32,77 +34,83 @@ pub enum Error {
     Refused { code: String, message: String, retry: bool },
 }
 
-#[derive(Debug, Clone)]
+#[derive(Clone)]
 pub struct Admin {
     endpoint: Endpoint,
     http: reqwest::Client,
+    authority: Option<Arc<Authority>>,
 }
 
 impl Admin {
     pub fn new(endpoint: Endpoint) -> Result<Self, Error> {
         let http = endpoint.http()?.connect_timeout(CONNECT_WITHIN).timeout(ANSWER_WITHIN);
-        Ok(Self { endpoint, http: http.pool_idle_timeout(REUSE_WITHIN).build()? })
+        Ok(Self { endpoint, http: http.pool_idle_timeout(REUSE_WITHIN).build()?, authority: None })
+    }
+
+    /// If this folder has `ca.key`, that signs the requests whose token no node can confirm, as after a restart in an outage.
+    pub fn with_key_in(self, admin_dir: &Path) -> Self {
+        Self { authority: Authority::load(admin_dir).ok().map(Arc::new), ..self }
     }
 
     pub async fn is_alive(&self) -> bool {
-        send(self.request(Method::GET, "/livez")).await.is_ok()
+        self.send(self.request(Method::GET, "/livez")).await.is_ok()
     }
 
     pub async fn is_ready(&self) -> bool {
-        send(self.request(Method::GET, "/readyz")).await.is_ok()
+        self.send(self.request(Method::GET, "/readyz")).await.is_ok()
     }
 
     /// Succeeds only if every replica of every group has just said that it has caught up, and no zone holds a majority.
     pub async fn check_restartable(&self) -> Result<(), Error> {
-        act(self.request(Method::GET, "/v1/restartable")).await
+        self.act(self.request(Method::GET, "/v1/restartable")).await
     }
 
     /// Like [`Self::check_restartable`], for a restart of one node and not of a zone.
     pub async fn check_node_restartable(&self) -> Result<(), Error> {
-        act(self.request(Method::GET, "/v1/restartable/node")).await
+        self.act(self.request(Method::GET, "/v1/restartable/node")).await
     }
 
     pub async fn stats(&self) -> Result<NodeStats, Error> {
-        fetch(self.request(Method::GET, "/v1/node")).await
+        self.fetch(self.request(Method::GET, "/v1/node")).await
     }
 
     /// In the text format of Prometheus.
     pub async fn metrics(&self) -> Result<String, Error> {
-        Ok(send(self.request(Method::GET, "/metrics")).await?.text().await?)
+        Ok(self.send(self.request(Method::GET, "/metrics")).await?.text().await?)
     }
 
     /// For a node of another release, whose answers have other types.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        fetch(self.request(Method::GET, path)).await
+        self.fetch(self.request(Method::GET, path)).await
     }
 
     pub async fn status(&self) -> Result<ClusterStatus, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/status")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/status")).await
     }
 
     /// What this node's own replicas are waiting for at this moment. It needs no directory.
     pub async fn own_alarms(&self) -> Result<Vec<Alarm>, Error> {
-        fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
+        self.fetch(self.request(Method::GET, "/v1/node/alarms").timeout(ALARMS_WITHIN)).await
     }
 
     /// Has the node ask every other node and every witness. It needs no directory.
     pub async fn roll_call(&self) -> Result<RollCall, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/roll-call").timeout(ALARMS_WITHIN)).await
+        self.fetch(self.request(Method::GET, "/v1/admin/roll-call").timeout(ALARMS_WITHIN)).await
     }
 
     /// Raises the cluster's format, if every node and witness has a newer one. That cannot be undone.
     pub async fn raise_format(&self) -> Result<FormatRaise, Error> {
-        fetch(self.request(Method::POST, "/v1/admin/upgrade")).await
+        self.fetch(self.request(Method::POST, "/v1/admin/upgrade")).await
     }
 
     /// The spans of these payments that this node still has.
     pub async fn spans(&self, payments: &[PaymentId]) -> Result<Vec<Span>, Error> {
-        fetch(self.request(Method::POST, "/v1/node/spans").json(payments)).await
+        self.fetch(self.request(Method::POST, "/v1/node/spans").json(payments)).await
     }
 
     /// Audits the ledger once. Payments that are still settling show as problems.
     pub async fn audit(&self) -> Result<Audit, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/audit")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/audit")).await
     }
 
     /// Repeats the audit until it finds no problem or `patience` runs out.
@@ -131,40 +139,40 @@ impl Admin {
     }
 
     pub async fn issuers(&self) -> Result<Issuers, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/issuers")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/issuers")).await
     }
 
     /// Returns once only the new issuer can mint, on every shard and after any restore. It may be repeated.
     pub async fn rotate(&self, rotation: &Rotation) -> Result<(), Error> {
-        act(self.request(Method::POST, "/v1/admin/issuers").json(rotation)).await
+        self.act(self.request(Method::POST, "/v1/admin/issuers").json(rotation)).await
     }
 
     /// Starts to empty the node with this name or ID.
     pub async fn drain(&self, node: &str) -> Result<(), Error> {
-        act(self.request(Method::PUT, &format!("/v1/admin/nodes/{node}/drain"))).await
+        self.act(self.request(Method::PUT, &format!("/v1/admin/nodes/{node}/drain"))).await
     }
 
     pub async fn undrain(&self, node: &str) -> Result<(), Error> {
-        act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}/drain"))).await
+        self.act(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}/drain"))).await
     }
 
     /// Refused with the code `data_needed` while some shard has no serving majority without the node.
     pub async fn remove(&self, node: &str) -> Result<Removed, Error> {
-        fetch(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
+        self.fetch(self.request(Method::DELETE, &format!("/v1/admin/nodes/{node}"))).await
     }
 
     /// The node asks every witness. It needs no directory.
     pub async fn witnesses(&self) -> Result<WitnessList, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/witnesses")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/witnesses")).await
     }
 
     pub async fn add_witness(&self, request: &AddWitness) -> Result<(), Error> {
-        act(self.request(Method::POST, "/v1/admin/witnesses").json(request)).await
+        self.act(self.request(Method::POST, "/v1/admin/witnesses").json(request)).await
     }
 
     /// What this node wants signed with the next last resort. `None` in a cluster that is not secure.
     pub async fn challenge(&self) -> Result<Option<String>, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/challenge")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/challenge")).await
     }
 
     /// Abandons witnesses, or gives up lost nodes. It needs no directory, but a secure cluster needs its `authority`.
@@ -177,37 +185,31 @@ impl Admin {
         if let Some(authority) = authority
             && let Some(challenge) = self.challenge().await?
         {
-            let unsigned = |error: tollgate_pki::Error| Error::Refused {
-                code: "proof_needed".into(),
-                message: error.to_string(),
-                retry: false,
-            };
-            request = request
-                .header(PROOF_HEADER, authority.prove(&challenge, &statement.text()).map_err(unsigned)?);
+            request = request.header(PROOF_HEADER, prove(authority, &challenge, &statement.text())?);
         }
-        fetch(request).await
+        self.fetch(request).await
     }
 
     /// Makes a witness leave. It is removed once the status no longer lists it.
     pub async fn remove_witness(&self, name: &str) -> Result<(), Error> {
-        act(self.request(Method::DELETE, &format!("/v1/admin/witnesses/{name}"))).await
+        self.act(self.request(Method::DELETE, &format!("/v1/admin/witnesses/{name}"))).await
     }
 
     pub async fn credentials(&self) -> Result<Vec<CredentialInfo>, Error> {
-        fetch(self.request(Method::GET, "/v1/admin/credentials")).await
+        self.fetch(self.request(Method::GET, "/v1/admin/credentials")).await
     }
 
     /// Every node learns of it within about a second.
     pub async fn issue(&self, credential: &CredentialInfo) -> Result<Issued, Error> {
-        fetch(self.request(Method::POST, "/v1/admin/credentials").json(credential)).await
+        self.fetch(self.request(Method::POST, "/v1/admin/credentials").json(credential)).await
     }
 
     pub async fn revoke(&self, name: &str) -> Result<(), Error> {
-        act(self.request(Method::DELETE, &format!("/v1/admin/credentials/{name}"))).await
+        self.act(self.request(Method::DELETE, &format!("/v1/admin/credentials/{name}"))).await
     }
 
     pub async fn configure(&self, settings: &Settings) -> Result<(), Error> {
-        act(self.request(Method::PUT, "/v1/admin/settings").json(settings)).await
+        self.act(self.request(Method::PUT, "/v1/admin/settings").json(settings)).await
     }
 
     fn request(&self, method: Method, path: &str) -> RequestBuilder {
@@ -217,17 +219,40 @@ impl Admin {
             None => request,
         }
     }
+
+    async fn fetch<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
+        Ok(self.send(request).await?.json().await?)
+    }
+
+    async fn act(&self, request: RequestBuilder) -> Result<(), Error> {
+        self.send(request).await.map(drop)
+    }
+
+    /// A node that answers with a challenge has done nothing, so the request is signed and sent again.
+    async fn send(&self, request: RequestBuilder) -> Result<Response, Error> {
+        let request = request.build()?;
+        let again = self.authority.as_ref().and_then(|authority| Some((authority, request.try_clone()?)));
+        let mut response = self.http.execute(request).await?;
+        let challenge = response.headers().get(CHALLENGE_HEADER).and_then(|it| it.to_str().ok());
+        if let Some((challenge, (authority, request))) = challenge.zip(again) {
+            let statement = request_statement(request.method().as_str(), request.url().path());
+            let proof = prove(authority, challenge, &statement)?;
+            let request = RequestBuilder::from_parts(self.http.clone(), request);
+            response = request.header(PROOF_HEADER, proof).send().await?;
+        }
+        check(response).await
+    }
 }
 
-async fn fetch<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {
-    Ok(send(request).await?.json().await?)
+fn prove(authority: &Authority, challenge: &str, statement: &str) -> Result<String, Error> {
+    authority.prove(challenge, statement).map_err(|error| Error::Refused {
+        code: "proof_needed".into(),
+        message: error.to_string(),
+        retry: false,
+    })
 }
 
-async fn act(request: RequestBuilder) -> Result<(), Error> {
-    send(request).await.map(drop)
-}
-
-async fn send(request: RequestBuilder) -> Result<Response, Error> {
+async fn check(response: Response) -> Result<Response, Error> {
     #[derive(Deserialize)]
     struct Body {
         code: String,
@@ -235,7 +260,6 @@ async fn send(request: RequestBuilder) -> Result<Response, Error> {
         retry: bool,
     }
 
-    let response = request.send().await?;
     let Err(failed) = response.error_for_status_ref() else { return Ok(response) };
     let Body { code, message, retry } = response.json().await.map_err(|_| failed)?;
     Err(Error::Refused { code, message, retry })
