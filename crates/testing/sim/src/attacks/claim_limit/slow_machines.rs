@@ -298,3 +298,34 @@ fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesse
         expect_within_limit(Case::SharedDisk(300, 600), MANY, "a contest", |it| it.longest_contest)
     });
 }
+
+/// Shows the margin that the tests above have: `CASES=Starved SEEDS=200 cargo test --release -p tollgate-sim --lib margins -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement"]
+fn margins() {
+    use Case::*;
+    use rayon::prelude::*;
+    let (wanted, seeds) = (std::env::var("CASES").unwrap_or_default(), std::env::var("SEEDS"));
+    let seeds = 0..seeds.map_or(48, |it| it.parse().expect("SEEDS is a number"));
+    let starved = [Starved(800), Starved(1500), SlowSurvivor(1500), SlowSurvivor(2500)];
+    let disks =
+        [SlowDisks(400), SlowDisks(700), SharedDisk(100, 450), SharedDisk(300, 600), SharedDisk(700, 1400)];
+    let cases = starved.into_iter().chain(disks).chain([480, 2500].map(SlowWitnessesAlone));
+    for case in cases.filter(|it| wanted.split(' ').any(|word| format!("{it:?}").contains(word))) {
+        let play = |seed| (run(seed, |script| slow_failover(script, case)), seed);
+        let outcomes: Vec<(Outcome, u64)> = seeds.clone().into_par_iter().map(play).collect();
+        let summary = |figure: fn(&Outcome) -> Duration| {
+            let mut times = Vec::from_iter(outcomes.iter().map(|(it, seed)| (figure(it), seed)));
+            times.sort_unstable();
+            let [(median, _), (p90, _), (most, seed)] =
+                [50, 90, 100].map(|it| times[(times.len() - 1) * it / 100]);
+            let late = times.iter().filter(|it| it.0 > CLAIM_LIMIT).count();
+            format!("median {median:.1?}, p90 {p90:.1?}, most {most:.1?} (seed {seed}), {late} late")
+        };
+        println!(
+            "{case:?}: claims {}; contests {}",
+            summary(|it| it.longest_claim),
+            summary(|it| it.longest_contest)
+        );
+    }
+}
