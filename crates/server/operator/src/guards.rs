@@ -10,6 +10,7 @@ use tollgate_api::{ApiError, Denied, bearer_token};
 
 use crate::handles::{Certainty, Tokens};
 use crate::operator::Operator;
+use crate::routes::directory_unavailable;
 
 type Result = std::result::Result<Response, ApiError>;
 
@@ -26,7 +27,9 @@ pub async fn if_confirmed(State(node): State<Arc<Operator>>, request: Request, n
     if let Err(Denied::Revoked) = node.tokens.authenticate(bearer_token(request.headers())) {
         return Err(Denied::Revoked.into());
     }
-    Ok(([(CHALLENGE_HEADER, node.challenge.current())], ApiError::from(Denied::Unconfirmed)).into_response())
+    let why = format!("{}. Meanwhile a command works with ca.key in TOLLGATE_ADMIN_DIR", Denied::Unconfirmed);
+    let refusal = directory_unavailable(why);
+    Ok(([(CHALLENGE_HEADER, node.challenge.current())], refusal).into_response())
 }
 
 /// For what a revoked admin must not read, even if the directory's voters are on old disks.

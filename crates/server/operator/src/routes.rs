@@ -411,6 +411,6 @@ fn refused(refusal: CommandError) -> ApiError {
     }
 }
 
-fn directory_unavailable(message: impl Display) -> ApiError {
+pub(crate) fn directory_unavailable(message: impl Display) -> ApiError {
     ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "directory_unavailable", message).retry_after(RETRY_AFTER)
 }
