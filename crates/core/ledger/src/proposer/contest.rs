@@ -16,6 +16,7 @@ use tollgate_coins::CoinTag;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input, PaymentId};
 use tollgate_probe::{Bug, planted, reached};
+use tollgate_topology::timeouts::RESOLVE_AWAITED_AFTER;
 use tollgate_topology::{IdRange, Now};
 
 use super::parking::{Awaited, Parked};
@@ -36,6 +37,8 @@ pub(super) struct Contests {
     newer: HashMap<CoinId, Holder>,
     older: HashMap<CoinId, Holder>,
     generation_ends: Now,
+    /// As of the last tick.
+    now: Now,
     /// When requests were first and last seen to wait for each coin. This is used only for statistics.
     waits: HashMap<CoinId, (Now, Now)>,
 }
@@ -51,6 +54,16 @@ struct Holder {
     heir: Option<(Ticket, PaymentId)>,
     /// The one payment whose first attempts give way to this holder at once.
     first_to_yield: Option<PaymentId>,
+    favourite: Option<Favourite>,
+}
+
+/// The most senior attempt that has met a slow log and asked for the coin, whether its Claim is applied, queued or waiting.
+#[derive(Clone, Copy)]
+struct Favourite {
+    seniority: Ticket,
+    payment: PaymentId,
+    ticket: Ticket,
+    renewed: Now,
 }
 
 /// A ticket on the claim that has met a slow log. Its times are ages of the claim.
@@ -78,14 +91,25 @@ impl Contests {
         }
     }
 
-    pub fn renew(&mut self, coin: CoinId, ticket: Ticket, age: Duration) {
+    pub fn renew(&mut self, now: Now, coin: CoinId, ticket: Ticket, age: Duration) {
         if self.has(&coin) {
-            self.mark(coin)
-                .slowed
-                .iter_mut()
-                .filter(|it| it.ticket == ticket)
-                .for_each(|it| it.renewed = age);
+            let Holder { slowed, favourite, .. } = self.mark(coin);
+            slowed.iter_mut().filter(|it| it.ticket == ticket).for_each(|it| it.renewed = age);
+            favourite.iter_mut().filter(|it| it.ticket == ticket).for_each(|it| it.renewed = now);
         }
+    }
+
+    /// The favourite's payment, if that attempt is alive and more senior than this one.
+    fn favoured_over(&self, coin: &CoinId, seniority: Option<Ticket>) -> Option<PaymentId> {
+        let favourite = self.get(coin)?.favourite?;
+        let is_alive =
+            self.now < favourite.renewed + RESOLVE_AWAITED_AFTER * if tollgate_probe::x('r') { 2 } else { 1 };
+        (is_alive && favourite.seniority < seniority?).then_some(favourite.payment)
+    }
+
+    /// Returns whether this ticket was the favourite's.
+    fn end_favour(&mut self, coin: CoinId, ticket: Ticket) -> bool {
+        self.has(&coin) && self.mark(coin).favourite.take_if(|it| it.ticket == ticket).is_some()
     }
 
     /// A ticket's extra time ends with it. Otherwise a payment's new tickets would keep alive an old one whose Release
@@ -128,6 +152,7 @@ impl Contests {
     }
 
     pub fn expire(&mut self, now: Now) {
+        self.now = now;
         if now >= self.generation_ends {
             (self.older, self.generation_ends) = (std::mem::take(&mut self.newer), now + GENERATION);
         }
@@ -168,15 +193,35 @@ impl Proposer {
         let holder = claim.map(|it| it.holder);
         let is_stale =
             |proposer: &Self| proposer.is_stale(coin, proposer.claim_age(state, &coin, pending.arrived));
+        if let Some(holder) = self.contests.favoured_over(&coin, pending.waiting.seniority)
+            && !self.busy.knows(state, &coin, ticket)
+        {
+            reached("proposer: an attempt gave way to the favourite");
+            return refuse(Obstacle::Held { holder });
+        }
         if pending.is_dry_run {
             self.contests.mark(coin);
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
             // holding no claims. Likewise if a queued Commit is about to spend the coin.
             let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
-                .filter(|_| is_stale(self))
+                .filter(|_| {
+                    is_stale(self)
+                        && !(tollgate_probe::x('s')
+                            && self.pace.is_slow(pending.arrived)
+                            && state.claim_age(&coin, pending.arrived) < self.tuning.resolve_after)
+                })
                 .or(spender.copied())
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
+        }
+        if tollgate_probe::x('c') {
+            self.favour(pending);
+        }
+        // On a slow log, a first attempt does not wait for a rival's Claim to be applied before it gives way.
+        let is_taken =
+            || self.busy.taker(&coin).is_some_and(|it| *it != payment && !self.accepting.contains(it));
+        if tollgate_probe::x('d') && self.pace.is_slow(pending.arrived) && is_taken() {
+            self.contests.mark(coin);
         }
         // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent
         // often, so that must not let new tickets keep a stale claim alive.
@@ -188,7 +233,7 @@ impl Proposer {
         // Those copies are no rivals, and must not keep a senior one waiting.
         let is_rival = |it: &PendingWrite| !it.is_dry_run && payment_of(&it.write) != Some(payment);
         let has_rival = || self.parking.waiting_for(Awaited::Coin(coin)).any(is_rival);
-        let is_behind = || !self.is_senior(pending, coin) || has_rival();
+        let is_behind = || !self.is_favourite(pending) && (!self.is_senior(pending, coin) || has_rival());
         let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged
@@ -198,6 +243,28 @@ impl Proposer {
             refuse(Obstacle::Held { holder: payment })
         } else {
             judged
+        }
+    }
+
+    /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.
+    fn favour(&mut self, pending: &PendingWrite) {
+        let seniority = pending.waiting.seniority.filter(|_| pending.waiting.is_slowed);
+        let (Some(seniority), &Write::Claim { payment, ticket, input }) = (seniority, &pending.write) else {
+            return;
+        };
+        if self.contests.favoured_over(&input.coin, Some(seniority)).is_some() {
+            return;
+        }
+        let renewed = self.contests.now.max(pending.arrived);
+        let former = self.contests.mark(input.coin).favourite.replace(Favourite {
+            seniority,
+            payment,
+            ticket,
+            renewed,
+        });
+        if former.is_some_and(|it| it.seniority > seniority) {
+            let juniors = self.parking.take_waiters(input.coin, |it| claimant(it).is_some());
+            self.backlog.extend(juniors.into_iter().map(|it| it.pending));
         }
     }
 
@@ -213,6 +280,11 @@ impl Proposer {
         coin: CoinId,
         holder: PaymentId,
     ) -> Option<Duration> {
+        let is_outdone = claimant(pending).is_some()
+            && self.contests.favoured_over(&coin, pending.waiting.seniority).is_some();
+        if is_outdone && !pending.waiting.empty_handed {
+            return None;
+        }
         if pending.waiting.empty_handed || self.is_senior(pending, coin) {
             return Some(self.patience(pending));
         }
@@ -235,6 +307,9 @@ impl Proposer {
         is_slow: bool,
     ) -> Option<CoinId> {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
+        if is_slow && tollgate_probe::x('p') {
+            return None;
+        }
         let taker = self.busy.taker(&coin).copied().filter(|_| is_slow);
         let holder = self.busy.claim(state, &coin).map(|it| it.holder);
         let is_rival = holder.into_iter().chain(taker).any(|it| it != payment);
@@ -242,14 +317,32 @@ impl Proposer {
         (is_rival && !has_priority).then_some(coin)
     }
 
+    pub(super) fn is_favourite(&self, pending: &PendingWrite) -> bool {
+        let Write::Claim { ticket, input, .. } = &pending.write else { return false };
+        pending.waiting.is_slowed
+            && self
+                .contests
+                .get(&input.coin)
+                .and_then(|it| it.favourite)
+                .is_some_and(|it| it.ticket == *ticket)
+    }
+
+    pub(super) fn favourite_waits(&self, coin: CoinId) -> bool {
+        self.parking.waiting_for(Awaited::Coin(coin)).any(|it| self.is_favourite(it))
+    }
+
     /// Whether the request's attempt is at least as old as the holder's.
     fn is_senior(&self, pending: &PendingWrite, coin: CoinId) -> bool {
         let holder = self.contests.seniority(&coin);
-        pending.waiting.seniority.is_some_and(|own| holder.is_none_or(|holder| own <= holder))
+        self.is_favourite(pending)
+            || pending.waiting.seniority.is_some_and(|own| holder.is_none_or(|holder| own <= holder))
     }
 
     /// Queues the most senior waiting Claim right behind the Release that will free its coin, so that one sync serves both.
     pub(super) fn queue_heir<H: History>(&mut self, state: &ShardState<H>, coin: CoinId, released: Ticket) {
+        if self.contests.end_favour(coin, released) {
+            self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
+        }
         let Some(held) = self.busy.claim(state, &coin) else { return };
         if !self.contests.has(&coin) || !held.tickets.contains(&released) {
             return;
@@ -284,6 +377,9 @@ impl Proposer {
         let mut waiters: Vec<PendingWrite> = Vec::new();
         self.parking.wake(Awaited::Coin(coin), &mut waiters);
         let former = self.contests.has(&coin).then(|| std::mem::take(self.contests.mark(coin)));
+        if let Some(former) = &former {
+            self.contests.mark(coin).favourite = former.favourite;
+        }
         let winner = waiters.iter().filter_map(claimant).chain(former.and_then(|it| it.heir)).min();
         for pending in waiters {
             match winner.filter(|_| !pending.is_dry_run) {
@@ -315,6 +411,9 @@ impl Proposer {
         for Parked { pending, reply, .. } in self.parking.take_waiters(coin, is_its) {
             reached("proposer: a waiting claim was withdrawn");
             pending.caller.reply(&mut self.replies, reply);
+        }
+        if self.contests.end_favour(coin, ticket) {
+            self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
         }
     }
 

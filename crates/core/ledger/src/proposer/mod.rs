@@ -222,7 +222,7 @@ impl Proposer {
                 self.commit_offer(now, state, caller, (payment, ticket, after))
             }
             Op::Renew { coin, ticket } => {
-                self.contests.renew(coin, ticket, self.claim_age(state, &coin, now))
+                self.contests.renew(now, coin, ticket, self.claim_age(state, &coin, now))
             }
             Op::Withdraw { coin, ticket } => {
                 self.screen_arrivals(state);
@@ -300,6 +300,11 @@ impl Proposer {
             {
                 (Awaited::Abort(payment), patience, ShardReply::Busy(RetryReason::Overloaded))
             }
+            Ok(()) if tollgate_probe::x('w') && is_new && self.is_favourite(&pending) => (
+                Awaited::Coin(coin_at(&pending.write, 0)),
+                Duration::from_millis(20),
+                ShardReply::Busy(RetryReason::Expiring),
+            ),
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for. But copies must not
                 // fill the log, so on a contested coin only a more senior one goes on. A Commit waits for a copy of
@@ -405,7 +410,8 @@ impl Proposer {
     }
 
     fn patience(&self, pending: &PendingWrite) -> Duration {
-        self.tuning.patience.min(Duration::from_millis(pending.waiting.limit_ms.into()))
+        let limit = Duration::from_millis(pending.waiting.limit_ms.into());
+        if self.is_favourite(pending) { limit } else { self.tuning.patience.min(limit) }
     }
 
     fn recall_spender<H: History>(
@@ -454,6 +460,7 @@ impl Proposer {
             Write::Settle { .. } | Write::Release { .. } => return None,
             // A ticket's later claims get more room than its first, since refusing one would waste those already
             // admitted.
+            Write::Claim { input, .. } if tollgate_probe::x('q') && self.contests.has(&input.coin) => 4,
             Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,
             _ => 4,
@@ -546,6 +553,7 @@ impl Proposer {
                 ShardReply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
                     self.open_reads.push(Waiter::LastLook(pending))
                 }
+                ShardReply::Busy(RetryReason::Expiring) => self.backlog.push(pending),
                 reply => pending.caller.reply(&mut self.replies, reply),
             }
         }
@@ -592,10 +600,11 @@ impl Proposer {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
         let is_due =
             age >= resolve_after || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)));
+        let is_due = is_due || tollgate_probe::x('u') && self.favourite_waits(coin);
         let has_time = |it: &SlowedTicket| {
             it.joined < resolve_after
-                && age < it.joined + resolve_after
-                && age < it.renewed + resolve_awaited_after
+                && age < it.joined + resolve_after * if tollgate_probe::x('l') { 2 } else { 1 }
+                && age < it.renewed + resolve_awaited_after * if tollgate_probe::x('r') { 2 } else { 1 }
         };
         is_due && !self.contests.slowed(&coin).iter().any(has_time)
     }

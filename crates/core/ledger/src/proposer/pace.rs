@@ -21,6 +21,10 @@ impl LogPace {
         }
     }
 
+    pub fn is_slow(&self, now: Now) -> bool {
+        now < self.slow_until || tollgate_probe::x('f')
+    }
+
     pub fn note_applied(&mut self) {
         self.stalled_since = None;
     }
@@ -30,7 +34,7 @@ impl LogPace {
     pub fn pass(&self, now: Now) -> ShardReply {
         if self.stalled_since.is_some_and(|since| since + LOG_HUNG_AFTER <= now) {
             ShardReply::Busy(RetryReason::Overloaded)
-        } else if now < self.slow_until {
+        } else if self.is_slow(now) {
             ShardReply::GrantedSlowly
         } else {
             ShardReply::Granted

@@ -21,7 +21,7 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
         if reply.asker.incarnation != self.io.incarnation {
             return;
         }
-        self.io.witnesses.hear(reply.number, reply.from, reply.standing);
+        self.io.witnesses.hear(now, reply.number, reply.from, reply.standing);
         for Slot { group, token, mark } in reply.slots {
             if let Some(replica) = self.replicas.get_mut(&group) {
                 replica.take_mark_answer(

@@ -1,6 +1,7 @@
 //! What the replicas of one host share of the witnesses: the next batch for each, who last answered, and who may stand in.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::Now;
@@ -29,6 +30,8 @@ struct Contact {
     answered: u64,
     next_probe: Now,
     unanswered_since: Option<Now>,
+    /// The longest that it has lately taken to answer, and when it did.
+    slowest: (Duration, Now),
 }
 
 impl Contact {
@@ -64,7 +67,7 @@ impl Contacts {
     }
 
     /// Takes the reply to the request with this `number`. One that another has overtaken may be from a start that has ended.
-    pub fn hear(&mut self, number: u64, from: WitnessStart, standing: Standing) {
+    pub fn hear(&mut self, now: Now, number: u64, from: WitnessStart, standing: Standing) {
         if self.abandonment.gone.contains(&from.id) {
             tracing::warn!(witness = %from.id, "an abandoned witness has answered, so the abandonment is void");
             self.abandonment = Abandonment::default();
@@ -72,6 +75,13 @@ impl Contacts {
         if let Some(contact) = self.by_id.get_mut(&from.id)
             && (contact.answered + 1..=self.last_token).contains(&number)
         {
+            let took = now.saturating_sub(contact.unanswered_since.unwrap_or(now));
+            if took < TAKE_SPARE_AFTER
+                && (took >= contact.slowest.0 || now > contact.slowest.1 + TAKE_SPARE_AFTER)
+                && tollgate_probe::x('h')
+            {
+                contact.slowest = (took, now);
+            }
             (contact.last, contact.answered, contact.unanswered_since) =
                 (Some((from, standing)), number, None);
         }
@@ -88,9 +98,11 @@ impl Contacts {
 
     fn answering(&self, now: Now, witness: WitnessId) -> Option<(WitnessStart, Standing)> {
         let contact = self.by_id.get(&witness)?;
-        contact
-            .last
-            .filter(|_| contact.unanswered_since.is_none_or(|since| now < since + WITNESS_SILENT_AFTER))
+        contact.last.filter(|_| {
+            contact
+                .unanswered_since
+                .is_none_or(|since| now < since + WITNESS_SILENT_AFTER + contact.slowest.0)
+        })
     }
 
     /// The start that answers, unless it is retired.

@@ -16,11 +16,12 @@ const SURGE: Duration = Duration::from_secs(10);
 const PAYMENTS_PER_TURN: usize = 10;
 
 /// Each client sends its payment again every three seconds, until it is accepted. Nothing fails, unless a leader is to die
-/// after some time. The limit on claims then starts anew.
-fn surge(script: &mut AttackScript, mut death: Option<Duration>) {
+/// after some time. The limit on claims then starts anew. Returns the longest claim.
+fn surge(script: &mut AttackScript, mut death: Option<Duration>) -> Duration {
     let mut coins = coins(script, 2 * PAYMENTS_PER_TURN * SURGE.div_duration_f32(TURN) as usize);
     script.world.narrow_links = Some(NarrowLinks::new(20_000));
     let (began, mut ages) = (now(script), ClaimAges::default());
+    let mut longest = Duration::ZERO;
     let mut due = VecDeque::<(Duration, Payment)>::new();
     while now(script) < began + 4 * SURGE {
         let time = now(script);
@@ -37,21 +38,38 @@ fn surge(script: &mut AttackScript, mut death: Option<Duration>) {
                 due.push_back((time + REQUEST_DEADLINE, payment));
             }
         }
-        let oldest = ages.update(script).map(|(_, since)| time - since).max();
-        assert!(oldest <= Some(CLAIM_LIMIT), "a claim outlasted its limit");
+        longest = ages.update(script).map(|(_, since)| time - since).fold(longest, Duration::max);
         script.wait(TURN);
     }
+    longest
+}
+
+fn expect_within_limit(seed: u64, death: Option<Duration>) {
+    let longest = run(seed, |script| surge(script, death));
+    assert!(longest <= CLAIM_LIMIT, "a claim outlasted its limit: {longest:?}, with seed {seed}");
 }
 
 #[test]
 fn claims_end_during_a_surge_on_narrow_links() {
-    (0..8).for_each(|seed| run(seed, |script| surge(script, None)));
+    (0..8).for_each(|seed| expect_within_limit(seed, None));
 }
 
 /// It stops at the first seed that shows the bug.
 #[test]
 fn claims_end_when_a_leader_dies_during_a_surge_on_narrow_links() {
     known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || {
-        (0..50).for_each(|seed| run(seed, |script| surge(script, Some(Duration::from_secs(2)))))
+        (0..50).for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))))
     });
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn margins() {
+    use rayon::prelude::*;
+    for death in [None, Some(Duration::from_secs(2))] {
+        let mut longest: Vec<_> =
+            (0..16).into_par_iter().map(|seed| run(seed, |it| surge(it, death))).collect();
+        longest.sort_unstable();
+        println!("death after {death:?}: {longest:.1?}");
+    }
 }
