@@ -144,10 +144,14 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.screen_arrivals(&self.state));
     }
 
-    /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
+    /// Answers the requests whose replies would only pile up. The others end or complete work.
     fn refuse(&mut self, from: Requester, requests: &mut Vec<ShardRequest>) {
         reached("witnesses: a stalled leader refused a request");
-        for request in requests.extract_if(.., |request| request.op.expects_reply() && !(tollgate_probe::x('g') && (matches!(&request.op, Op::Write(Write::Abort {..}) | Op::CommitOffer{..}) || matches!(&request.op, Op::Write(Write::Commit{claimed,..}) if !claimed.is_empty())))) {
+        let would_pile_up = |request: &mut ShardRequest| match &request.op {
+            Op::Write(Write::Abort { .. }) => false,
+            op => op.expects_reply(),
+        };
+        for request in requests.extract_if(.., would_pile_up) {
             let known = match request.op {
                 Op::Read(Read::Status(payment)) if !self.has_diverged() => self.final_status(payment),
                 _ => None,
@@ -403,8 +407,7 @@ impl<H: History> StateMachine for Shard<H> {
     fn lead(&mut self, now: Now, leading: bool) {
         if leading {
             // Claims may have lain in the log for long before this replica applied them.
-            let since = now
-                .saturating_sub(self.tuning.resolve_after * if tollgate_probe::x('j') { 5 } else { 4 } / 6);
+            let since = now.saturating_sub(self.tuning.resolve_after * 5 / 6);
             self.state.ticket_ages(now, since).for_each(drop);
         }
         let closed = std::mem::replace(

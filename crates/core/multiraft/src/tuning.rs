@@ -13,7 +13,7 @@ pub struct ReplicaTuning {
     pub election_ticks: usize,
     /// The least time between a leader's entries. An idle leader proposes at once; a busy one batches.
     pub proposal_gap: Duration,
-    /// A leader proposes nothing while this many of its entries are uncommitted.
+    /// A leader proposes at most once a tick while this many of its entries are uncommitted.
     pub max_uncommitted_entries: u64,
     /// Applied entries stay in memory for a slower follower, up to this much for each group.
     pub log_cache_bytes: usize,

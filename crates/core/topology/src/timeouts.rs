@@ -19,8 +19,8 @@ pub const CLAIM_LIMIT: Duration = Duration::from_secs(10);
 pub const RAFT_TICK: Duration = Duration::from_millis(50);
 /// A leader sends heartbeats at intervals of this many ticks.
 pub const HEARTBEAT_TICKS: usize = 2;
-/// A follower stands for election after hearing no leader for this many ticks. If that election fails, it waits
-/// between 1 and 1.5 times as long.
+/// A follower stands for election after hearing no leader for this many ticks, or for two thirds of them if that leader has been
+/// steady. If that election fails, it waits between 1 and 1.5 times as long.
 pub const ELECTION_TICKS: usize = 14;
 
 // A shard's leader.
@@ -29,6 +29,8 @@ pub const ELECTION_TICKS: usize = 14;
 pub const PARK_LIMIT: Duration = Duration::from_secs(2);
 /// How long a dry run or a first attempt waits for a coin whose holder it cannot outrank.
 pub const GIVE_WAY_AFTER: Duration = Duration::from_millis(200);
+/// On a slow log, a Claim of a contested coin waits this long for a more senior one before it is queued.
+pub const FAVOURITE_PAUSE: Duration = Duration::from_millis(20);
 /// A home keeps an Offer for this long. A validator whose claims take longer sends the whole Commit again.
 pub const OFFER_LIFE: Duration = Duration::from_secs(1);
 /// When a claim is this old, the leader has the payment's home decide whether to settle or release it.

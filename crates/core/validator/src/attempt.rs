@@ -321,12 +321,10 @@ impl Attempt {
         }
     }
 
-    /// Ends the attempt with the outcome open. Claims that may yet be committed are left to their shards.
+    /// Ends the attempt with the outcome open. The home decides what becomes of its claims.
     pub fn give_up(&mut self, reason: RetryReason, world: &mut impl AttemptContext) {
         let reason = self.cause_of_delay(reason);
-        if tollgate_probe::x('v') && self.stage != AttemptStage::Over
-            || !self.is_offered && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Aborting(_))
-        {
+        if self.stage != AttemptStage::Over {
             let (payment, ticket) = (self.payment.id(), self.ticket);
             for input in self.inputs_that_are(Hold::Granted) {
                 world.emit(Effect::Resolve(StaleTicket {
@@ -497,14 +495,7 @@ impl Attempt {
             Obstacle::Held { holder } if holder == self.payment.id() => Next::Again(None),
             Obstacle::Held { .. } | Obstacle::Contested => {
                 reached("attempt: gave way to a holder");
-                self.seniority.get_or_insert(if tollgate_probe::x('a') {
-                    Ticket {
-                        time_us: u64::from_le_bytes(self.payment.id().0[8..16].try_into().unwrap()),
-                        validator: self.ticket.time_us,
-                    }
-                } else {
-                    self.ticket
-                });
+                self.seniority.get_or_insert(self.ticket);
                 self.met_holder |= obstacle != Obstacle::Contested;
                 Next::Again(None)
             }
@@ -525,9 +516,7 @@ impl Attempt {
         let is_trusting = planted(Bug::TrustBusy)
             || (planted(Bug::TrustUnsent) && !self.is_offered && self.stage == AttemptStage::Claiming);
         if self.inputs_that_are(Hold::Granted).next().is_none() || is_trusting {
-            if (!self.is_offered || tollgate_probe::x('e') && self.seniority.is_some())
-                && self.inputs_that_are(Hold::Asked).count() > 1
-            {
+            if !self.is_offered && self.inputs_that_are(Hold::Asked).count() > 1 {
                 // Another claim may be in a log already. Its release will need the Abort, so both are written at once.
                 world.emit(Effect::Tell(Write::Abort { payment: self.payment.id(), ticket: self.ticket }));
             }

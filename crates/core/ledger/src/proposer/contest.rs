@@ -8,6 +8,9 @@
 //! only to an attempt that has just passed a dry run of all its writes, which a payment that is bound to fail
 //! never does. Among those attempts the oldest goes first. Nothing here is replicated, and nothing bears on
 //! safety.
+//!
+//! Rivals that met only in the log would need three writes for each meeting. So on a slow log they meet in memory: the most
+//! senior attempt that has asked for a coin is its *favourite*, and all others give way to that at once, and stay away.
 
 use std::time::Duration;
 
@@ -64,6 +67,8 @@ struct Favourite {
     payment: PaymentId,
     ticket: Ticket,
     renewed: Now,
+    /// Its Claim has yet to be queued, and would not join its own payment's.
+    is_waiting: bool,
 }
 
 /// A ticket on the claim that has met a slow log. Its times are ages of the claim.
@@ -99,12 +104,19 @@ impl Contests {
         }
     }
 
-    /// The favourite's payment, if that attempt is alive and more senior than this one.
+    /// A favourite counts only while its validator renews it.
+    fn favourite(&self, coin: &CoinId) -> Option<Favourite> {
+        self.get(coin)?.favourite.filter(|it| self.now < it.renewed + RESOLVE_AWAITED_AFTER)
+    }
+
+    /// The favourite's payment, if that is more senior than this.
     fn favoured_over(&self, coin: &CoinId, seniority: Option<Ticket>) -> Option<PaymentId> {
-        let favourite = self.get(coin)?.favourite?;
-        let is_alive =
-            self.now < favourite.renewed + RESOLVE_AWAITED_AFTER * if tollgate_probe::x('r') { 2 } else { 1 };
-        (is_alive && favourite.seniority < seniority?).then_some(favourite.payment)
+        let own = seniority?;
+        Some(self.favourite(coin).filter(|it| it.seniority < own)?.payment)
+    }
+
+    pub fn favourite_waits(&self, coin: &CoinId) -> bool {
+        self.favourite(coin).is_some_and(|it| it.is_waiting)
     }
 
     /// Returns whether this ticket was the favourite's.
@@ -148,6 +160,11 @@ impl Contests {
         if let Some(seniority) = seniority {
             let holder = self.mark(coin);
             holder.seniority = Some(holder.seniority.map_or(seniority, |other| other.min(seniority)));
+            holder
+                .favourite
+                .iter_mut()
+                .filter(|it| it.seniority == seniority)
+                .for_each(|it| it.is_waiting = false);
         }
     }
 
@@ -205,24 +222,11 @@ impl Proposer {
             // holding no claims. Likewise if a queued Commit is about to spend the coin.
             let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
-                .filter(|_| {
-                    is_stale(self)
-                        && !(tollgate_probe::x('s')
-                            && self.pace.is_slow(pending.arrived)
-                            && state.claim_age(&coin, pending.arrived) < self.tuning.resolve_after)
-                })
+                .filter(|_| is_stale(self))
                 .or(spender.copied())
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
-        if tollgate_probe::x('c') {
-            self.favour(pending);
-        }
-        // On a slow log, a first attempt does not wait for a rival's Claim to be applied before it gives way.
-        let is_taken =
-            || self.busy.taker(&coin).is_some_and(|it| *it != payment && !self.accepting.contains(it));
-        if tollgate_probe::x('d') && self.pace.is_slow(pending.arrived) && is_taken() {
-            self.contests.mark(coin);
-        }
+        self.favour(pending, holder);
         // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent
         // often, so that must not let new tickets keep a stale claim alive.
         let may_be_queued = || self.busy.taker(&coin) == Some(&payment) && !is_stale(self);
@@ -247,12 +251,12 @@ impl Proposer {
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.
-    fn favour(&mut self, pending: &PendingWrite) {
+    fn favour(&mut self, pending: &PendingWrite, holder: Option<PaymentId>) {
         let seniority = pending.waiting.seniority.filter(|_| pending.waiting.is_slowed);
         let (Some(seniority), &Write::Claim { payment, ticket, input }) = (seniority, &pending.write) else {
             return;
         };
-        if self.contests.favoured_over(&input.coin, Some(seniority)).is_some() {
+        if self.is_favourite(pending) || self.contests.favoured_over(&input.coin, Some(seniority)).is_some() {
             return;
         }
         let renewed = self.contests.now.max(pending.arrived);
@@ -261,6 +265,7 @@ impl Proposer {
             payment,
             ticket,
             renewed,
+            is_waiting: holder != Some(payment),
         });
         if former.is_some_and(|it| it.seniority > seniority) {
             let juniors = self.parking.take_waiters(input.coin, |it| claimant(it).is_some());
@@ -307,9 +312,6 @@ impl Proposer {
         is_slow: bool,
     ) -> Option<CoinId> {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
-        if is_slow && tollgate_probe::x('p') {
-            return None;
-        }
         let taker = self.busy.taker(&coin).copied().filter(|_| is_slow);
         let holder = self.busy.claim(state, &coin).map(|it| it.holder);
         let is_rival = holder.into_iter().chain(taker).any(|it| it != payment);
@@ -325,10 +327,6 @@ impl Proposer {
                 .get(&input.coin)
                 .and_then(|it| it.favourite)
                 .is_some_and(|it| it.ticket == *ticket)
-    }
-
-    pub(super) fn favourite_waits(&self, coin: CoinId) -> bool {
-        self.parking.waiting_for(Awaited::Coin(coin)).any(|it| self.is_favourite(it))
     }
 
     /// Whether the request's attempt is at least as old as the holder's.

@@ -300,10 +300,11 @@ impl Proposer {
             {
                 (Awaited::Abort(payment), patience, ShardReply::Busy(RetryReason::Overloaded))
             }
-            Ok(()) if tollgate_probe::x('w') && is_new && self.is_favourite(&pending) => (
+            // Rivals that one Release has woken arrive together. The most senior should not find another in the log.
+            Ok(()) if is_new && self.is_favourite(&pending) && self.pace.is_slow(pending.arrived) => (
                 Awaited::Coin(coin_at(&pending.write, 0)),
-                Duration::from_millis(20),
-                ShardReply::Busy(RetryReason::Expiring),
+                timeouts::FAVOURITE_PAUSE,
+                ShardReply::Busy(RetryReason::InputHeld),
             ),
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for. But copies must not
@@ -460,7 +461,6 @@ impl Proposer {
             Write::Settle { .. } | Write::Release { .. } => return None,
             // A ticket's later claims get more room than its first, since refusing one would waste those already
             // admitted.
-            Write::Claim { input, .. } if tollgate_probe::x('q') && self.contests.has(&input.coin) => 4,
             Write::Claim { ticket, .. } if self.last_claim != Some(*ticket) => 1,
             Write::Commit { claimed, .. } if claimed.is_empty() => 1,
             _ => 4,
@@ -553,7 +553,9 @@ impl Proposer {
                 ShardReply::Refused { obstacle: Obstacle::ParentUnseen, .. } => {
                     self.open_reads.push(Waiter::LastLook(pending))
                 }
-                ShardReply::Busy(RetryReason::Expiring) => self.backlog.push(pending),
+                _ if self.is_favourite(&pending) && now < pending.arrived + self.patience(&pending) => {
+                    self.backlog.push(pending)
+                }
                 reply => pending.caller.reply(&mut self.replies, reply),
             }
         }
@@ -598,13 +600,13 @@ impl Proposer {
     /// and one that joins a claim which is already overdue gets no time, or a series of them could keep the claim for ever.
     pub fn is_stale(&self, coin: CoinId, age: Duration) -> bool {
         let LedgerTuning { resolve_after, resolve_awaited_after, .. } = self.tuning;
-        let is_due =
-            age >= resolve_after || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)));
-        let is_due = is_due || tollgate_probe::x('u') && self.favourite_waits(coin);
+        let is_due = age >= resolve_after
+            || (age >= resolve_awaited_after && self.parking.has(Awaited::Coin(coin)))
+            || self.contests.favourite_waits(&coin);
         let has_time = |it: &SlowedTicket| {
             it.joined < resolve_after
-                && age < it.joined + resolve_after * if tollgate_probe::x('l') { 2 } else { 1 }
-                && age < it.renewed + resolve_awaited_after * if tollgate_probe::x('r') { 2 } else { 1 }
+                && age < it.joined + resolve_after
+                && age < it.renewed + resolve_awaited_after
         };
         is_due && !self.contests.slowed(&coin).iter().any(has_time)
     }

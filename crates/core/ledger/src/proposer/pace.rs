@@ -22,7 +22,7 @@ impl LogPace {
     }
 
     pub fn is_slow(&self, now: Now) -> bool {
-        now < self.slow_until || tollgate_probe::x('f')
+        now < self.slow_until
     }
 
     pub fn note_applied(&mut self) {

@@ -117,17 +117,6 @@ impl Election {
         // If it needs more votes than the rival's, it may be unable to get them, and must not hold the rival back.
         let pair = [self.id.node, ReplicaId::from_raft(rival.from).node];
         let can_win = members.is_some_and(|it| it.has_quorum(|node| pair.contains(&node)));
-        if tollgate_probe::x('i') && can_win && rival.term == raft.term() + 1 {
-            let (from, to, term) = (rival.from, rival.to, rival.term);
-            raft.step(Message {
-                msg_type: MessageType::MsgRequestPreVoteResponse,
-                from,
-                to,
-                term,
-                ..Message::default()
-            });
-            return true;
-        }
         can_win && own == its && rival.term == raft.term() + 1
     }
 
@@ -209,12 +198,9 @@ impl Election {
         // part of the timeout is needed only if that election fails.
         let timeout = if raft.leader().is_some() {
             self.timed_out = 0;
+            // A leader that has been steady is missed sooner. That deposes it only if a majority misses it.
             let wait = self.silences.patience_ticks(&io.tuning).max(io.tuning.election_ticks * 2 / 3);
-            if tollgate_probe::x('y')
-                && raft.role() == StateRole::Follower
-                && raft.is_voter()
-                && raft.election_elapsed() + 1 >= wait
-            {
+            if raft.role() == StateRole::Follower && raft.is_voter() && raft.election_elapsed() + 1 >= wait {
                 return raft.campaign();
             }
             io.tuning.election_ticks

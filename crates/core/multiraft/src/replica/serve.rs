@@ -12,6 +12,10 @@ use crate::disk::Disk;
 use crate::io::{HostContext, encode};
 use crate::{ReplicaTuning, StateMachine};
 
+/// With each `max_uncommitted_entries` that are under way, a leader waits a tick longer between entries, up to this many. If it
+/// stopped at the first, a write to a slow log would wait for one commit before its own.
+const MOST_WINDOWS: u64 = 4;
+
 /// Exists from when a leader has applied an entry of its own term until it is deposed.
 pub(super) struct Serving {
     term: u64,
@@ -91,7 +95,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn proposal_due(&self, tuning: &ReplicaTuning) -> Option<Now> {
         let Lifecycle::Leading(state, serving) = &self.lifecycle else { return None };
         let windows = (self.raft.last_index() - self.raft.commit_index()) / tuning.max_uncommitted_entries;
-        let room = windows < if tollgate_probe::x('b') { 4 } else { 1 };
+        let room = windows < MOST_WINDOWS;
         // A mark stops at a change of the group, so the entries after one could not commit any sooner.
         let is_steady = !self.raft.is_changing();
         (room && is_steady && state.machine.has_proposal())

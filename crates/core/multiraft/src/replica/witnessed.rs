@@ -131,6 +131,10 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let request =
             Payload::RecoveryRequest { round: startup.round(), committed: self.raft.commit_position() };
         asked.extend(startup.senders());
+        // A leader that never seals must not make their answers lapse.
+        if !startup.has_caught_up() {
+            asked.extend(self.other_voters());
+        }
         if !has_leader {
             let members = self.newest_membership();
             asked.extend(members.members.iter().map(|it| it.id).filter(|&id| id != self.id));

@@ -78,7 +78,6 @@ impl Contacts {
             let took = now.saturating_sub(contact.unanswered_since.unwrap_or(now));
             if took < TAKE_SPARE_AFTER
                 && (took >= contact.slowest.0 || now > contact.slowest.1 + TAKE_SPARE_AFTER)
-                && tollgate_probe::x('h')
             {
                 contact.slowest = (took, now);
             }

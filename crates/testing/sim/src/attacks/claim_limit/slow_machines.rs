@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::{iter::repeat_with, time::Duration};
 
+use rayon::prelude::*;
 use tollgate_known_bug::known_bug;
 use tollgate_payment::{ClientRequest, Draft};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
@@ -171,10 +172,10 @@ fn slow_failover(script: &mut AttackScript, case: Case) -> Outcome {
 const MANY: u64 = 200;
 
 fn expect_within_limit(case: Case, seeds: u64, what: &str, figure: fn(Outcome) -> Duration) {
-    for seed in 0..seeds {
+    (0..seeds).into_par_iter().panic_fuse().for_each(|seed| {
         let took = figure(run(seed, |script| slow_failover(script, case)));
         assert!(took <= CLAIM_LIMIT, "{what} outlasted its limit: {took:?}, with {case:?} and seed {seed}");
-    }
+    });
 }
 
 #[test]
@@ -211,9 +212,7 @@ fn patience_with_a_slow_follower_does_not_keep_a_deaf_leader_in_office() {
 
 #[test]
 fn claims_end_when_a_node_dies_among_slow_disks() {
-    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowDisks(700), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowDisks(700), MANY, "a claim", |it| it.longest_claim);
 }
 
 #[test]
@@ -225,9 +224,7 @@ fn claims_end_when_a_node_dies_among_very_starved_ones() {
 
 #[test]
 fn rivals_find_a_winner_when_a_node_dies_among_slow_disks() {
-    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
-        expect_within_limit(Case::SlowDisks(400), MANY, "a contest", |it| it.longest_contest)
-    });
+    expect_within_limit(Case::SlowDisks(400), MANY, "a contest", |it| it.longest_contest);
 }
 
 #[test]
@@ -266,16 +263,12 @@ fn claims_end_beside_slow_witnesses_while_every_voter_is_up() {
 
 #[test]
 fn rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up() {
-    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
-        expect_within_limit(Case::SlowWitnessesAlone(480), MANY, "a contest", |it| it.longest_contest)
-    });
+    expect_within_limit(Case::SlowWitnessesAlone(480), MANY, "a contest", |it| it.longest_contest);
 }
 
 #[test]
 fn rivals_find_a_winner_beside_slow_witnesses_on_a_somewhat_slow_disk() {
-    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
-        expect_within_limit(Case::SharedDisk(100, 450), MANY, "a contest", |it| it.longest_contest)
-    });
+    expect_within_limit(Case::SharedDisk(100, 450), MANY, "a contest", |it| it.longest_contest);
 }
 
 #[test]
@@ -304,7 +297,6 @@ fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesse
 #[ignore = "a measurement"]
 fn margins() {
     use Case::*;
-    use rayon::prelude::*;
     let (wanted, seeds) = (std::env::var("CASES").unwrap_or_default(), std::env::var("SEEDS"));
     let seeds = 0..seeds.map_or(48, |it| it.parse().expect("SEEDS is a number"));
     let starved = [Starved(800), Starved(1500), SlowSurvivor(1500), SlowSurvivor(2500)];
