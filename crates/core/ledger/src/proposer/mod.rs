@@ -301,7 +301,7 @@ impl Proposer {
                 (Awaited::Abort(payment), patience, ShardReply::Busy(RetryReason::Overloaded))
             }
             // Rivals that one Release has woken arrive together. The most senior should not find another in the log.
-            Ok(()) if is_new && self.is_favourite(&pending) && self.pace.is_slow(pending.arrived) => (
+            Ok(()) if is_new && self.is_favourite(pending) && self.pace.is_slow(pending.arrived) => (
                 Awaited::Coin(coin_at(&pending.write, 0)),
                 timeouts::FAVOURITE_PAUSE,
                 ShardReply::Busy(RetryReason::InputHeld),
