@@ -1,6 +1,6 @@
 """Gathers concurrent submissions into batches, since an HTTP call costs far more than the payment in it.
 
-While few calls are under way, a payment goes at once. Otherwise it joins a batch, which leaves when one of them ends.
+While callers are few, a payment goes at once. Otherwise it joins a batch, which leaves when another call ends.
 journal/decisions/python-batches.md has the figures.
 """
 
@@ -15,6 +15,8 @@ BATCH_PAYMENTS = 500
 BATCH_BYTES = 1 << 20
 
 _CALLS_AT_ONCE = 4
+# Once payments share batches, fewer calls leave more of the interpreter to the callers.
+_CROWDED_CALLS_AT_ONCE = 2
 # The calls under way may be waiting for a shard, or for a parent that is in this very batch.
 _LONGEST_WAIT_S = 0.02
 
@@ -58,6 +60,8 @@ class Gatherer:
         self._changed = Condition()
         self._open: _Batch | None = None
         self._calls = 0
+        self._is_crowded = False
+        """Whether the last batch had several payments. The first of its callers to return must not go alone."""
 
     def add(self, payment: SignedPayment, submit: Submit, *, may_block: bool) -> Future[None]:
         """With `may_block`, a payment that goes alone is sent by this thread."""
@@ -67,19 +71,27 @@ class Gatherer:
                 return self._open.add(payment, size)
             batch = _Batch()
             outcome = batch.add(payment, size)
-            if not may_block or self._calls >= _CALLS_AT_ONCE:
-                Thread(target=self._gather, args=(batch, submit), daemon=True).start()
+            goes_alone = may_block and not self._is_crowded and self._has_room()
+            if goes_alone:
+                self._calls += 1
+            else:
                 self._open = batch
-                return outcome
-            self._calls += 1
-        self._send(batch, submit)
+        if goes_alone:
+            self._send(batch, submit)
+        else:
+            # Starting a thread lets others run. With the lock held, they would all queue for it.
+            Thread(target=self._gather, args=(batch, submit), daemon=True).start()
         return outcome
+
+    def _has_room(self) -> bool:
+        return self._calls < (_CROWDED_CALLS_AT_ONCE if self._is_crowded else _CALLS_AT_ONCE)
 
     def _gather(self, batch: _Batch, submit: Submit) -> None:
         with self._changed:
-            self._changed.wait_for(lambda: self._calls < _CALLS_AT_ONCE, _LONGEST_WAIT_S)
+            self._changed.wait_for(self._has_room, _LONGEST_WAIT_S)
             if self._open is batch:
                 self._open = None
+            self._is_crowded = len(batch.payments) > 1
             self._calls += 1
         self._send(batch, submit)
 
