@@ -35,7 +35,7 @@ const LOG_EVERY_S: u64 = 10;
 /// About half of what a thread can send on a slow processor, so that it soon catches up after a stall.
 const RATE_PER_THREAD: u64 = 40_000;
 /// The same for a thread whose payments are already signed.
-const SIGNED_RATE_PER_THREAD: u64 = 170_000;
+const SIGNED_RATE_PER_THREAD: u64 = 125_000;
 /// Payments are signed ahead only if they fit in this share of the memory.
 const MEMORY_ONE_IN: u64 = 4;
 /// And only if they last this long, since it is only estimated when the signing will end.

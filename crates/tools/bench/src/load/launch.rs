@@ -22,7 +22,7 @@ use super::{Plan, Tally};
 use crate::{LoadPart, Stock, Workload};
 
 /// About what a thread takes to sign a turn. Expiries that are set ahead allow for it, and are off by the error.
-const SIGNING_S: f64 = 4e-6;
+const SIGNING_S: f64 = 5e-6;
 
 pub(super) type RunningDriver = JoinHandle<Result<(OwnerCoins, Tally)>>;
 

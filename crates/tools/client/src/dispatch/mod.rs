@@ -423,6 +423,7 @@ impl<P: Purpose> Dispatcher<P> {
         self.show(endpoint, at, responses.iter().map(|&(tag, response)| (tag as usize, Some(response))));
         // Calls that are refused together come back together, and so in their order.
         let jitter = rand::random_range(1.0..1.5);
+        self.replies.reserve(responses.len());
         let (mut finals, mut waited) = (0, Duration::ZERO);
         for (tag, response) in responses {
             let key = tag as usize;
