@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::Written;
 use tollgate_flow::LinkTraffic;
-use tollgate_ledger::{Divergence, Op, Requester, ShardAudit, ShardReply, ShardRequest, Write};
+use tollgate_ledger::{Divergence, Op, Requester, Requests, ShardAudit, ShardReply, Write};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
 use tollgate_witness_rules::LastResort;
@@ -18,7 +18,7 @@ pub enum LaneMessage {
     Requests {
         group: GroupId,
         from: Requester,
-        requests: Vec<ShardRequest>,
+        requests: Requests,
     },
     Replies {
         group: GroupId,
@@ -142,7 +142,7 @@ impl LaneMessage {
     /// Whether a client is waiting for this message. Other messages can wait to be sent with later traffic.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::Requests { requests, .. } => requests.iter().any(|request| request.op.is_urgent()),
+            Self::Requests { requests, .. } => requests.views().any(|request| request.is_urgent()),
             Self::Replica(message, _) => message.is_urgent(),
             Self::Directory { .. } | Self::Full(_) | Self::DiskFull(_) => false,
             Self::Witness(..) | Self::Witnessed(..) => false,
@@ -156,10 +156,12 @@ impl LaneMessage {
         match self {
             Self::Requests { group, from, requests } => {
                 let mut parts = BTreeMap::<_, Vec<_>>::new();
-                for request in requests {
+                for request in requests.iter() {
                     parts.entry(traffic_of(&request.op).unwrap_or(other)).or_default().push(request);
                 }
-                let part = |(traffic, requests)| (traffic, Self::Requests { group, from, requests });
+                let part = |(traffic, requests)| {
+                    (traffic, Self::Requests { group, from, requests: Requests::from_iter(requests) })
+                };
                 parts.into_iter().map(part).collect()
             }
             Self::Probe { .. } | Self::Route { .. } => vec![(LinkTraffic::Probes, self)],

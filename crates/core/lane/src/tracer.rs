@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tollgate_ledger::{Op, Requester, ShardReply, ShardRequest, TracedCall, TracedSync};
+use tollgate_ledger::{Op, Requester, Requests, ShardReply, TracedCall, TracedSync};
 use tollgate_payment::{ClientResponse, PaymentId, Verdict};
 use tollgate_topology::{GroupId, Now};
 use tollgate_trace::{Sampling, Span, SpanId, SpanKind};
@@ -112,9 +112,11 @@ impl Tracer {
         is_served_here: bool,
         group: GroupId,
         from: &Requester,
-        requests: &[ShardRequest],
+        requests: &Requests,
     ) {
-        for request in requests {
+        let sampling = self.sampling;
+        let sampled = requests.views().filter(|it| it.may_attempt(|payment| sampling.includes(payment)));
+        for request in sampled.filter_map(|it| requests.decode(it)) {
             if let (Op::Grant(grant), true) = (&request.op, is_served_here)
                 && let Some(offer) = TracedCall::awaiting(grant, self.sampling)
             {

@@ -11,6 +11,7 @@ mod entry;
 mod offers;
 mod proposer;
 mod protocol;
+mod requests;
 mod sealer;
 mod shard;
 mod spool;
@@ -25,6 +26,7 @@ pub use proposer::{OfferStats, ShardStats, StaleTicket, VoterClocks};
 pub use protocol::{
     Grant, Obstacle, Op, Read, Requester, ShardReply, ShardRequest, Tally, Ticket, Waiting, Write,
 };
+pub use requests::{RequestView, RequestViews, RequestWriter, Requests};
 pub use sealer::{SealPart, SealTuning};
 pub use shard::{OldClaim, Shard};
 pub use spool::{

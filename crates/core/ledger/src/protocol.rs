@@ -166,6 +166,14 @@ impl Write {
         }
     }
 
+    /// The same, but sharing no memory with the message that brought it. Otherwise one small write could keep a large message.
+    pub fn detached(mut self) -> Self {
+        if let Self::Commit { payment, .. } = &mut self {
+            *payment = Payment::of_parts(payment.id(), payment.submission().to_vec().into());
+        }
+        self
+    }
+
     /// Roughly its size before it is packed.
     #[inline]
     pub fn size_bytes(&self) -> usize {

@@ -17,7 +17,7 @@ use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    Grant, LedgerTuning, Op, Read, Requester, ShardReply, ShardRequest, ShardState, ShardStats, StaleTicket,
+    Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardState, ShardStats, StaleTicket,
     TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
 };
 
@@ -96,27 +96,26 @@ impl<H: History> Shard<H> {
 
     /// Fetches into the cache what a leader needs to [take](Self::take) these requests. The more that are given at once,
     /// the more of their cache misses overlap.
-    pub fn warm<'a>(&self, requests: impl Iterator<Item = &'a ShardRequest>) {
+    pub fn warm(&self, requests: &Requests) {
         if let Some(proposer) = &self.proposer {
-            proposer.warm_offers(requests.map(|request| &request.op));
+            proposer.warm_offers(requests);
         }
     }
 
-    /// Takes requests from a validator. It gives them back if this replica does not lead. Call [`Self::screen`] after
+    /// Takes requests from a validator. It returns false if this replica does not lead. Call [`Self::screen`] after
     /// the last of a turn.
-    pub fn take(
-        &mut self,
-        now: Now,
-        from: Requester,
-        mut requests: Vec<ShardRequest>,
-    ) -> Result<(), Vec<ShardRequest>> {
+    pub fn take(&mut self, now: Now, from: Requester, requests: &Requests) -> bool {
         if self.is_stalled {
-            self.refuse(from, &mut requests);
+            self.refuse(from, requests);
         }
         let has_diverged = self.has_diverged();
-        let Some(proposer) = &mut self.proposer else { return Err(requests) };
+        let Some(proposer) = &mut self.proposer else { return false };
         proposer.has_diverged = has_diverged;
-        for request in requests {
+        for view in requests.views() {
+            let Some(request) = requests.decode(view) else { continue };
+            if self.is_stalled && request.op.expects_reply() {
+                continue;
+            }
             // The node that took the request has yet to hear of the revocation. Another will tell the client.
             if self.state.is_revoked(request.client) && request.op.begins_work() {
                 let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
@@ -136,7 +135,7 @@ impl<H: History> Shard<H> {
             proposer.take(now, &self.state, from, request);
         }
         self.stats.offers += std::mem::take(&mut proposer.offer_stats);
-        Ok(())
+        true
     }
 
     /// Screens the writes that have been [taken](Self::take). They cost less together than one by one.
@@ -144,14 +143,10 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.screen_arrivals(&self.state));
     }
 
-    /// Answers the requests whose replies would only pile up. The others end or complete work.
-    fn refuse(&mut self, from: Requester, requests: &mut Vec<ShardRequest>) {
+    /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
+    fn refuse(&mut self, from: Requester, requests: &Requests) {
         reached("witnesses: a stalled leader refused a request");
-        let would_pile_up = |request: &mut ShardRequest| match &request.op {
-            Op::Write(Write::Abort { .. }) => false,
-            op => op.expects_reply(),
-        };
-        for request in requests.extract_if(.., would_pile_up) {
+        for request in requests.iter().filter(|request| request.op.expects_reply()) {
             let known = match request.op {
                 Op::Read(Read::Status(payment)) if !self.has_diverged() => self.final_status(payment),
                 _ => None,

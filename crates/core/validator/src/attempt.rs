@@ -57,7 +57,7 @@ pub enum Effect {
     /// Send this request until it is answered or no longer [wanted](Attempt::wants).
     Ask { call: CallKind, op: Op, empty_handed: bool, seniority: Option<Ticket>, is_slowed: bool },
     /// Every claim is granted, so the Offer is from now on an ordinary Commit with this `after`.
-    CommitOffer { payment: PaymentId, after: Timestamp },
+    CommitOffer { payment: PaymentId, ticket: Ticket, after: Timestamp },
     /// Send this once. If it is lost, the shard will resolve the claim by itself.
     Tell(Write),
     /// Ask the home what has become of this claim, and end it accordingly. That may outlast the attempt.
@@ -409,7 +409,11 @@ impl Attempt {
         if self.awaited == 0 {
             self.stage = AttemptStage::Committing;
             if self.is_offered {
-                world.emit(Effect::CommitOffer { payment: self.payment.id(), after: self.after });
+                world.emit(Effect::CommitOffer {
+                    payment: self.payment.id(),
+                    ticket: self.ticket,
+                    after: self.after,
+                });
             } else {
                 self.ask(
                     CallKind::Commit(self.ticket),

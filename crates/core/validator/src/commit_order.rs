@@ -37,22 +37,22 @@ impl<T> CommitOrder<T> {
         payment: PaymentId,
         parent: Option<PaymentId>,
         commit: T,
-        mut send: impl FnMut(T),
+        mut send: impl FnMut(&T),
     ) {
         if let Some(children) = parent.and_then(|parent| self.behind.get_mut(&parent)) {
             children.push((payment, commit));
             self.expect(payment);
         } else {
-            send(commit);
+            send(&commit);
             self.step_aside(payment, send);
         }
     }
 
     /// Stops holding up the payment's descendants, and sends their Commits, parents first.
-    pub fn step_aside(&mut self, payment: PaymentId, mut send: impl FnMut(T)) {
+    pub fn step_aside(&mut self, payment: PaymentId, mut send: impl FnMut(&T)) {
         let mut free = VecDeque::from(self.behind.remove(&payment).unwrap_or_default());
         while let Some((child, commit)) = free.pop_front() {
-            send(commit);
+            send(&commit);
             free.extend(self.behind.remove(&child).into_iter().flatten());
         }
     }
@@ -69,7 +69,7 @@ mod tests {
     /// The Commits that are sent when this link's claims are granted.
     fn granted(commit_order: &mut CommitOrder<u8>, number: u8) -> Vec<u8> {
         let mut sent = Vec::new();
-        commit_order.join(link(number), Some(link(number - 1)), number, |commit| sent.push(commit));
+        commit_order.join(link(number), Some(link(number - 1)), number, |&commit| sent.push(commit));
         sent
     }
 
@@ -87,7 +87,7 @@ mod tests {
         let (mut commit_order, mut sent) = (CommitOrder::new(), Vec::new());
         commit_order.expect(link(1));
         assert!(granted(&mut commit_order, 2).is_empty() && granted(&mut commit_order, 3).is_empty());
-        commit_order.step_aside(link(1), |commit| sent.push(commit));
+        commit_order.step_aside(link(1), |&commit| sent.push(commit));
         assert_eq!((sent, granted(&mut commit_order, 4)), (vec![2, 3], vec![4]));
     }
 }

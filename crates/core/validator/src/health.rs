@@ -16,7 +16,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);
 /// Two routes to a shard seldom differ by this much.
-const PASSED_OVER_BY: Duration = Duration::from_millis(250);
+pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(250);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
 const SLOW_PERIODS: u32 = 3;
 /// A queue would have given some reply within this many periods. Otherwise all that the shard owes may have been lost.

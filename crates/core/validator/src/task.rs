@@ -219,35 +219,40 @@ impl AttemptContext for TaskContext<'_> {
         !first_parent(payment).is_some_and(|parent| self.commit_order.holds_up_children(&parent))
     }
 
+    #[inline(always)]
     fn emit(&mut self, effect: Effect) {
         match effect {
             Effect::Ask { call, op, empty_handed, seniority, is_slowed } => {
                 let waiting = self.waiting(empty_handed, seniority, is_slowed);
-                if let Op::Offer(Write::Commit { .. }) = op {
-                    assert_eq!(
-                        self.offer.replace(self.shard_client.next_call(self.now, &op)),
-                        None,
-                        "a task offers once"
-                    );
-                }
                 let purpose = CallOwner { place: self.task.0, number: self.task.1, call };
                 let call = Call { purpose, client: self.client, waiting, op };
-                let mut send = |call| self.shard_client.ask(self.now, call);
+                let mut send = |call: &_| _ = self.shard_client.ask(self.now, call);
                 match &call.op {
                     Op::Write(Write::Claim { payment, .. }) | Op::Offer(Write::Claim { payment, .. }) => {
                         self.commit_order.expect(*payment);
-                        send(call);
+                        send(&call);
                     }
                     Op::Write(Write::Commit { payment, .. }) => {
                         self.commit_order.join(payment.id(), first_parent(payment), call, send);
                     }
-                    _ => send(call),
+                    Op::Offer(_) => {
+                        let number = self.shard_client.ask(self.now, &call);
+                        assert_eq!(self.offer.replace(number), None, "a task offers once");
+                    }
+                    _ => send(&call),
                 }
             }
-            Effect::CommitOffer { payment, after } => {
+            Effect::CommitOffer { payment, ticket, after } => {
                 let offer = self.offer.expect("the attempt made an Offer");
-                self.shard_client.commit_offer(self.now, offer, after, self.waiting(false, None, false));
-                self.commit_order.step_aside(payment, |child| self.shard_client.ask(self.now, child));
+                let waiting = self.waiting(false, None, false);
+                self.shard_client.commit_offer(
+                    self.now,
+                    offer,
+                    self.client,
+                    waiting,
+                    (payment, ticket, after),
+                );
+                self.commit_order.step_aside(payment, |child| _ = self.shard_client.ask(self.now, child));
             }
             Effect::Tell(write) => self.shard_client.tell(ClientId(0), Op::Write(write)),
             Effect::Resolve(ticket) => self.unresolved.push(ticket),

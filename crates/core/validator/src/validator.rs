@@ -57,6 +57,8 @@ pub struct ValidatorOutput {
 pub struct Validator {
     tuning: ValidatorTuning,
     tasks: Slab<Task>,
+    /// When the task at each index counts as slow, or `Now::MAX` if there is none. A tick reads no task that is not slow.
+    slow_at: Vec<Now>,
     started: u64,
     refusals: Refusals,
     /// The slab index of the task that resolves each ticket.
@@ -80,6 +82,7 @@ impl Validator {
         Self {
             tuning,
             tasks,
+            slow_at: Vec::new(),
             started: 0,
             refusals: Refusals::default(),
             resolving,
@@ -189,7 +192,9 @@ impl Validator {
             unresolved: Vec::new(),
             is_too_old: false,
         });
-        self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
+        let place = self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
+        self.slow_at.resize(self.slow_at.len().max(place + 1), Now::MAX);
+        self.slow_at[place] = now + LONGEST_COMMIT_ORDER.min(self.tuning.deadline);
     }
 
     /// Brings into cache what these replies will need: their calls, then those calls' tasks, and then the payments. The
@@ -212,18 +217,22 @@ impl Validator {
             if reply == (ShardReply::Parked { for_parent: false }) {
                 self.note_wait_for_rival(call);
             }
-            let Some((purpose, op)) = self.shard_client.take_reply(now, call, &reply) else { continue };
+            let is_wanted = self.shard_client.purpose(call).is_some_and(|it| is_wanted(&self.tasks, it));
+            let unwanted = if is_wanted { None } else { self.shard_client.op(call) };
+            let Some(purpose) = self.shard_client.take_reply(now, call, &reply) else { continue };
             if let ShardReply::Dead { floor } = reply {
                 self.tickets.pass(now, floor);
             }
-            if is_wanted(&self.tasks, &purpose) {
+            if is_wanted {
                 if reply == ShardReply::Busy(RetryReason::Overloaded) {
                     self.refusals.count(Cause::ShardQueue, 1);
                 }
                 self.advance(now, purpose.place, |work, world| work.hear(purpose.call, reply, world));
             } else if let ShardReply::Claimed { .. } = reply {
-                let (Op::Write(Write::Claim { payment, ticket, input })
-                | Op::Offer(Write::Claim { payment, ticket, input })) = op
+                let Some(
+                    Op::Write(Write::Claim { payment, ticket, input })
+                    | Op::Offer(Write::Claim { payment, ticket, input }),
+                ) = unwanted
                 else {
                     panic!("only a Claim is granted")
                 };
@@ -316,9 +325,10 @@ impl Validator {
         responses.extend(world.answer.and_then(|answer| Some((tag.take()?, answer))));
         if over {
             assert_eq!(*tag, None, "a request must be answered before its task ends");
+            self.slow_at[place] = Now::MAX;
             match self.tasks.remove(place).work {
                 TaskKind::Submit(attempt) => {
-                    commit_order.step_aside(attempt.payment(), |it| shard_client.ask(now, it))
+                    commit_order.step_aside(attempt.payment(), |it| _ = shard_client.ask(now, it))
                 }
                 TaskKind::Resolve { payment, ticket, .. } => {
                     assert_eq!(
@@ -385,14 +395,16 @@ impl Validator {
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
         shrink_after_burst(&mut self.tasks);
-        let (mut late, slow_after) = (Vec::new(), LONGEST_COMMIT_ORDER.min(self.tuning.deadline));
+        self.slow_at.truncate(self.tasks.capacity());
+        let mut late = Vec::new();
         let must_renew = now >= self.next_renewal;
         if must_renew {
             self.next_renewal = now + RENEW_INTERVAL;
         }
-        for (place, task) in self.tasks.iter().filter(|(_, task)| task.began + slow_after <= now) {
+        for (place, _) in self.slow_at.iter().enumerate().filter(|(_, slow_at)| **slow_at <= now) {
+            let task = &self.tasks[place];
             if let TaskKind::Submit(attempt) = &task.work {
-                self.commit_order.step_aside(attempt.payment(), |it| self.shard_client.ask(now, it));
+                self.commit_order.step_aside(attempt.payment(), |it| _ = self.shard_client.ask(now, it));
                 if must_renew {
                     attempt.renewals().for_each(|renewal| self.shard_client.tell(task.client, renewal));
                 }
@@ -535,7 +547,7 @@ mod tests {
             let mut sent = Vec::new();
             validator.dispatch(now, None, |_, dispatch| {
                 if let Dispatch::Requests { requests, .. } = dispatch {
-                    sent.extend(requests);
+                    sent.extend(requests.iter());
                 }
             });
             let Op::Write(Write::Commit { ticket, .. }) = sent[0].op else { panic!("{sent:?}") };
@@ -557,7 +569,7 @@ mod tests {
                 validator.take_archive_answer(tag, answer);
                 validator.dispatch(Now::ZERO, None, |_, dispatch| {
                     if let Dispatch::Requests { requests, .. } = dispatch {
-                        sent.extend(requests.into_iter().map(|it| it.op));
+                        sent.extend(requests.iter().map(|it| it.op));
                     }
                 });
                 sent

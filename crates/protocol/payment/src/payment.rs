@@ -113,6 +113,13 @@ impl Payment {
         Ok(Self::read(&bytes.slice(..body_length(&bytes)?))?.0)
     }
 
+    /// Checks only the layout, so that reading the payment is safe once it is known to [have its ID](Self::has_its_id).
+    #[inline]
+    pub fn from_peer(id: PaymentId, bytes: Bytes) -> Option<Self> {
+        let body = body_length(&bytes).ok()?;
+        (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES).then_some(Self { id, bytes })
+    }
+
     /// Only for bytes that have passed every rule before, such as an accepted payment's. Others may make it panic.
     pub fn of_valid_bytes(bytes: Bytes) -> Self {
         let mut payment = Self { id: PaymentId([0; 32]), bytes };
@@ -336,10 +343,8 @@ impl PaymentId {
 impl BorshDeserialize for Payment {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
         let (id, bytes) = <(PaymentId, Vec<u8>)>::deserialize_reader(reader)?;
-        if !body_length(&bytes).is_ok_and(|body| (bytes.len() - body).is_multiple_of(SIGNATURE_BYTES)) {
-            return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, "a misshapen payment"));
-        }
-        Ok(Self { id, bytes: bytes.into() })
+        let misshapen = || std::io::Error::new(std::io::ErrorKind::InvalidData, "a misshapen payment");
+        Self::from_peer(id, bytes.into()).ok_or_else(misshapen)
     }
 }
 

@@ -266,7 +266,7 @@ fn one_by_one(message: &LaneMessage) -> Option<Vec<LaneMessage>> {
     Some(match *message {
         LaneMessage::Requests { group, from, ref requests } => requests
             .iter()
-            .map(|it| LaneMessage::Requests { group, from, requests: vec![it.clone()] })
+            .map(|it| LaneMessage::Requests { group, from, requests: [it].into_iter().collect() })
             .collect(),
         LaneMessage::Replies { group, to, ref replies, has_backpressure } => replies
             .iter()

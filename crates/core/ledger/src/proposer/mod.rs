@@ -115,6 +115,12 @@ struct PendingWrite {
 }
 
 impl PendingWrite {
+    /// A copy that may wait for long.
+    fn to_keep(&self) -> Self {
+        let (copy, is_new) = (self.clone(), self.progress == ScreeningProgress::New);
+        if is_new { Self { write: copy.write.detached(), ..copy } } else { copy }
+    }
+
     fn new(caller: ReplyTo, client: ClientId, waiting: Waiting, arrived: Now, write: Write) -> Self {
         let progress = ScreeningProgress::New;
         Self { caller, client, waiting, is_dry_run: false, is_offered: false, arrived, progress, write }
@@ -210,8 +216,12 @@ impl Proposer {
         let (is_dry_run, is_offered) = (matches!(op, Op::DryRun(_)), matches!(op, Op::Offer(_)));
         match op {
             Op::Offer(commit @ Write::Commit { .. }) => {
-                let granted =
-                    self.offers.offer(now, client, commit, Offerer { caller, client, waiting, arrived: now });
+                let granted = self.offers.offer(
+                    now,
+                    client,
+                    commit.detached(),
+                    Offerer { caller, client, waiting, arrived: now },
+                );
                 self.take_granted(now, state, granted);
             }
             Op::Grant(grant) => {
@@ -397,7 +407,7 @@ impl Proposer {
     }
 
     fn park(&mut self, pending: &PendingWrite, awaited: Awaited, wait: Duration, reply: ShardReply) {
-        let mut pending = PendingWrite { progress: ScreeningProgress::Waited, ..pending.clone() };
+        let mut pending = PendingWrite { progress: ScreeningProgress::Waited, ..pending.to_keep() };
         if let ShardReply::Refused { input, obstacle: Obstacle::ParentUnseen } = reply {
             pending.progress = ScreeningProgress::WaitedForParent(input);
         }

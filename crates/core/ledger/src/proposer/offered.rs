@@ -8,7 +8,7 @@ use tollgate_topology::{ClientId, Now, Timestamp};
 use super::queue::Sender;
 use super::{PendingWrite, Proposer, ReplyTo};
 use crate::step::ClaimStep;
-use crate::{Grant, NoOffer, Op, ShardReply, ShardState, Ticket, Waiting, Write};
+use crate::{Grant, NoOffer, Requests, ShardReply, ShardState, Ticket, Waiting, Write};
 
 /// How the Offers to a home became Commits.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -48,14 +48,9 @@ impl Proposer {
     }
 
     /// Starts to fetch the Offers that these requests name.
-    pub fn warm_offers<'a>(&self, ops: impl Iterator<Item = &'a Op>) {
-        ops.for_each(|op| match op {
-            Op::Offer(Write::Commit { payment, ticket, .. }) => self.offers.prefetch(*ticket, payment.id()),
-            Op::CommitOffer { payment, ticket, .. } | Op::Grant(Grant { payment, ticket, .. }) => {
-                self.offers.prefetch(*ticket, *payment)
-            }
-            _ => {}
-        });
+    pub fn warm_offers(&self, requests: &Requests) {
+        let offers = requests.views().filter_map(|request| request.offer());
+        offers.for_each(|(payment, ticket)| self.offers.prefetch(ticket, payment));
     }
 
     pub(super) fn take_granted<H: History>(

@@ -62,7 +62,7 @@ impl Proposer {
             pending.caller.reply(&mut self.replies, ShardReply::Busy(RetryReason::Overloaded));
         } else {
             reached("proposer: a write waited for the next turn");
-            self.backlog.push(pending.clone());
+            self.backlog.push(pending.to_keep());
         }
     }
 

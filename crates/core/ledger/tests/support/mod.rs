@@ -83,7 +83,7 @@ impl TestLeader {
         let from = Requester { node: NodeId(1), lane: 0, validator: 1, via: None };
         let request = ShardRequest { call: self.replies.len() as u64, client: self.client, waiting, op };
         self.replies.push(None);
-        self.shard.take(self.now, from, vec![request]).unwrap();
+        assert!(self.shard.take(self.now, from, &[request].into_iter().collect()));
         self.shard.screen();
         self.replies.len() - 1
     }

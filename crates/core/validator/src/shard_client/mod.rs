@@ -4,23 +4,23 @@
 //! it sends everything outstanding again. A slow timer covers requests that were simply lost. It also limits
 //! new work for a shard that is down or congested, since work that waits past its deadline is wasted.
 
-mod outbox;
+mod batches;
+mod calls;
 mod recall;
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
 use std::time::Duration;
 
-use foldhash::quality::FixedState;
 use slab::Slab;
-use tollgate_ledger::{Op, Read, ShardReply, ShardRequest, Waiting, Write, prefetch};
+use tollgate_ledger::{Op, Read, Requests, ShardReply, ShardRequest, Ticket, Waiting};
 use tollgate_payment::{PaymentId, RetryReason};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{OFFER_LIFE, PARK_LIMIT, RESEND_AFTER, RESEND_ORPHAN_AFTER, SUSPECT_AFTER};
 use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
 
-use self::outbox::Outbox;
-use crate::health::{Period, ShardHealth, restraint, spare_calls};
+use self::batches::{Batches, Spot};
+use self::calls::{BatchedCall, Calls, RequestKind, SingleCall, Standing};
+use crate::health::{PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
 /// resend.
@@ -28,18 +28,16 @@ const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// A Claim may be granted this long after it was sent: it can be parked, and on slow machines it takes seconds to reach the
 /// leader and to pass through the log.
 const LATE_GRANT_WITHIN: Duration = PARK_LIMIT.saturating_mul(3);
-/// The low bits of a call's number are its slab index. The high bits are a counter, which tells apart the calls
-/// that reuse one index.
-const PLACE_BITS: u32 = 24;
-/// Between them lies a hash of the clock and the whole request. A machine that is reverted or cloned with its memory repeats
-/// its counter, and would otherwise take the replies to requests that it has forgotten for those to its new ones.
-const NOISE_BITS: u32 = 20;
+/// The calls of a batch that is this old are singled out. None of their timers can be due before.
+const BATCH_LIFE: Duration = SUSPECT_AFTER;
+const _: () = assert!(BATCH_LIFE.as_millis() <= PASSED_OVER_BY.as_millis());
+const _: () = assert!(BATCH_LIFE.as_millis() <= RESEND_AFTER.as_millis());
 
 /// Something to send to a node.
 #[derive(Debug)]
 pub enum Dispatch {
     /// On a `detour`, the node is a follower that is to pass them on.
-    Requests { group: GroupId, requests: Vec<ShardRequest>, detour: bool },
+    Requests { group: GroupId, requests: Requests, detour: bool },
     /// Asks a member for the status of these payments, each with the number of its call.
     Recall { group: GroupId, payments: Vec<(u64, PaymentId)> },
     /// Asks who leads the shard that starts at this group's first prefix.
@@ -49,9 +47,8 @@ pub enum Dispatch {
 /// `T` tells the owner of a call what it was for.
 pub(crate) struct ShardClient<T> {
     map: RangeMap,
-    calls: Slab<Outstanding<T>>,
-    issued: u64,
-    outbox: Outbox,
+    calls: Calls<T>,
+    batches: Batches,
     probes: Vec<(NodeId, Dispatch)>,
     healths: BTreeMap<GroupId, ShardHealth>,
     /// In ID order, and nearly always empty.
@@ -70,34 +67,6 @@ pub struct Call<T> {
     pub op: Op,
 }
 
-struct Outstanding<T> {
-    purpose: T,
-    request: ShardRequest,
-    /// The shard and the leader that the call was sent to, or `None` if it has to be sent again.
-    sent_to: Option<(NodeId, GroupId)>,
-    began: Now,
-    resend_at: Now,
-    /// When to ask the members too, if this is a status query.
-    recall_at: Now,
-    /// The members that cannot tell that status, as a bit for each place in the membership.
-    denied_by: u16,
-    sent: Now,
-    /// Since when the shard has owed a reply. That is when the call was sent, except for an Offer, which is owed
-    /// nothing until its claims are granted. So a slow input does not make the home look slow. An abandoned Claim is
-    /// owed nothing either.
-    owed_since: Option<Now>,
-    /// True if the call was sent more than once, so that a reply may be to an earlier copy.
-    copied: bool,
-    /// True if the leader has parked the call, so that its delay says nothing about the shard's health.
-    parked: bool,
-}
-
-impl<T> Outstanding<T> {
-    fn is_claim(&self) -> bool {
-        matches!(self.request.op, Op::Write(Write::Claim { .. }) | Op::Offer(Write::Claim { .. }))
-    }
-}
-
 struct ShardLimit {
     range: IdRange,
     calls_left: usize,
@@ -106,10 +75,10 @@ struct ShardLimit {
 
 impl<T: Copy> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
-        let (calls, probes, healths, limits, replies) = Default::default();
-        let mut outbox = Outbox::default();
-        outbox.follow(&map);
-        Self { map, calls, issued: 0, outbox, probes, healths, limits, replies, news: false }
+        let (probes, healths, limits, replies) = Default::default();
+        let mut batches = Batches::default();
+        batches.follow(&map);
+        Self { map, calls: Calls::new(), batches, probes, healths, limits, replies, news: false }
     }
 
     pub fn map(&self) -> &RangeMap {
@@ -153,103 +122,136 @@ impl<T: Copy> ShardClient<T> {
     /// The calls whose shards have no leader that answers.
     pub fn stranded(&self, now: Now) -> impl Iterator<Item = &T> {
         let restraint = restraint(self.map.routes().len());
-        let is_stranded = move |call: &&Outstanding<T>| {
-            let group = self.map.route(call.request.op.prefix()).group;
-            self.healths.get(&group).is_some_and(|it| it.is_unreachable(now, restraint))
+        let is_stranded = move |&(_, prefix): &(&T, u32)| {
+            self.healths
+                .get(&self.map.route(prefix).group)
+                .is_some_and(|it| it.is_unreachable(now, restraint))
         };
-        self.calls.iter().map(|(_, call)| call).filter(is_stranded).map(|call| &call.purpose)
+        self.calls.prefixes(&self.batches).filter(is_stranded).map(|(purpose, _)| purpose)
     }
 
-    /// The number that the next call will have.
-    pub fn next_call(&self, now: Now, op: &Op) -> u64 {
-        let place = self.calls.vacant_key() as u64;
-        assert!(place < 1 << PLACE_BITS, "too many calls are outstanding");
-        let hash = FixedState::default().hash_one((now, op));
-        let noise = if planted(Bug::CountCalls) { 0 } else { hash % (1 << NOISE_BITS) };
-        ((self.issued + 1) << NOISE_BITS | noise) << PLACE_BITS | place
-    }
-
-    pub fn ask(&mut self, now: Now, Call { purpose, client, waiting, op }: Call<T>) {
-        let owed_since = (!matches!(op, Op::Offer(Write::Commit { .. }))).then_some(now);
-        let request = ShardRequest { call: self.next_call(now, &op), client, waiting, op };
-        self.issued += 1;
-        let sent_to = self.send(request.clone());
-        if sent_to.is_none() {
-            self.probe(now, request.op.prefix());
-        }
-        let (resend_at, copied, parked) = (now + RESEND_AFTER, false, false);
-        self.calls.insert(Outstanding {
-            purpose,
-            request,
-            sent_to,
-            began: now,
-            resend_at,
-            recall_at: now + SUSPECT_AFTER,
-            denied_by: 0,
-            sent: now,
-            owed_since,
-            copied,
-            parked,
-        });
+    /// Returns the call's number.
+    pub fn ask(&mut self, now: Now, call: &Call<T>) -> u64 {
+        let &Call { purpose, client, ref waiting, ref op } = call;
+        let number = self.calls.next_number(now, op);
+        let standing = match self.send(number, client, waiting, op) {
+            Some(request) => {
+                let kind = RequestKind::of(op);
+                self.batches.hold(now, request, kind != RequestKind::Offer);
+                Standing::InBatch(BatchedCall { request, kind })
+            }
+            None => {
+                self.probe(now, op.prefix());
+                let request = ShardRequest { call: number, client, waiting: *waiting, op: op.clone() };
+                Standing::Single(self.calls.singles.insert(SingleCall::new(now, None, purpose, request)))
+            }
+        };
+        self.calls.add(number, purpose, standing);
+        number
     }
 
     /// Turns an Offer whose claims are all granted into an ordinary Commit. The home normally has the payment and the
     /// grants by now, so it is sent only a short request, and any later copy is the whole Commit.
-    pub fn commit_offer(&mut self, now: Now, call: u64, after: Timestamp, waiting: Waiting) {
-        let outstanding = find(&mut self.calls, call).expect("an Offer is outstanding while it is wanted");
-        let Op::Offer(Write::Commit { payment, ticket, claimed, .. }) = &mut outstanding.request.op else {
-            panic!("only an Offer can be committed, and only once")
-        };
-        let op = Op::CommitOffer { payment: payment.id(), ticket: *ticket, after };
-        let commit = Write::Commit {
-            payment: payment.clone(),
-            ticket: *ticket,
-            claimed: std::mem::take(claimed),
-            after,
-        };
-        (outstanding.request.op, outstanding.request.waiting) = (Op::Write(commit), waiting);
-        outstanding.owed_since = Some(now);
-        outstanding.resend_at = outstanding.resend_at.max(now + RESEND_AFTER);
-        let client = outstanding.request.client;
-        if now >= outstanding.sent + OFFER_LIFE && !outstanding.parked {
-            self.resend(now, place_of(call));
-        } else if outstanding.sent_to.is_some() {
-            self.send(ShardRequest { call, client, waiting, op });
+    pub fn commit_offer(
+        &mut self,
+        now: Now,
+        call: u64,
+        client: ClientId,
+        waiting: Waiting,
+        (payment, ticket, after): (PaymentId, Ticket, Timestamp),
+    ) {
+        let op = Op::CommitOffer { payment, ticket, after };
+        if let Some(Standing::InBatch(offer)) = self.calls.standing(call)
+            && offer.kind == RequestKind::Offer
+            && now < self.batches.sent(offer.request).0 + OFFER_LIFE
+            && let Some(completion) =
+                self.batches.push(self.map.position(op.prefix()), call, client, &waiting, &op)
+        {
+            offer.kind = RequestKind::GrantedOffer(completion);
+            return self.batches.hold(now, completion, true);
+        }
+        let place =
+            self.calls.single_out(call, &mut self.batches).expect("an Offer is open while it is wanted");
+        let offer = &mut self.calls.singles[place];
+        offer.note_granted(now, after, waiting);
+        if now >= offer.sent + OFFER_LIFE && !offer.parked {
+            self.resend(now, place);
+        } else if offer.sent_to.is_some() {
+            self.send(call, client, &waiting, &op);
         }
     }
 
+    #[inline]
     pub fn tell(&mut self, client: ClientId, op: Op) {
-        self.send(ShardRequest { call: 0, client, waiting: Waiting::default(), op });
+        self.send(0, client, &Waiting::default(), &op);
     }
 
     fn resend(&mut self, now: Now, place: usize) {
-        let sent_to = self.send(self.calls[place].request.clone());
-        let call = &mut self.calls[place];
+        let ShardRequest { call, client, waiting, op } = self.calls.singles[place].request.clone();
+        let sent_to = self.send(call, client, &waiting, &op).map(|spot| self.batches.sent(spot).1);
+        let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
     }
 
-    fn send(&mut self, request: ShardRequest) -> Option<(NodeId, GroupId)> {
-        let position = self.map.position(request.op.prefix());
-        let destination = self.outbox.destination(position)?;
-        self.outbox.push(position, request);
-        Some(destination)
+    #[inline]
+    fn send(&mut self, call: u64, client: ClientId, waiting: &Waiting, op: &Op) -> Option<Spot> {
+        self.batches.push(self.map.position(op.prefix()), call, client, waiting, op)
     }
 
     /// Starts to fetch into the cache the records of these shards and calls.
     pub fn prefetch(&self, groups: impl Iterator<Item = GroupId>, calls: impl Iterator<Item = u64>) {
-        calls.filter_map(|call| self.calls.get(place_of(call))).for_each(prefetch);
-        groups.filter_map(|group| self.healths.get(&group)).for_each(prefetch);
+        calls.for_each(|call| self.calls.prefetch(call));
+        groups.filter_map(|group| self.healths.get(&group)).for_each(tollgate_ledger::prefetch);
     }
 
-    /// The purpose of the call, if it is outstanding.
+    /// The purpose of the call, if it is open.
+    #[inline]
     pub fn purpose(&self, call: u64) -> Option<&T> {
-        self.calls.get(place_of(call)).filter(|it| it.request.call == call).map(|it| &it.purpose)
+        self.calls.purpose(call)
     }
 
-    /// Ends the call and returns what it was, unless the reply only says to wait or to look elsewhere.
-    pub fn take_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<(T, Op)> {
-        let (place, outstanding) = (place_of(call), find(&mut self.calls, call)?);
+    /// What the call asked for, if it is open. This is too slow for every call.
+    pub fn op(&mut self, call: u64) -> Option<Op> {
+        let place = self.calls.single_out(call, &mut self.batches)?;
+        Some(self.calls.singles[place].request.op.clone())
+    }
+
+    /// Ends the call and returns its purpose, unless the reply only says to wait or to look elsewhere.
+    #[inline]
+    pub fn take_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<T> {
+        let is_last = !reply.is_parked() && !matches!(reply, ShardReply::NoOffer | ShardReply::Elsewhere);
+        match *self.calls.standing(call)? {
+            Standing::InBatch(batched) if is_last => {
+                let (sent, owed_since) = batched.leave(&mut self.batches);
+                self.count_reply(now, reply, batched.kind, Some(sent), owed_since);
+                Some(self.calls.remove(call))
+            }
+            _ => self.take_single_reply(now, call, reply),
+        }
+    }
+
+    /// `sent` is `None` if the reply may be to any of several copies.
+    #[inline]
+    fn count_reply(
+        &mut self,
+        now: Now,
+        reply: &ShardReply,
+        kind: RequestKind,
+        sent: Option<Now>,
+        owed_since: Option<Now>,
+    ) {
+        let logged = kind != RequestKind::Unlogged
+            && matches!(reply, ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted);
+        self.replies.count(owed_since.filter(|_| logged).map(|since| now - since));
+        if let Some(sent) = sent.filter(|_| logged) {
+            self.replies.reach(sent);
+        }
+    }
+
+    fn take_single_reply(&mut self, now: Now, call: u64, reply: &ShardReply) -> Option<T> {
+        let place = self.calls.single_out(call, &mut self.batches)?;
+        let outstanding = &mut self.calls.singles[place];
         if *reply == ShardReply::NoOffer && !planted(Bug::TrustDrop) {
             self.resend(now, place);
             return None;
@@ -268,26 +270,16 @@ impl<T: Copy> ShardClient<T> {
         {
             outstanding.owed_since = None;
             self.replies.count(None);
-            return Some((outstanding.purpose, outstanding.request.op.clone()));
+            return Some(outstanding.purpose);
         }
         if *reply != ShardReply::Elsewhere {
-            let Outstanding { purpose, request, sent, owed_since, copied, parked, .. } =
-                self.calls.remove(place);
-            let logged = matches!(
-                (&request.op, reply),
-                (
-                    Op::Write(_) | Op::Offer(_),
-                    ShardReply::Granted | ShardReply::Claimed { .. } | ShardReply::Accepted
-                )
-            );
-            self.replies.count(owed_since.filter(|_| logged && !parked).map(|since| now - since));
-            if logged && !copied {
-                self.replies.reach(sent);
-            }
-            return Some((purpose, request.op));
+            let SingleCall { sent, owed_since, copied, parked, .. } = *outstanding;
+            let kind = RequestKind::of(&outstanding.request.op);
+            self.count_reply(now, reply, kind, (!copied).then_some(sent), owed_since.filter(|_| !parked));
+            return Some(self.calls.remove(call));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
-        if self.outbox.destination(self.map.position(prefix)) == Some(denied) {
+        if self.batches.destination(self.map.position(prefix)) == Some(denied) {
             self.healths.entry(denied.1).or_default().leaderless = true;
             self.probe(now, prefix);
         } else {
@@ -313,7 +305,7 @@ impl<T: Copy> ShardClient<T> {
     }
 
     fn follow_new_route(&mut self, group: GroupId) {
-        self.outbox.follow(&self.map);
+        self.batches.follow(&self.map);
         self.news = true;
         if let Some(health) = self.healths.get_mut(&group) {
             health.follow_new_route();
@@ -339,8 +331,10 @@ impl<T: Copy> ShardClient<T> {
         {
             reached("validator: took a detour");
             self.news = true;
+            self.calls.single_out_sent_by(Now::MAX, &mut self.batches);
             let stuck = self
                 .calls
+                .singles
                 .iter_mut()
                 .filter(|(_, call)| route.range.contains_prefix(call.request.op.prefix()));
             stuck.for_each(|(_, call)| call.sent_to = None);
@@ -373,12 +367,19 @@ impl<T: Copy> ShardClient<T> {
     /// Resends the calls that need it, if a route has changed or the timer has `ticked`. Calls that are no
     /// longer `wanted` are not sent again.
     pub fn review(&mut self, now: Now, ticked: bool, wanted: impl Fn(&T) -> bool) {
-        if !std::mem::take(&mut self.news) && !ticked {
+        let has_news = std::mem::take(&mut self.news);
+        if !has_news && !ticked {
             return;
+        }
+        if let Some(time) = if has_news { Some(Now::MAX) } else { now.checked_sub(BATCH_LIFE) } {
+            self.calls.single_out_sent_by(time, &mut self.batches);
         }
         let mut due = Vec::new();
         let mut owed = vec![None; self.map.routes().len()];
-        for (place, call) in &self.calls {
+        for (group, calls) in self.batches.owed() {
+            *owed[self.map.position(group.first())].get_or_insert(0) += calls;
+        }
+        for (place, call) in &self.calls.singles {
             let position = self.map.position(call.request.op.prefix());
             let route = &self.map.routes()[position];
             if call.owed_since.is_some() {
@@ -393,14 +394,14 @@ impl<T: Copy> ShardClient<T> {
                 true => is_overdue() || !wanted(&call.purpose),
                 false => !call.copied && !call.parked && is_passed_over(),
             };
-            if lost || (call.sent_to != self.outbox.destination(position) && !is(&|it| it.leaderless)) {
+            if lost || (call.sent_to != self.batches.destination(position) && !is(&|it| it.leaderless)) {
                 due.push((call.began, call.request.call, place));
             }
         }
         // Resend in the original order, so that in a chain of payments each parent arrives before its child.
         due.sort_unstable();
         for (.., place) in due {
-            if wanted(&self.calls[place].purpose) {
+            if wanted(&self.calls.singles[place].purpose) {
                 self.resend(now, place);
             } else {
                 self.abandon(now, place);
@@ -409,19 +410,21 @@ impl<T: Copy> ShardClient<T> {
         if ticked {
             self.watch_shards(now, &owed);
             self.recall(now);
-            shrink_after_burst(&mut self.calls);
+            self.calls.shrink();
+            self.batches.shrink();
         }
     }
 
     /// Gives up a call that is no longer wanted. A Claim is remembered for as long as a leader might still grant it,
     /// since nobody else would know to release it.
     fn abandon(&mut self, now: Now, place: usize) {
-        let call = &mut self.calls[place];
+        let call = &mut self.calls.singles[place];
         let until = call.sent + LATE_GRANT_WITHIN;
         if call.is_claim() && now < until {
             (call.owed_since, call.resend_at) = (None, until);
         } else {
-            self.calls.remove(place);
+            let number = call.request.call;
+            self.calls.remove(number);
         }
     }
 
@@ -453,23 +456,13 @@ impl<T: Copy> ShardClient<T> {
 
     /// Sends the probes, and the requests for the shards that `leader` leads, or else for all shards.
     pub fn dispatch(&mut self, leader: Option<NodeId>, mut send: impl FnMut(NodeId, Dispatch)) {
-        self.outbox.take(leader, |group, leader, requests| {
+        self.batches.take(leader, |group, leader, requests| {
             let detour = self.healths.get(&group).and_then(ShardHealth::detour);
             let Some(to) = detour.or(leader) else { return };
-            for requests in in_messages(requests) {
-                send(to, Dispatch::Requests { group, requests, detour: detour.is_some() });
-            }
+            send(to, Dispatch::Requests { group, requests, detour: detour.is_some() });
         });
         self.probes.drain(..).for_each(|(to, probe)| send(to, probe));
     }
-}
-
-fn place_of(call: u64) -> usize {
-    (call & ((1 << PLACE_BITS) - 1)) as usize
-}
-
-fn find<T>(calls: &mut Slab<Outstanding<T>>, call: u64) -> Option<&mut Outstanding<T>> {
-    calls.get_mut(place_of(call)).filter(|it| it.request.call == call)
 }
 
 /// Frees the capacity that a burst left behind. Otherwise every tick would scan it, and new work would be
@@ -478,18 +471,6 @@ pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
     if slab.capacity() > 8 * slab.len() + 1024 {
         slab.shrink_to_fit();
     }
-}
-
-fn in_messages(mut requests: Vec<ShardRequest>) -> impl Iterator<Item = Vec<ShardRequest>> {
-    std::iter::from_fn(move || {
-        let mut bytes = 0;
-        let last = requests.iter().position(|request| {
-            bytes += request.op.size_bytes();
-            bytes >= FULL_MESSAGE_BYTES
-        });
-        let rest = last.map_or_else(Vec::new, |last| requests.split_off(last + 1));
-        Some(std::mem::replace(&mut requests, rest)).filter(|message| !message.is_empty())
-    })
 }
 
 #[cfg(test)]

@@ -10,9 +10,9 @@ use tollgate_payment::PaymentId;
 use tollgate_topology::timeouts::RESEND_AFTER;
 use tollgate_topology::{GroupId, NodeId, Now, Route};
 
-use super::{Dispatch, FULL_MESSAGE_BYTES, Outstanding, ShardClient, find, place_of};
+use super::{Dispatch, FULL_MESSAGE_BYTES, ShardClient, SingleCall};
 
-impl<T> Outstanding<T> {
+impl<T> SingleCall<T> {
     fn status_of(&self) -> Option<PaymentId> {
         if let Op::Read(Read::Status(payment)) = self.request.op { Some(payment) } else { None }
     }
@@ -28,7 +28,7 @@ impl<T: Copy> ShardClient<T> {
     /// Puts the status queries that are due to every member of their shards.
     pub(super) fn recall(&mut self, now: Now) {
         let mut due = BTreeMap::<usize, Vec<_>>::new();
-        for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.recall_at <= now) {
+        for (_, call) in self.calls.singles.iter_mut().filter(|(_, call)| call.recall_at <= now) {
             let Some(payment) = call.status_of() else { continue };
             call.recall_at = call.next_copy(now);
             due.entry(self.map.position(payment.prefix())).or_default().push((call.request.call, payment));
@@ -44,16 +44,18 @@ impl<T: Copy> ShardClient<T> {
 
     /// Ends a status query that a member has answered. That says nothing of the health of the shard's leader.
     pub fn take_recalled(&mut self, now: Now, member: NodeId, call: u64) -> Option<T> {
-        let payment = find(&mut self.calls, call)?.status_of()?;
+        let place = self.calls.single_out(call, &mut self.batches)?;
+        let payment = self.calls.singles[place].status_of()?;
         if let Some(health) = self.healths.get_mut(&self.map.route(payment.prefix()).group) {
             health.hear_member(now, member);
         }
-        Some(self.calls.remove(place_of(call)).purpose)
+        Some(self.calls.remove(call))
     }
 
     /// Records that a member cannot tell a status. Returns the shard and the query if no member that is heard can.
     pub fn take_denial(&mut self, now: Now, member: NodeId, call: u64) -> Option<(GroupId, T)> {
-        let call = find(&mut self.calls, call)?;
+        let place = self.calls.single_out(call, &mut self.batches)?;
+        let call = &mut self.calls.singles[place];
         let route = self.map.route(call.status_of()?.prefix());
         let health = self.healths.get_mut(&route.group)?;
         health.hear_member(now, member);

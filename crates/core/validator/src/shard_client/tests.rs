@@ -1,6 +1,7 @@
 use std::time::Duration;
 
-use tollgate_ledger::Ticket;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tollgate_ledger::Write;
 use tollgate_payment::{Amount, Draft, MAX_OUTPUTS, Output, PublicKey};
 use tollgate_topology::Membership;
 
@@ -17,8 +18,8 @@ fn to_one_shard() -> (ShardClient<()>, GroupId) {
 fn admits_after_slow_writes(were_parked: bool, periods: u32) -> bool {
     let (mut shard_client, group) = to_one_shard();
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
-    (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(Op::Write(write.clone()))));
-    let calls: Vec<u64> = shard_client.calls.iter().map(|(_, it)| it.request.call).collect();
+    (0..100).for_each(|_| _ = shard_client.ask(Now::ZERO, &call(Op::Write(write.clone()))));
+    let calls = calls_sent(&mut shard_client);
     for &call in calls.iter().filter(|_| were_parked) {
         assert_eq!(shard_client.take_reply(Now::ZERO, call, &ShardReply::Parked { for_parent: true }), None);
     }
@@ -49,7 +50,7 @@ fn a_shard_that_is_down_comes_back_by_the_second_detour() {
     let membership = Membership::founding(nodes);
     let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(nodes[0]) };
     let mut shard_client = ShardClient::new(RangeMap::new([route.clone()]));
-    shard_client.ask(Now::ZERO, call(Op::Read(Read::Status(PaymentId([0; 32])))));
+    shard_client.ask(Now::ZERO, &call(Op::Read(Read::Status(PaymentId([0; 32])))));
     shard_client.review(Now::ZERO, true, |()| true);
     shard_client.review(Duration::from_secs(5), true, |()| false);
     assert_eq!(shard_client.admit([0].into_iter()), Err(RetryReason::NoMajority));
@@ -70,7 +71,7 @@ fn a_shard_that_is_down_comes_back_by_the_second_detour() {
 fn a_request_that_is_lost_after_a_slow_write_is_sent_again_though_nothing_else_is_answered() {
     let ((mut shard_client, group), at) = (to_one_shard(), Duration::from_millis);
     let write = ask_to_abort(&mut shard_client, 0);
-    shard_client.ask(at(400), call(Op::Read(Read::Status(PaymentId([0; 32])))));
+    shard_client.ask(at(400), &call(Op::Read(Read::Status(PaymentId([0; 32])))));
     dispatch(&mut shard_client);
     shard_client.take_reply(at(500), write, &ShardReply::Accepted);
     let is_resent = (10..100).any(|tick| {
@@ -160,14 +161,17 @@ fn a_slow_input_does_not_make_the_home_look_slow() {
     let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
     let (payment, ticket, after) =
         (Draft::mint(0, vec![output]).seal().unwrap(), Ticket::default(), Timestamp::ZERO);
+    let id = payment.id();
     let offer = Op::Offer(Write::Commit { payment, ticket, claimed: vec![0], after });
-    (0..100).for_each(|_| shard_client.ask(Now::ZERO, call(offer.clone())));
+    (0..100).for_each(|_| _ = shard_client.ask(Now::ZERO, &call(offer.clone())));
     let calls = calls_sent(&mut shard_client);
     let granted = Duration::from_millis(900);
     [Now::ZERO, granted].into_iter().for_each(|now| shard_client.review(now, true, |()| true));
     assert_eq!(dispatch(&mut shard_client).len(), 0, "the home was probed, or sent a copy");
 
-    calls.iter().for_each(|&call| shard_client.commit_offer(granted, call, after, Waiting::default()));
+    calls.iter().for_each(|&call| {
+        shard_client.commit_offer(granted, call, ClientId(1), Waiting::default(), (id, ticket, after))
+    });
     assert!(requests_sent(&mut shard_client).iter().all(|it| matches!(it.op, Op::CommitOffer { .. })));
     let answered = granted + Duration::from_millis(10);
     calls[..10].iter().for_each(|&call| _ = shard_client.take_reply(answered, call, &ShardReply::Accepted));
@@ -183,7 +187,7 @@ fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
     let claim = Op::Write(Write::Claim { payment: PaymentId([0; 32]), ticket: Ticket::default(), input });
     for (now, is_remembered) in [(PARK_LIMIT, true), (2 * PARK_LIMIT, true), (3 * PARK_LIMIT, false)] {
         let (mut shard_client, _) = to_one_shard();
-        shard_client.ask(Now::ZERO, call(claim.clone()));
+        shard_client.ask(Now::ZERO, &call(claim.clone()));
         let call = calls_sent(&mut shard_client)[0];
         shard_client.review(now, true, |()| false);
         let grant = ShardReply::Claimed { watermark: Timestamp::ZERO };
@@ -193,7 +197,7 @@ fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
 
 fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
-    shard_client.ask(Duration::from_millis(at_ms), call(Op::Write(write)));
+    shard_client.ask(Duration::from_millis(at_ms), &call(Op::Write(write)));
     calls_sent(shard_client)[0]
 }
 
@@ -203,7 +207,7 @@ fn calls_sent(shard_client: &mut ShardClient<()>) -> Vec<u64> {
 
 fn requests_sent(shard_client: &mut ShardClient<()>) -> Vec<ShardRequest> {
     let mut sent = Vec::new();
-    shard_client.outbox.take(None, |_, _, requests| sent.extend(requests));
+    shard_client.batches.take(None, |_, _, requests| sent.extend(requests.iter()));
     sent
 }
 
@@ -226,7 +230,7 @@ fn requests_wait_for_their_dispatch_and_stay_with_their_shard_when_another_split
         let mut sent = Vec::new();
         shard_client.dispatch(leader, |to, dispatch| sent.push((Some(to), dispatch)));
         let [(to, Dispatch::Requests { group, requests, .. })] = &sent[..] else { panic!("{sent:?}") };
-        assert_eq!((*to, *group, requests.len()), (expected.leader, expected.group, 1));
+        assert_eq!((*to, *group, requests.iter().count()), (expected.leader, expected.group, 1));
     }
 }
 
@@ -277,12 +281,16 @@ fn a_pile_of_wide_payments_goes_in_messages_that_a_link_will_carry() {
         claimed: Vec::new(),
         after: Default::default(),
     });
-    (0..120).for_each(|_| shard_client.ask(Now::ZERO, call(commit.clone())));
+    (0..120).for_each(|_| _ = shard_client.ask(Now::ZERO, &call(commit.clone())));
 
     let mut calls = Vec::new();
     for (_, dispatch) in dispatch(&mut shard_client) {
         let Dispatch::Requests { requests, .. } = dispatch else { continue };
-        assert!(requests.len() * bytes < 2 << 20, "{} payments in one message", requests.len());
+        assert!(
+            requests.iter().count() * bytes < 2 << 20,
+            "{} payments in one message",
+            requests.iter().count()
+        );
         calls.extend(requests.iter().map(|request| request.call));
     }
     assert!(calls.len() == 120 && calls.is_sorted());
@@ -301,7 +309,77 @@ fn clones_number_different_requests_about_one_payment_differently() {
     let reads = [Read::Status(parent.id()), Read::Coin(parent.spend(0)), Read::Coin(parent.spend(1))];
     let writes = [claim(1, 0), claim(1, 1), claim(2, 0)].map(Op::Write);
     let ops = reads.map(Op::Read).into_iter().chain(writes).chain([Op::DryRun(claim(1, 0))]);
-    let numbers =
-        std::collections::BTreeSet::from_iter(ops.map(|op| to_one_shard().0.next_call(Now::ZERO, &op)));
+    let numbers = std::collections::BTreeSet::from_iter(
+        ops.map(|op| to_one_shard().0.calls.next_number(Now::ZERO, &op)),
+    );
     assert_eq!(numbers.len(), 7);
+}
+
+/// Everything that a client says and admits during a random run. If it `singles_out`, no call stays in its batch beyond its turn.
+fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
+    let ((mut client, _), mut random) = (to_one_shard(), StdRng::seed_from_u64(seed));
+    let (mut now, mut open, mut offers, mut lines) = (Now::ZERO, Vec::new(), Vec::new(), Vec::new());
+    let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() };
+    let (ticket, after, waiting) =
+        (Ticket::default(), Timestamp(7), Waiting { limit_ms: 9, ..Waiting::default() });
+    for step in 0..300 {
+        now += Duration::from_millis(random.random_range(0..10 + seed));
+        let payment = Draft::mint(step, vec![output]).seal().unwrap();
+        let (id, input) = (payment.id(), payment.spend(0));
+        let offer = Write::Commit { payment, ticket, claimed: vec![0], after: Timestamp::ZERO };
+        offers.push((client.ask(now, &call(Op::Offer(offer))), id));
+        for op in [Op::Offer(Write::Claim { payment: id, ticket, input }), Op::Read(Read::Status(id))] {
+            open.push((client.ask(now, &call(op)), id));
+        }
+        for (number, id) in offers.extract_if(.., |_| random.random_bool(0.3)) {
+            client.commit_offer(now, number, ClientId(1), waiting, (id, ticket, after));
+            open.push((number, id));
+        }
+        for &(number, id) in &open {
+            let reply = match random.random_range(0..50) {
+                0 => ShardReply::Parked { for_parent: random.random() },
+                1 => ShardReply::NoOffer,
+                2 if step % 20 == 0 => ShardReply::Elsewhere,
+                3 => ShardReply::Busy(RetryReason::Overloaded),
+                4..10 => ShardReply::Accepted,
+                _ => continue,
+            };
+            client.take_reply(now, number, &reply);
+            client.heard(now, client.map.route(id.prefix()).group);
+        }
+        if step % 100 == 99 {
+            let (node, first) = (NodeId(step as u32), (step as u32 / 100) << 30);
+            let (group, range) = (GroupId::shard(first, 0), IdRange { first, last: u32::MAX });
+            client.learn(&Route {
+                group,
+                range,
+                membership: Membership::founding([node]),
+                term: step,
+                leader: Some(node),
+            });
+        }
+        if singles_out {
+            client.calls.single_out_sent_by(Now::MAX, &mut client.batches);
+        }
+        client.review(now, step % 2 == 0, |()| true);
+        open.retain(|&(number, _)| client.purpose(number).is_some());
+        for (to, mut sent) in dispatch(&mut client) {
+            if let Dispatch::Recall { payments, .. } = &mut sent {
+                payments.sort();
+            }
+            lines.push(format!("{to} {sent:?}"));
+        }
+        lines.push(format!("{:?}", Vec::from_iter(client.limits.iter().map(|it| it.calls_left))));
+    }
+    open.iter().for_each(|&(number, _)| _ = client.take_reply(now, number, &ShardReply::Accepted));
+    assert!(client.batches.is_empty() && client.calls.singles.is_empty());
+    lines
+}
+
+#[test]
+fn a_call_fares_the_same_in_a_batch_as_singled_out() {
+    for seed in (0..150).step_by(10) {
+        let (batched, single) = (transcript(seed, false), transcript(seed, true));
+        assert_eq!(batched.iter().zip(&single).find(|(a, b)| a != b), None, "seed {seed}");
+    }
 }

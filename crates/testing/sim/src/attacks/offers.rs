@@ -89,7 +89,10 @@ pub fn late_offer(script: &mut AttackScript) {
 
     packets.retain_mut(|packet| {
         let LaneMessage::Requests { requests, .. } = &mut packet.message else { return false };
-        requests.retain(|it| !matches!(it.op, Op::Offer(Write::Claim { input, .. }) if input == granted));
+        *requests = requests
+            .iter()
+            .filter(|it| !matches!(it.op, Op::Offer(Write::Claim { input, .. }) if input == granted))
+            .collect();
         true
     });
     script.deliver(packets);

@@ -192,7 +192,7 @@ fn requests(script: &AttackScript, payments: &[Payment]) -> Vec<TappedRequest> {
     for packet in &script.world.tap.as_ref().expect("a tap was set").copies {
         match &packet.message {
             LaneMessage::Requests { group: SHARD, from, requests } => {
-                for request in requests {
+                for request in requests.iter() {
                     let (Op::Write(write) | Op::Offer(write)) = &request.op else { continue };
                     let payment = match write {
                         Write::Claim { payment, .. } => *payment,

@@ -1,0 +1,382 @@
+//! A batch of requests to one shard, as the bytes that travel.
+//!
+//! A validator writes each request once. The same bytes are the message, and the validator's own record for sending it again. The
+//! requests of an ordinary payment have fixed layouts, and are read in place. All others are in borsh.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId, PublicKey};
+use tollgate_topology::{ClientId, Timestamp};
+
+use crate::{Grant, Op, Read, ShardRequest, Ticket, Waiting, Write};
+
+/// A request begins with its length (4 bytes), call (8), client (4), limit on waiting (2), flags and kind.
+const HEADER_BYTES: usize = 20;
+const EMPTY_HANDED: u8 = 1;
+const IS_SLOWED: u8 = 2;
+const IS_OFFERED: u8 = 4;
+
+// The kinds up to `COMMIT_OFFER` go on with a payment's ID and a ticket.
+const CLAIM: u8 = 0;
+const COMMIT: u8 = 1;
+const GRANT: u8 = 2;
+const COMMIT_OFFER: u8 = 3;
+const SETTLE: u8 = 4;
+const STATUS: u8 = 5;
+const OTHER: u8 = 6;
+
+/// Cloning it is cheap. A request that is malformed is skipped, as if it had been lost.
+#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Requests(Bytes);
+
+#[derive(Default)]
+pub struct RequestWriter(Vec<u8>);
+
+/// One request, not yet decoded.
+#[derive(Clone, Copy)]
+pub struct RequestView<'a> {
+    header: &'a [u8; HEADER_BYTES],
+    body: &'a [u8],
+}
+
+/// The requests from some offset in a batch on.
+#[derive(Clone)]
+pub struct RequestViews<'a>(&'a [u8]);
+
+impl Requests {
+    #[inline]
+    pub fn views(&self) -> RequestViews<'_> {
+        RequestViews(&self.0)
+    }
+
+    /// Their payments share the batch's memory, so one that is kept for long must be [detached](Write::detached).
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = ShardRequest> {
+        self.views().filter_map(|view| self.decode(view))
+    }
+
+    /// The view must be of this batch, whose memory a payment will share.
+    #[inline(always)]
+    pub fn decode(&self, view: RequestView) -> Option<ShardRequest> {
+        view.decode_with(|payment| self.0.slice_ref(payment))
+    }
+}
+
+impl FromIterator<ShardRequest> for Requests {
+    fn from_iter<T: IntoIterator<Item = ShardRequest>>(requests: T) -> Self {
+        let mut writer = RequestWriter::default();
+        requests.into_iter().for_each(|it| writer.push(it.call, it.client, &it.waiting, &it.op));
+        writer.finish()
+    }
+}
+
+impl fmt::Debug for Requests {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.iter()).finish()
+    }
+}
+
+impl RequestWriter {
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes))
+    }
+
+    /// It is also the offset of the next request.
+    #[inline]
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn views(&self) -> RequestViews<'_> {
+        RequestViews(&self.0)
+    }
+
+    pub fn finish(self) -> Requests {
+        Requests(self.0.into())
+    }
+
+    pub fn push(&mut self, call: u64, client: ClientId, waiting: &Waiting, op: &Op) {
+        let start = self.0.len();
+        self.put(&[0; HEADER_BYTES]);
+        let kind =
+            waiting.seniority.is_none().then(|| self.put_ordinary(op)).flatten().unwrap_or_else(|| {
+                (waiting.seniority, op).serialize(&mut self.0).expect("a vector takes any bytes");
+                OTHER
+            });
+        let length = u32::try_from(self.0.len() - start).expect("no payment is so large");
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        let header = &mut self.0[start..][..HEADER_BYTES];
+        header[..4].copy_from_slice(&length.to_le_bytes());
+        header[4..12].copy_from_slice(&call.to_le_bytes());
+        header[12..16].copy_from_slice(&client.0.to_le_bytes());
+        header[16..18].copy_from_slice(&waiting.limit_ms.to_le_bytes());
+        header[18] = flag(waiting.empty_handed, EMPTY_HANDED)
+            | flag(waiting.is_slowed, IS_SLOWED)
+            | flag(matches!(op, Op::Offer(_)), IS_OFFERED);
+        header[19] = kind;
+    }
+
+    /// Returns its kind, or writes nothing if it has no layout of its own.
+    #[inline(always)]
+    fn put_ordinary(&mut self, op: &Op) -> Option<u8> {
+        Some(match op {
+            Op::Write(Write::Claim { payment, ticket, input })
+            | Op::Offer(Write::Claim { payment, ticket, input }) => {
+                self.put_attempt(payment, ticket);
+                self.put_coin(&input.coin);
+                self.put(&input.owner.0);
+                self.put(&input.amount.get().to_le_bytes());
+                CLAIM
+            }
+            Op::Write(Write::Commit { payment, ticket, claimed, after })
+            | Op::Offer(Write::Commit { payment, ticket, claimed, after }) => {
+                self.put_attempt(&payment.id(), ticket);
+                self.put(&after.0.to_le_bytes());
+                self.put(&(claimed.len() as u16).to_le_bytes());
+                claimed.iter().for_each(|position| self.put(&position.to_le_bytes()));
+                self.0.extend_from_slice(payment.submission());
+                COMMIT
+            }
+            Op::Grant(Grant { payment, ticket, coin, watermark }) => {
+                self.put_attempt(payment, ticket);
+                self.put_coin(coin);
+                self.put(&watermark.0.to_le_bytes());
+                GRANT
+            }
+            Op::CommitOffer { payment, ticket, after } => {
+                self.put_attempt(payment, ticket);
+                self.put(&after.0.to_le_bytes());
+                COMMIT_OFFER
+            }
+            Op::Write(Write::Settle { coin }) => {
+                self.put_coin(coin);
+                SETTLE
+            }
+            Op::Read(Read::Status(payment)) => {
+                self.put(&payment.0);
+                STATUS
+            }
+            _ => return None,
+        })
+    }
+
+    #[inline(always)]
+    fn put_attempt(&mut self, payment: &PaymentId, ticket: &Ticket) {
+        self.put(&payment.0);
+        self.put(&ticket.time_us.to_le_bytes());
+        self.put(&ticket.validator.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn put_coin(&mut self, coin: &CoinId) {
+        self.put(&coin.payment.0);
+        self.put(&coin.index.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn put<const N: usize>(&mut self, bytes: &[u8; N]) {
+        self.0.extend_from_slice(bytes);
+    }
+}
+
+impl RequestViews<'_> {
+    /// `offset` must be where a request begins.
+    #[inline]
+    pub fn from_offset(self, offset: usize) -> Self {
+        Self(&self.0[offset..])
+    }
+}
+
+impl<'a> Iterator for RequestViews<'a> {
+    type Item = RequestView<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<RequestView<'a>> {
+        let length = u32::from_le_bytes(*self.0.first_chunk()?);
+        let (header, body) = self.0.split_off(..length as usize)?.split_first_chunk()?;
+        Some(RequestView { header, body })
+    }
+}
+
+impl RequestView<'_> {
+    #[inline]
+    pub fn call(&self) -> u64 {
+        u64::from_le_bytes(*self.header[4..].first_chunk().expect("it is in the header"))
+    }
+
+    /// The payment and the ticket, if the request is an offered Commit or may complete one.
+    #[inline]
+    pub fn offer(&self) -> Option<(PaymentId, Ticket)> {
+        let [.., flags, kind] = *self.header;
+        let is_about_offer =
+            matches!((kind, flags & IS_OFFERED), (GRANT | COMMIT_OFFER, _) | (COMMIT, IS_OFFERED));
+        is_about_offer.then(|| Fields(self.body).attempt()).flatten()
+    }
+
+    /// False only if it is surely no step of an attempt at a payment that passes the test.
+    #[inline]
+    pub fn may_attempt(&self, test: impl FnOnce(&PaymentId) -> bool) -> bool {
+        match self.header {
+            [.., ..=COMMIT_OFFER] => Fields(self.body).id().is_some_and(|id| test(&id)),
+            [.., kind] => *kind == OTHER,
+        }
+    }
+
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        match self.header {
+            [.., OTHER] => self.decode().is_some_and(|request| request.op.is_urgent()),
+            [.., kind] => *kind != SETTLE,
+        }
+    }
+
+    /// A payment is copied.
+    pub fn decode(&self) -> Option<ShardRequest> {
+        self.decode_with(Bytes::copy_from_slice)
+    }
+
+    #[inline(always)]
+    fn decode_with(&self, keep: impl FnOnce(&[u8]) -> Bytes) -> Option<ShardRequest> {
+        let (mut header, mut body) = (Fields(&self.header[4..]), Fields(self.body));
+        let (call, client) = (header.number()?, ClientId(u32::from_le_bytes(header.take()?)));
+        let (limit_ms, [flags, kind]) = (u16::from_le_bytes(header.take()?), header.take()?);
+        let (empty_handed, is_slowed) = (flags & EMPTY_HANDED != 0, flags & IS_SLOWED != 0);
+        let mut waiting = Waiting { empty_handed, seniority: None, is_slowed, limit_ms };
+        let as_op = |write| if flags & IS_OFFERED != 0 { Op::Offer(write) } else { Op::Write(write) };
+        let op = match kind {
+            CLAIM => {
+                let ((payment, ticket), coin, owner) =
+                    (body.attempt()?, body.coin()?, PublicKey(body.take()?));
+                let input = Input { coin, owner, amount: Amount::new(body.number()?)? };
+                as_op(Write::Claim { payment, ticket, input })
+            }
+            COMMIT => {
+                let ((id, ticket), after) = (body.attempt()?, Timestamp(body.number()?));
+                let claims = usize::from(u16::from_le_bytes(body.take()?));
+                let (positions, submission) = body.0.split_at_checked(2 * claims)?;
+                let claimed = positions.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
+                as_op(Write::Commit {
+                    payment: Payment::from_peer(id, keep(submission))?,
+                    ticket,
+                    claimed,
+                    after,
+                })
+            }
+            GRANT => {
+                let (payment, ticket) = body.attempt()?;
+                Op::Grant(Grant { payment, ticket, coin: body.coin()?, watermark: Timestamp(body.number()?) })
+            }
+            COMMIT_OFFER => {
+                let (payment, ticket) = body.attempt()?;
+                Op::CommitOffer { payment, ticket, after: Timestamp(body.number()?) }
+            }
+            SETTLE => Op::Write(Write::Settle { coin: body.coin()? }),
+            STATUS => Op::Read(Read::Status(body.id()?)),
+            OTHER => {
+                let op;
+                (waiting.seniority, op) = decode_other(body.0)?;
+                op
+            }
+            _ => return None,
+        };
+        Some(ShardRequest { call, client, waiting, op })
+    }
+}
+
+#[cold]
+fn decode_other(body: &[u8]) -> Option<(Option<Ticket>, Op)> {
+    borsh::from_slice(body).ok()
+}
+
+struct Fields<'a>(&'a [u8]);
+
+impl Fields<'_> {
+    #[inline(always)]
+    fn take<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.0.split_off(..N)?.first_chunk().copied()
+    }
+
+    #[inline(always)]
+    fn number(&mut self) -> Option<u64> {
+        self.take().map(u64::from_le_bytes)
+    }
+
+    #[inline(always)]
+    fn id(&mut self) -> Option<PaymentId> {
+        self.take().map(PaymentId)
+    }
+
+    #[inline(always)]
+    fn coin(&mut self) -> Option<CoinId> {
+        Some(self.id()?.coin(u16::from_le_bytes(self.take()?)))
+    }
+
+    #[inline(always)]
+    fn attempt(&mut self) -> Option<(PaymentId, Ticket)> {
+        Some((self.id()?, Ticket { time_us: self.number()?, validator: self.number()? }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::{Draft, Output};
+
+    use super::*;
+
+    fn examples() -> Vec<ShardRequest> {
+        let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(300).unwrap() };
+        let input = Draft::mint(0, vec![output; 2]).seal().unwrap().spend(1);
+        let signed =
+            Draft::transfer(vec![input], vec![output]).seal().unwrap().with_signatures(&[[7; 64]]).unwrap();
+        let (payment, coin, ticket, after) =
+            (signed.id(), input.coin, Ticket { time_us: 5, validator: 6 }, Timestamp(8));
+        let writes = [
+            Write::Claim { payment, ticket, input },
+            Write::Commit { payment: signed.into_payment(), ticket, claimed: vec![0, 258], after },
+            Write::Settle { coin },
+            Write::Release { coin, ticket },
+        ];
+        let ops = writes
+            .into_iter()
+            .flat_map(|write| [Op::Write, Op::Offer, Op::DryRun].map(|op| op(write.clone())));
+        let ops = ops.chain([
+            Op::Grant(Grant { payment, ticket, coin, watermark: after }),
+            Op::CommitOffer { payment, ticket, after },
+            Op::Read(Read::Status(payment)),
+            Op::Read(Read::Coin(input)),
+        ]);
+        let slowed = Waiting { empty_handed: false, seniority: None, is_slowed: true, limit_ms: 300 };
+        let waitings = [Waiting::default(), slowed, Waiting { seniority: Some(ticket), ..slowed }];
+        let request = |op: &Op, waiting| ShardRequest {
+            call: u64::MAX - 1,
+            client: ClientId(9),
+            waiting,
+            op: op.clone(),
+        };
+        ops.flat_map(|op| waitings.map(|waiting| request(&op, waiting))).collect()
+    }
+
+    #[test]
+    fn requests_come_back_as_they_went_in() {
+        let requests = Requests::from_iter(examples());
+        // Payments compare by their IDs alone, so this compares their bytes.
+        assert_eq!(
+            borsh::to_vec(&Vec::from_iter(requests.iter())).unwrap(),
+            borsh::to_vec(&examples()).unwrap()
+        );
+        for (view, request) in requests.views().zip(examples()) {
+            assert_eq!((view.call(), view.is_urgent()), (request.call, request.op.is_urgent()));
+        }
+    }
+
+    #[test]
+    fn a_batch_that_is_cut_short_gives_only_whole_requests() {
+        let (Requests(bytes), examples) = (Requests::from_iter(examples()), examples());
+        for length in 0..bytes.len() {
+            let requests = Vec::from_iter(Requests(bytes.slice(..length)).iter());
+            assert!(requests.len() < examples.len() && examples.starts_with(&requests));
+        }
+    }
+}
