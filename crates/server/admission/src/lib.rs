@@ -8,6 +8,7 @@
 
 mod access;
 mod backpressure;
+mod hot_slots;
 mod meters;
 mod queues;
 mod rate_limit;

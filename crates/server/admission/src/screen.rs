@@ -6,12 +6,13 @@ use parking_lot::RwLock;
 use tollgate_payment::{CoinId, PaymentId, Retry};
 use tollgate_topology::{GroupId, IdRange};
 
-use crate::{backpressure::Backpressure, spent::SpentCoins};
+use crate::{backpressure::Backpressure, hot_slots::HotSlots, spent::SpentCoins};
 
 #[derive(Default)]
 pub struct Screen {
     pub(crate) spent: RwLock<SpentCoins>,
     pub(crate) backpressure: RwLock<Backpressure>,
+    pub(crate) hot_slots: HotSlots,
 }
 
 impl Screen {

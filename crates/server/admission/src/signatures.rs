@@ -82,6 +82,7 @@ impl SignatureChecker {
             let mut batch: Vec<Checking> =
                 parts.into_iter().map(|part| Checking::decode(part, started, &spent)).collect();
             drop(spent);
+            batch.iter().for_each(|part| self.screen.hot_slots.note(part.payments().map(SignedPayment::id)));
             batch.iter_mut().for_each(|part| spare_overloaded_shards(self, started, part));
             verify(&mut verifier, &mut batch);
             distribute(self, batch, started);
@@ -125,10 +126,11 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
 }
 
 /// All requests with the same home shard go to the same lane. So each lane builds batches for only some
-/// shards, and a chain of payments stays in order. The lane is the one after that which holds the shard's
-/// replica, so that a hot shard's work is spread over two threads.
+/// shards, and a chain of payments stays in order. It is the lane that holds the shard's replica, so at the home's leader a
+/// Commit changes no thread. A hot slot goes to the next lane, so that its work is spread over two.
 fn lane_for(checker: &SignatureChecker, shards: &RangeMap, home: PaymentId) -> usize {
-    (checker.lanes.index_of(shards.route(home.prefix()).group.lane_key()) + 1) % checker.lanes.count()
+    let own = checker.lanes.index_of(shards.route(home.prefix()).group.lane_key());
+    if checker.screen.hot_slots.contains(home) { (own + 1) % checker.lanes.count() } else { own }
 }
 
 fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant) {
