@@ -7,6 +7,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use tollgate_coins::prefetch_at;
 use tollgate_payment::{Amount, CoinId, Input, Payment, PaymentId, PublicKey};
 use tollgate_topology::{ClientId, Timestamp};
 
@@ -18,6 +19,10 @@ const EMPTY_HANDED: u8 = 1;
 const IS_SLOWED: u8 = 2;
 const IS_OFFERED: u8 = 4;
 
+/// A validator writes to many batches in turn, which the processor cannot foresee. So each fetches this far ahead of its end.
+const WRITE_AHEAD_BYTES: usize = 512;
+const LARGEST_REUSED_BYTES: usize = 64 << 10;
+
 // The kinds up to `COMMIT_OFFER` go on with a payment's ID and a ticket.
 const CLAIM: u8 = 0;
 const COMMIT: u8 = 1;
@@ -27,7 +32,7 @@ const SETTLE: u8 = 4;
 const STATUS: u8 = 5;
 const OTHER: u8 = 6;
 
-/// Cloning it is cheap. A request that is malformed is skipped, as if it had been lost.
+/// Cloning it is cheap. A malformed request ends the batch, as if the rest had been lost.
 #[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Requests(Bytes);
 
@@ -46,6 +51,10 @@ pub struct RequestView<'a> {
 pub struct RequestViews<'a>(&'a [u8]);
 
 impl Requests {
+    pub fn is_worth_reusing(&self) -> bool {
+        self.0.len() <= LARGEST_REUSED_BYTES
+    }
+
     #[inline]
     pub fn views(&self) -> RequestViews<'_> {
         RequestViews(&self.0)
@@ -54,7 +63,11 @@ impl Requests {
     /// Their payments share the batch's memory, so one that is kept for long must be [detached](Write::detached).
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = ShardRequest> {
-        self.views().filter_map(|view| self.decode(view))
+        let mut views = self.views();
+        std::iter::from_fn(
+            #[inline(always)]
+            move || self.decode(views.next()?),
+        )
     }
 
     /// The view must be of this batch, whose memory a payment will share.
@@ -79,8 +92,14 @@ impl fmt::Debug for Requests {
 }
 
 impl RequestWriter {
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self(Vec::with_capacity(bytes))
+    /// Takes over the memory of an old batch, unless something else still reads it.
+    pub fn reusing(old: Option<Requests>) -> Self {
+        let old =
+            old.and_then(|it| it.0.try_into_mut().ok()).filter(|it| it.capacity() <= LARGEST_REUSED_BYTES);
+        let mut bytes = old.map_or_else(|| Vec::with_capacity(2 * WRITE_AHEAD_BYTES), Vec::from);
+        bytes.clear();
+        prefetch_at(bytes.as_ptr().addr(), WRITE_AHEAD_BYTES);
+        Self(bytes)
     }
 
     /// It is also the offset of the next request.
@@ -116,6 +135,10 @@ impl RequestWriter {
             | flag(waiting.is_slowed, IS_SLOWED)
             | flag(matches!(op, Op::Offer(_)), IS_OFFERED);
         header[19] = kind;
+        prefetch_at(
+            self.0.as_ptr().addr() + start + WRITE_AHEAD_BYTES,
+            WRITE_AHEAD_BYTES.min(length as usize),
+        );
     }
 
     /// Returns its kind, or writes nothing if it has no layout of its own.

@@ -17,8 +17,8 @@ use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardState, ShardStats, StaleTicket,
-    TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
+    Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardRequest, ShardState, ShardStats,
+    StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -104,18 +104,20 @@ impl<H: History> Shard<H> {
 
     /// Takes requests from a validator. It returns false if this replica does not lead. Call [`Self::screen`] after
     /// the last of a turn.
-    pub fn take(&mut self, now: Now, from: Requester, requests: &Requests) -> bool {
-        if self.is_stalled {
-            self.refuse(from, requests);
-        }
+    pub fn take(
+        &mut self,
+        now: Now,
+        from: Requester,
+        requests: impl IntoIterator<Item = ShardRequest>,
+    ) -> bool {
         let has_diverged = self.has_diverged();
-        let Some(proposer) = &mut self.proposer else { return false };
-        proposer.has_diverged = has_diverged;
-        for view in requests.views() {
-            let Some(request) = requests.decode(view) else { continue };
-            if self.is_stalled && request.op.expects_reply() {
+        for request in requests {
+            if self.is_stalled && self.proposer.is_some() && request.op.expects_reply() {
+                self.refuse(from, &request);
                 continue;
             }
+            let Some(proposer) = &mut self.proposer else { return false };
+            proposer.has_diverged = has_diverged;
             // The node that took the request has yet to hear of the revocation. Another will tell the client.
             if self.state.is_revoked(request.client) && request.op.begins_work() {
                 let refusal = (request.call, ShardReply::Busy(RetryReason::NotValidating));
@@ -134,6 +136,7 @@ impl<H: History> Shard<H> {
             }
             proposer.take(now, &self.state, from, request);
         }
+        let Some(proposer) = &mut self.proposer else { return false };
         self.stats.offers += std::mem::take(&mut proposer.offer_stats);
         true
     }
@@ -143,18 +146,16 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.screen_arrivals(&self.state));
     }
 
-    /// Answers the requests whose replies would only pile up. The others have no reply, and end or complete work.
-    fn refuse(&mut self, from: Requester, requests: &Requests) {
+    /// Answers a request whose reply would only pile up. Those that have no reply end or complete work, and are still taken.
+    fn refuse(&mut self, from: Requester, request: &ShardRequest) {
         reached("witnesses: a stalled leader refused a request");
-        for request in requests.iter().filter(|request| request.op.expects_reply()) {
-            let known = match request.op {
-                Op::Read(Read::Status(payment)) if !self.has_diverged() => self.final_status(payment),
-                _ => None,
-            };
-            let reply = known.unwrap_or(ShardReply::Busy(RetryReason::NoMajority));
-            if let Some(proposer) = &mut self.proposer {
-                proposer.replies.entry(from).or_default().push((request.call, reply));
-            }
+        let known = match request.op {
+            Op::Read(Read::Status(payment)) if !self.has_diverged() => self.final_status(payment),
+            _ => None,
+        };
+        let reply = known.unwrap_or(ShardReply::Busy(RetryReason::NoMajority));
+        if let Some(proposer) = &mut self.proposer {
+            proposer.replies.entry(from).or_default().push((request.call, reply));
         }
     }
 

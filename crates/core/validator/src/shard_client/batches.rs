@@ -11,10 +11,6 @@ use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap};
 
 use super::{FULL_MESSAGE_BYTES, shrink_after_burst};
 
-/// The room that a batch starts with follows the shard's last batch, within these bounds.
-const LEAST_ROOM_BYTES: usize = 1 << 10;
-const MOST_ROOM_BYTES: usize = 32 << 10;
-
 /// A shard's leader, and the shard.
 pub(super) type Destination = (NodeId, GroupId);
 
@@ -25,6 +21,8 @@ pub(super) struct Batches {
     batches: Slab<Batch>,
     /// The batches that wait to be sent, oldest first, each with the position of its shard.
     unsent: Vec<(usize, u32)>,
+    /// Batches that are over, kept for their memory. The last is the likeliest to be in cache.
+    spent: Vec<Requests>,
 }
 
 struct ShardOutlet {
@@ -32,7 +30,6 @@ struct ShardOutlet {
     leader: Option<NodeId>,
     /// The batch that takes the next request.
     open: Option<u32>,
-    last_bytes: usize,
 }
 
 struct Batch {
@@ -70,7 +67,7 @@ impl Batch {
 impl Batches {
     /// Call it whenever the map has changed. Requests stay with the shard that they were for.
     pub fn follow(&mut self, map: &RangeMap) {
-        let outlet = |group, leader| ShardOutlet { group, leader, open: None, last_bytes: 0 };
+        let outlet = |group, leader| ShardOutlet { group, leader, open: None };
         self.shards = map.routes().iter().map(|route| outlet(route.group, route.serving_node())).collect();
         for (position, key) in &mut self.unsent {
             *position = map.position(self.batches[*key as usize].to.1.first());
@@ -95,8 +92,7 @@ impl Batches {
     ) -> Option<Spot> {
         let (to, shard) = (self.destination(position)?, &mut self.shards[position]);
         let batch = *shard.open.get_or_insert_with(|| {
-            let room = (2 * shard.last_bytes).clamp(LEAST_ROOM_BYTES, MOST_ROOM_BYTES).next_power_of_two();
-            let contents = Contents::Unsent(RequestWriter::with_capacity(room));
+            let contents = Contents::Unsent(RequestWriter::reusing(self.spent.pop()));
             let key = self.batches.insert(Batch { contents, to, sent: Now::MAX, held: 0, owed: 0 }) as u32;
             self.unsent.push((position, key));
             key
@@ -125,7 +121,8 @@ impl Batches {
         let batch = &mut self.batches[spot.batch as usize];
         let sent = batch.sent;
         (batch.held, batch.owed) = (batch.held - 1, batch.owed - u32::from(was_owed));
-        if batch.held == 0 && matches!(batch.contents, Contents::Sent(_)) {
+        if let (0, Contents::Sent(requests)) = (batch.held, &mut batch.contents) {
+            self.spent.push(mem::take(requests));
             self.batches.remove(spot.batch as usize);
         }
         sent
@@ -160,6 +157,8 @@ impl Batches {
 
     pub fn shrink(&mut self) {
         shrink_after_burst(&mut self.batches);
+        self.spent.retain(Requests::is_worth_reusing);
+        self.spent.drain(..self.spent.len().saturating_sub(2 * self.shards.len()));
     }
 
     /// Takes the batches of the shards that are led by `leader`, or else all, in ID order. Each comes with its shard and
@@ -173,11 +172,13 @@ impl Batches {
             }
             let batch = &mut self.batches[key as usize];
             let Contents::Unsent(writer) = &mut batch.contents else { unreachable!("a batch is sent once") };
-            (shard.open, shard.last_bytes) = (None, writer.size_bytes().max(shard.last_bytes / 8 * 7));
             let requests = mem::take(writer).finish();
-            match batch.held {
-                0 => _ = self.batches.remove(key as usize),
-                _ => batch.contents = Contents::Sent(requests.clone()),
+            shard.open = None;
+            if batch.held > 0 {
+                batch.contents = Contents::Sent(requests.clone());
+            } else {
+                self.batches.remove(key as usize);
+                self.spent.push(requests.clone());
             }
             take(shard.group, shard.leader, requests);
             false

@@ -371,7 +371,9 @@ fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
         }
         lines.push(format!("{:?}", Vec::from_iter(client.limits.iter().map(|it| it.calls_left))));
     }
-    open.iter().for_each(|&(number, _)| _ = client.take_reply(now, number, &ShardReply::Accepted));
+    open.iter()
+        .chain(&offers)
+        .for_each(|&(number, _)| _ = client.take_reply(now, number, &ShardReply::Accepted));
     assert!(client.batches.is_empty() && client.calls.singles.is_empty());
     lines
 }
