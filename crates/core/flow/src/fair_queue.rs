@@ -44,20 +44,57 @@ impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
     /// Gives the next flow its turn, and returns the cost that it spent, or `None` if no flow has work.
     /// `serve` does one piece of the flow's work and returns its cost, or `None` if there is no more.
     pub fn turn(&mut self, mut serve: impl FnMut(&mut V) -> Option<u64>) -> Option<u64> {
-        let key = self.turns.pop_front()?;
-        let entry = self.flows.get_mut(&key).expect("every key with a turn has an entry");
-        let mut spent = 0;
-        entry.credit += QUANTUM;
+        let (entry, mut spent) = (self.begin_turn()?, 0);
         while entry.credit > 0 {
             let Some(cost) = serve(&mut entry.flow) else {
                 (entry.credit, entry.has_turn) = (0, false);
+                self.turns.pop_front();
                 return Some(spent);
             };
             entry.credit -= cost as i64;
             spent += cost;
         }
-        self.turns.push_back(key);
+        self.turns.rotate_left(1);
         Some(spent)
+    }
+
+    /// The flow whose turn it is, for a caller whose work may add to the queue. It must then [charge](Self::charge) that flow.
+    pub fn current(&mut self) -> Option<&mut V> {
+        while self.begin_turn()?.credit <= 0 {
+            self.turns.rotate_left(1);
+        }
+        self.first().map(|entry| &mut entry.flow)
+    }
+
+    /// Charges the current flow for one piece of work, or removes it if it `is_done`.
+    pub fn charge(&mut self, cost: u64, is_done: impl FnOnce(&V) -> bool) {
+        let entry = self.first().expect("a flow has its turn");
+        entry.credit -= cost as i64;
+        if is_done(&entry.flow) {
+            self.turns.pop_front().and_then(|key| self.flows.remove(&key));
+        } else if entry.credit <= 0 {
+            self.turns.rotate_left(1);
+        }
+    }
+
+    /// A flow has credit left only while its turn lasts.
+    fn begin_turn(&mut self) -> Option<&mut FairQueueEntry<V>> {
+        let entry = self.first()?;
+        entry.credit += if entry.credit <= 0 { QUANTUM } else { 0 };
+        Some(entry)
+    }
+
+    fn first(&mut self) -> Option<&mut FairQueueEntry<V>> {
+        Some(self.flows.get_mut(self.turns.front()?).expect("every key with a turn has an entry"))
+    }
+
+    pub fn get(&self, key: &K) -> Option<&V> {
+        self.flows.get(key).map(|entry| &entry.flow)
+    }
+
+    /// The flows that may have work, in the order of their turns.
+    pub fn waiting(&self) -> impl Iterator<Item = &V> {
+        self.turns.iter().filter_map(|key| self.get(key))
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&mut V) -> bool) {

@@ -1,25 +1,24 @@
 //! Writes that are ready to be screened, and wait only because a turn's work is bounded.
 //!
-//! This is fair queueing: the next write is from the client that has cost the least work, and each client's
-//! writes keep their order. A client that sends a lot therefore delays only itself.
+//! Clients take turns, and each client's writes keep their order. A client that sends a lot therefore delays only itself.
 //!
 //! Writes of attempts that have passed a dry run go before their client's others, the most senior first. Such an attempt
 //! may hold coins, and the resolver would abort it while it queued behind the very requests that wait for them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
+use tollgate_flow::FairQueue;
 use tollgate_topology::ClientId;
 
 use super::PendingWrite;
 use crate::Ticket;
 
+/// What screening one input costs of a client's turn, which so has about thirty ordinary payments.
+const INPUT_COST: u64 = 256;
+
 #[derive(Default)]
 pub(super) struct Backlog {
-    queues: BTreeMap<ClientId, Queue>,
-    /// Each client that has a queue, ordered by the work that it has cost so far.
-    order: BTreeSet<(u64, ClientId)>,
-    /// The position in `order` of the last write taken, which is where a new client starts.
-    served: u64,
+    queues: FairQueue<ClientId, Queue>,
 }
 
 #[derive(Default)]
@@ -34,7 +33,7 @@ impl Backlog {
     }
 
     pub fn bytes(&self) -> usize {
-        self.queues.values().map(|queue| queue.bytes).sum()
+        self.queues.waiting().map(|queue| queue.bytes).sum()
     }
 
     /// Whether the client has used up an equal share of `max_bytes`.
@@ -43,14 +42,11 @@ impl Backlog {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &PendingWrite> {
-        self.queues.values().flat_map(|queue| &queue.writes)
+        self.queues.waiting().flat_map(|queue| &queue.writes)
     }
 
     pub fn push(&mut self, pending: PendingWrite) {
-        let queue = self.queues.entry(pending.client).or_insert_with(|| {
-            self.order.insert((self.served, pending.client));
-            Queue::default()
-        });
+        let queue = self.queues.enter(&pending.client, Queue::default);
         queue.bytes += pending.write.size_bytes();
         let place = match priority(&pending) {
             Some(own) => queue.writes.partition_point(|it| priority(it).is_some_and(|other| other <= own)),
@@ -61,20 +57,14 @@ impl Backlog {
 
     /// Takes the next write. The caller must call [`Backlog::charge`] once the write's cost is known.
     pub fn pop(&mut self) -> Option<PendingWrite> {
-        let client;
-        (self.served, client) = self.order.pop_first()?;
-        let queue = self.queues.get_mut(&client).expect("only a client with a queue is in the order");
+        let queue = self.queues.current()?;
         let pending = queue.writes.pop_front().expect("an empty queue is dropped");
         queue.bytes -= pending.write.size_bytes();
         Some(pending)
     }
 
-    pub fn charge(&mut self, client: ClientId, work: usize) {
-        if self.queues[&client].writes.is_empty() {
-            self.queues.remove(&client);
-        } else {
-            self.order.insert((self.served + work as u64, client));
-        }
+    pub fn charge(&mut self, inputs: usize) {
+        self.queues.charge(inputs as u64 * INPUT_COST, |queue| queue.writes.is_empty());
     }
 }
 

@@ -73,9 +73,9 @@ impl Proposer {
             && self.has_allowance()
             && let Some(pending) = self.backlog.pop()
         {
-            let (client, before) = (pending.client, self.screened);
+            let before = self.screened;
             self.resume(state, &pending, &state.input_tags(&pending.write));
-            self.backlog.charge(client, self.screened - before);
+            self.backlog.charge(self.screened - before);
         }
     }
 
