@@ -8,7 +8,9 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::{net::TcpListener, runtime::Builder, runtime::Runtime};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::{runtime::Builder, runtime::Runtime};
 use tollgate_api::{ApiServer, Caller, Denied, Replier, Scope, Service, Tag};
 use tollgate_client::{Client, Connection, Endpoint};
 use tollgate_payment::*;
@@ -51,6 +53,8 @@ fn main() -> Result<()> {
     let secure = secure.with_ca(authority.certificate_pem());
 
     Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let cost = server_nanos_per_post(&server, &plain).await?;
+        println!("single payments over HTTP/1.1: {cost:.0} ns of server CPU each");
         for endpoint in [&plain, &secure] {
             for batch in [1, 16, 128, 1024] {
                 let cost = server_nanos_per_payment(&server, endpoint, batch).await?;
@@ -79,6 +83,36 @@ async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: 
         answered += answers.next().await?.len();
     }
     Ok((cpu_nanos(server).await? - nanos_before) / answered as f64)
+}
+
+/// A hundred connections each post one payment at a time.
+async fn server_nanos_per_post(server: &Runtime, endpoint: &Endpoint) -> Result<f64> {
+    let output = Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: "1".parse()? };
+    let inputs = Draft::mint(0, vec![output; 2]).seal()?.coins().collect();
+    let payment = Draft::transfer(inputs, vec![output; 2]).seal()?.with_signatures(&[[7; 64]])?;
+    let (body, address) =
+        (format!(r#"{{"encoded":"{}"}}"#, hex::encode(payment.bytes())), endpoint.to_string());
+    let request =
+        format!("POST /v1/payments HTTP/1.1\r\nHost: node\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let mut sockets = Vec::new();
+    for _ in 0..100 {
+        sockets.push(BufReader::new(
+            TcpStream::connect(address["http://".len()..].trim_end_matches('/')).await?,
+        ));
+    }
+    let (start, nanos_before, mut answered) = (Instant::now(), cpu_nanos(server).await?, 0);
+    while start.elapsed() < RUN {
+        for socket in &mut sockets {
+            socket.write_all(request.as_bytes()).await?;
+        }
+        for socket in &mut sockets {
+            let mut response = Vec::new();
+            socket.read_until(b'}', &mut response).await?;
+            anyhow::ensure!(response.starts_with(b"HTTP/1.1 200"), "{}", String::from_utf8_lossy(&response));
+            answered += 1;
+        }
+    }
+    Ok((cpu_nanos(server).await? - nanos_before) / f64::from(answered))
 }
 
 async fn cpu_nanos(server: &Runtime) -> Result<f64> {
