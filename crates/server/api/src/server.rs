@@ -8,10 +8,11 @@ use axum::{Extension, Router, response::IntoResponse};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
-use tokio::{sync::watch, task::JoinSet};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::{io::InspectReader, sync::CancellationToken};
 use tollgate_topology::Scope;
@@ -302,7 +303,7 @@ impl ConnectionContext {
         unread: &UnreadBody,
         memory: &ConnectionMemory,
     ) {
-        let (activity, backlog) = (Activity::default(), Backlog::new(memory.charge(0)));
+        let (activity, backlog) = (Activity::new(), Backlog::new(memory.charge(0)));
         let account = Account::new(&self.service, &self.quotas, allowance, memory, &backlog);
         let respond = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(from);
@@ -370,31 +371,35 @@ fn too_slow() -> ApiError {
         .retry_after(Duration::ZERO)
 }
 
-/// Counts a connection's requests that are under way.
-#[derive(Default)]
-struct Activity(watch::Sender<usize>);
+/// When a connection's last request ended. Each request that is under way holds a reference. Nothing here wakes the connection,
+/// which would cost each request two more polls.
+struct Activity(Arc<Mutex<Instant>>);
 
-struct UnderWay(watch::Sender<usize>);
+struct UnderWay(Arc<Mutex<Instant>>);
 
 impl Activity {
+    fn new() -> Self {
+        Self(Arc::new(Mutex::new(Instant::now())))
+    }
+
     fn begin(&self) -> UnderWay {
-        self.0.send_modify(|count| *count += 1);
         UnderWay(self.0.clone())
     }
 
     async fn idle_for(&self, duration: Duration) {
-        let mut count = self.0.subscribe();
         loop {
-            let _ = count.wait_for(|count| *count == 0).await;
-            if timeout(duration, count.changed()).await.is_err() {
+            let is_busy = Arc::strong_count(&self.0) > 1;
+            let idle = if is_busy { Duration::ZERO } else { self.0.lock().elapsed() };
+            if !is_busy && idle >= duration {
                 return;
             }
+            sleep(duration - idle).await;
         }
     }
 }
 
 impl Drop for UnderWay {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        *self.0.lock() = Instant::now();
     }
 }

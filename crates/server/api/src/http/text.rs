@@ -33,7 +33,13 @@ pub struct Amount(());
 /// Bytes in hexadecimal.
 #[derive(Default, Deserialize, ToSchema)]
 #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]
-pub struct Hex(#[serde(with = "hex")] pub Vec<u8>);
+pub struct Hex(#[serde(deserialize_with = "from_hex")] pub Vec<u8>);
+
+/// A whole payment is long enough for vector instructions to matter.
+fn from_hex<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    // The library skips one `0x`, which a client may not send.
+    const_hex::decode(format!("0x{}", String::deserialize(deserializer)?)).map_err(de::Error::custom)
+}
 
 /// An Ed25519 signature in hexadecimal.
 #[derive(Deserialize, ToSchema)]
