@@ -112,7 +112,9 @@ impl<H: History> Shard<H> {
     ) -> bool {
         let has_diverged = self.has_diverged();
         for request in requests {
-            if self.is_stalled && self.proposer.is_some() && request.op.expects_reply() {
+            let would_pile_up =
+                || request.op.expects_reply() && !matches!(request.op, Op::Write(Write::Abort { .. }));
+            if self.is_stalled && self.proposer.is_some() && would_pile_up() {
                 self.refuse(from, &request);
                 continue;
             }
@@ -146,7 +148,7 @@ impl<H: History> Shard<H> {
         self.proposer.iter_mut().for_each(|proposer| proposer.screen_arrivals(&self.state));
     }
 
-    /// Answers a request whose reply would only pile up. Those that have no reply end or complete work, and are still taken.
+    /// Answers a request whose reply would only pile up. The others end or complete work, and are still taken.
     fn refuse(&mut self, from: Requester, request: &ShardRequest) {
         reached("witnesses: a stalled leader refused a request");
         let known = match request.op {
