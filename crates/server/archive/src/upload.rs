@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive_rules::{
     Accepted, AcceptedId, BrokenRule, Coverage, ExpirySpan, Record, Segment, SegmentHeader, StreamCursor,
     Written, expiry, names,
@@ -135,33 +135,31 @@ impl Archive {
 
     /// Whether the archive, as this node sees it, has what some node has written. It reads only the files' indexes.
     pub async fn holds(&self, written: &Written) -> Result<bool> {
-        if self.store.discards_tables {
-            return Ok(true);
-        }
-        match written {
-            Written::Segment { start, end } => Ok(self.label_of_segment(start, end).await?.is_some()),
-            &Written::Sealed { range, ref expiries } => {
-                let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
-                let is_there = |span| async move {
-                    let name = names::sealed(&Coverage { epoch: self.epoch().number, range, span });
-                    self.read_index::<AcceptedId>(&name).await.map(|index| index.is_some())
-                };
-                stream::iter(spans).map(is_there).buffered(INDEXES_AT_ONCE).try_all(future::ready).await
-            }
-        }
+        Ok(self.store.discards_tables || self.labels_of(written).await?.is_some())
     }
 
-    /// `None` unless the archive holds just this segment. The label is empty if the file has none.
-    pub(crate) async fn label_of_segment(
-        &self,
-        start: &StreamCursor,
-        end: &StreamCursor,
-    ) -> Result<Option<String>> {
-        let origin = names::origin(start.epoch, start.shard());
-        let has_origin = start.position > 0 || self.read_small(&origin).await? == Some(*start);
-        let found = self.read_labelled_index::<Accepted>(&names::segment(start)).await?;
-        let found = found.filter(|(it, _)| has_origin && (it.header.start, it.header.end) == (*start, *end));
-        Ok(found.map(|(_, label)| label.unwrap_or_default()))
+    /// The label of each of these files, or `None` unless the archive holds them all.
+    pub(crate) async fn labels_of(&self, written: &Written) -> Result<Option<Vec<Option<String>>>> {
+        match written {
+            Written::Segment { start, end } => {
+                let origin = names::origin(start.epoch, start.shard());
+                let has_origin = start.position > 0 || self.read_small(&origin).await? == Some(*start);
+                let found = self.read_labelled_index::<Accepted>(&names::segment(start)).await?;
+                let found =
+                    found.filter(|(it, _)| has_origin && (it.header.start, it.header.end) == (*start, *end));
+                Ok(found.map(|(_, label)| vec![label]))
+            }
+            &Written::Sealed { range, ref expiries } => {
+                let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
+                let label_of = |span| async move {
+                    let name = names::sealed(&Coverage { epoch: self.epoch().number, range, span });
+                    self.read_labelled_index::<AcceptedId>(&name).await.map(|it| it.map(|(_, label)| label))
+                };
+                let labels: Vec<_> =
+                    stream::iter(spans).map(label_of).buffered(INDEXES_AT_ONCE).try_collect().await?;
+                Ok(labels.into_iter().collect())
+            }
+        }
     }
 
     async fn record_origin(&self, origin: StreamCursor) -> Result<()> {
@@ -190,9 +188,19 @@ impl Archive {
         &self,
         range: impl Into<FineRange>,
         expiries: Range<u32>,
-        mut ids: Vec<AcceptedId>,
+        ids: Vec<AcceptedId>,
     ) -> Result<()> {
-        let range: FineRange = range.into();
+        self.seal_labelled(range.into(), expiries, ids, None).await
+    }
+
+    /// [`Self::seal`], with a label for the files that this call creates.
+    pub(crate) async fn seal_labelled(
+        &self,
+        range: FineRange,
+        expiries: Range<u32>,
+        mut ids: Vec<AcceptedId>,
+        label: Option<&str>,
+    ) -> Result<()> {
         let spans = ExpirySpan::tiling(expiries.clone(), self.manifest.period_seconds)?;
         if expiries.start < self.epoch().ids_from() {
             return Err(BrokenRule("those expiries belong to an earlier epoch").into());
@@ -210,7 +218,7 @@ impl Archive {
         .await?;
         self.check_present().await?;
         for &span in &spans {
-            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone()).await?;
+            self.seal_span(Coverage { epoch: self.epoch().number, range, span }, ids.clone(), label).await?;
         }
         self.confirm(&Written::Sealed { range, expiries: whole }).await?;
         // The next upload looks for the last of these files, and need not list its folder for that.
@@ -222,7 +230,12 @@ impl Archive {
         Ok(())
     }
 
-    async fn seal_span(&self, coverage: Coverage, ids: Arc<Vec<AcceptedId>>) -> Result<()> {
+    async fn seal_span(
+        &self,
+        coverage: Coverage,
+        ids: Arc<Vec<AcceptedId>>,
+        label: Option<&str>,
+    ) -> Result<()> {
         let (ledger, name) = (self.ledger(), names::sealed(&coverage));
         let (file, ids) = compute(move || {
             let ids: Vec<_> = ids.iter().filter(|row| coverage.covers(&row.id)).copied().collect();
@@ -237,7 +250,7 @@ impl Archive {
         if stored.contains(&coverage.range) {
             return self.store.sync_name(&name).await;
         }
-        if self.store.create(&name, file).await? {
+        if self.store.create_labelled(&name, file, label).await? {
             return Ok(());
         }
         self.compare_sealed(coverage, &ids, coverage.range).await

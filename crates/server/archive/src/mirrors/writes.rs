@@ -5,7 +5,7 @@
 //!   those copies.
 //! - **Receipts.** After a write, the writer leaves a receipt under its own name. A witness must find that as well as
 //!   the file. The file alone proves nothing, since the witness may have led before, and have written the same file to
-//!   a copy of its own. A bucket charges for each write, so there the writer labels the segment as it creates it, and the
+//!   a copy of its own. A bucket charges for each write, so there the writer labels each file as it creates it, and the
 //!   label is the receipt. Labels are never added later, and a repair does not copy them.
 
 use std::{ops::Range, sync::Arc};
@@ -72,7 +72,8 @@ impl Mirrors {
         ids: Vec<AcceptedId>,
     ) -> Result<()> {
         self.check_sealed_below(range, expiries.start).await?;
-        self.on_all(|store| store.seal(range, expiries.clone(), ids.clone())).await?;
+        let label = writer.label();
+        self.on_all(|store| store.seal_labelled(range, expiries.clone(), ids.clone(), Some(&label))).await?;
         self.leave_receipt(writer, &Written::Sealed { range, expiries }).await
     }
 
@@ -140,14 +141,13 @@ impl Mirrors {
 }
 
 impl Archive {
-    /// Whether this store holds the segment, with a label that shows this writer to have created it.
+    /// Whether this store holds the files, with labels that show this writer to have created them all.
     async fn is_labelled_by(&self, writer: Writer, written: &Written) -> Result<bool> {
-        match written {
-            Written::Segment { start, end } if !self.store.is_directory() => {
-                Ok(self.label_of_segment(start, end).await? == Some(writer.label()))
-            }
-            _ => Ok(false),
+        if self.store.is_directory() {
+            return Ok(false);
         }
+        let (labels, own) = (self.labels_of(written).await?.unwrap_or_default(), Some(writer.label()));
+        Ok(!labels.is_empty() && labels.iter().all(|label| *label == own))
     }
 
     /// Whether the stream is a root, or its source shard has stored its split. Until then nothing may be written to it:

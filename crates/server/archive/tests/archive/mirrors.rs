@@ -186,7 +186,7 @@ async fn rows_that_a_look_up_finds_damaged_are_restored_without_waiting_for_the_
 }
 
 #[tokio::test]
-async fn in_a_bucket_a_segment_is_the_receipt_only_of_the_writer_that_created_it_there() {
+async fn in_a_bucket_a_file_is_the_receipt_only_of_the_writer_that_created_it_there() {
     let bucket = async || {
         let store = Store::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
         let manifest = ArchiveManifest { ledger: LEDGER, period_seconds: PERIOD };
@@ -204,6 +204,14 @@ async fn in_a_bucket_a_segment_is_the_receipt_only_of_the_writer_that_created_it
     assert!(!node.witness(writer(2), &written).await.unwrap());
     append(&node, writer(2), start, 0).await.unwrap();
     assert!(node.witness(writer(2), &written).await.unwrap());
+
+    let sealed = Written::Sealed { range: IdRange::ALL.into(), expiries: 0..2 * PERIOD };
+    let writes = stores[0].traffic().writes;
+    seal(&node, 0..2 * PERIOD, &[]).await.unwrap();
+    assert_eq!(stores[0].traffic().writes, writes + 2);
+    assert!(
+        node.witness(writer(1), &sealed).await.unwrap() && !node.witness(writer(2), &sealed).await.unwrap()
+    );
 
     // A repair has put the file in a store that the writer does not use.
     let voter = node_on(3, &[stores[0].clone(), other]).await;
