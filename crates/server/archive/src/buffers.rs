@@ -8,11 +8,11 @@ use tollgate_durable::AlignedBytes;
 const SMALLEST_KEPT_BYTES: usize = 2 << 20;
 /// Enough for a usual segment. Larger ones come only while a backlog drains.
 const KEPT_BYTES: usize = 13 << 20;
-const MAX_SPARE: usize = 2;
 
-static SPARE: Mutex<Vec<AlignedBytes>> = Mutex::new(Vec::new());
+/// One is enough, since a node's shards take turns.
+static SPARE: Mutex<Option<AlignedBytes>> = Mutex::new(None);
 
-/// It becomes a spare when it is dropped, or the [`Bytes`] made from it are.
+/// It becomes the spare when it is dropped, or the [`Bytes`] made from it are.
 pub(crate) struct FileBuffer(pub AlignedBytes);
 
 impl FileBuffer {
@@ -20,7 +20,7 @@ impl FileBuffer {
         if !(SMALLEST_KEPT_BYTES..=KEPT_BYTES).contains(&bytes) {
             return Self(AlignedBytes::with_capacity(bytes));
         }
-        Self(SPARE.lock().pop().unwrap_or_else(|| AlignedBytes::with_capacity(KEPT_BYTES)))
+        Self(SPARE.lock().take().unwrap_or_else(|| AlignedBytes::with_capacity(KEPT_BYTES)))
     }
 
     pub fn into_bytes(self) -> Bytes {
@@ -36,10 +36,9 @@ impl AsRef<[u8]> for FileBuffer {
 
 impl Drop for FileBuffer {
     fn drop(&mut self) {
-        let mut spare = SPARE.lock();
-        if spare.len() < MAX_SPARE && self.0.capacity() >> 20 == KEPT_BYTES >> 20 {
+        if self.0.capacity() >> 20 == KEPT_BYTES >> 20 {
             self.0.remove_first(self.0.len());
-            spare.push(std::mem::take(&mut self.0));
+            *SPARE.lock() = Some(std::mem::take(&mut self.0));
         }
     }
 }

@@ -15,7 +15,6 @@ use tollgate_topology::{ClientId, NodeId};
 use crate::health::ArchiveFigures;
 use crate::ration::{ReadRation, SharedReads};
 use crate::routine::RoutinePace;
-use crate::spacing::Spacing;
 use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
 
 /// Each upload holds its records and their encoding, a few tens of megabytes at most.
@@ -39,7 +38,6 @@ pub struct Archiver {
     /// Only for reading the pages of spools.
     pub(crate) storage: Storage,
     pub(crate) uploads: Semaphore,
-    pub(crate) large_uploads: Spacing,
     pub(crate) witnessing: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
     pub(crate) locates: ReadRation<ClientId>,
@@ -71,7 +69,6 @@ impl Archiver {
             peers,
             storage,
             uploads: Semaphore::new(UPLOADS_AT_ONCE),
-            large_uploads: Spacing::default(),
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
             locates: ReadRation::new(LOCATES_AT_ONCE),

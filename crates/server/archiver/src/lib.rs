@@ -26,7 +26,6 @@ mod scrub;
 mod seal;
 mod settings;
 mod sharing;
-mod spacing;
 mod upload;
 mod verify;
 

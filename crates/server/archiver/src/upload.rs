@@ -11,9 +11,6 @@ use tollgate_topology::GroupId;
 use crate::archiver::Archiver;
 use crate::health::Work;
 
-/// About a megabyte. A smaller upload delays nobody.
-const LARGE_UPLOAD_RECORDS: u64 = 2_000;
-
 /// Returns at once. The shard's lane is told the outcome, whatever it is.
 pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
     let (archive, archiver) = (&archiver.archive, archiver.clone());
@@ -36,9 +33,6 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
 async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
     if upload.only_checks {
         return check(archiver, group, &upload).await;
-    }
-    if upload.slice.end.position >= upload.from.place().position + LARGE_UPLOAD_RECORDS {
-        archiver.large_uploads.wait_for_turn().await;
     }
     let _permit = archiver.uploads.acquire().await.expect("it is never closed");
     let stores = &archiver.archive.stores;
