@@ -12,8 +12,8 @@ use super::{bell::Bell, input::LaneInput};
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
-/// node.
-const MAX_WAITING_REQUESTS: usize = 128;
+/// node. It must exceed what a busy lane starts in one round, or the signature threads sit idle.
+const MAX_WAITING_REQUESTS: usize = 512;
 /// The lane signals backpressure if it blocks a signature thread for this long.
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
 /// It also does so if a blocked request that is not from a flood has been at the node for this long.
