@@ -34,6 +34,9 @@ struct Args {
     /// How many PostgreSQL servers to start, or 0 for SQLite
     #[arg(long, default_value_t = 0)]
     postgres: u32,
+    /// Among how many files SQLite divides the owners
+    #[arg(long, default_value_t = 1, conflicts_with = "postgres", value_parser = clap::value_parser!(u32).range(1..))]
+    sqlite_files: u32,
     /// How many owners the index has before the workload's. One more has a tenth as many coins
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10..))]
     owners: u64,
@@ -68,9 +71,12 @@ async fn main() -> Result<()> {
     cluster.start().await?;
     let servers = try_join_all((0..args.postgres).map(|_| Postgres::new(&POSTGRES_SETTINGS))).await?;
     let mut databases = Vec::from_iter(servers.iter().map(Postgres::url));
-    databases.extend((args.postgres == 0).then(|| cluster.dir().join("index.sqlite").display().to_string()));
+    if args.postgres == 0 {
+        let file = |number| cluster.dir().join(format!("index-{number}.sqlite")).display().to_string();
+        databases.extend((0..args.sqlite_files).map(file));
+    }
     let (endpoints, workload) = (endpoints_of(&cluster)?, Workload::find(&args.workload)?);
-    let (client, readers) = (Client::new(endpoints.clone())?, databases.len().to_string());
+    let (client, readers) = (Client::new(endpoints.clone())?, args.postgres.max(1).to_string());
 
     eprintln!("Giving the index {} owners, and the ledger {} coins", args.owners, args.coins);
     try_join_all((0..databases.len()).map(|number| populate(&cluster, &databases, number, args.owners)))
@@ -118,6 +124,7 @@ async fn main() -> Result<()> {
         balances.into_iter().partition(|(owner, _)| *owner == MERCHANT);
     let figures = json!({
         "postgres": args.postgres,
+        "databases": databases.len(),
         "owners": args.owners,
         "payments": payments,
         "payments_per_s": payments_per_s,

@@ -80,7 +80,9 @@ impl Model {
         let ids = |coins: Vec<Input>| BTreeSet::from_iter(coins.iter().map(|it| it.coin));
         assert_eq!(ids(snapshot.coins(None, 1000).await.unwrap()), ids(own(time).collect()));
         for time in [time, (time as f64 * earlier) as u64] {
-            let Totals { balance, coins, .. } = snapshot.totals(time).await.unwrap();
+            let totals @ Totals { balance, coins, .. } = snapshot.totals(time).await.unwrap();
+            let standing = database.standing(owner, time).await.unwrap();
+            assert_eq!((standing.totals, standing.complete_until_us), (totals, snapshot.complete_until_us));
             assert_eq!(
                 (balance as u64, coins),
                 (own(time).map(|it| it.amount.get()).sum(), own(time).count() as u64)

@@ -58,12 +58,12 @@ impl Layout {
 
 impl State {
     pub(crate) fn partition_of(&self, owner: &PublicKey) -> u32 {
-        partition_of(owner, self.partitions)
+        partition_key(owner) % self.partitions
     }
 }
 
-pub(crate) fn partition_of(owner: &PublicKey, partitions: u32) -> u32 {
-    u32::from(owner.0[4]) % partitions
+pub(crate) fn partition_key(owner: &PublicKey) -> u32 {
+    owner.0[4].into()
 }
 
 impl Database {
@@ -104,6 +104,11 @@ impl Database {
 
     async fn read_state(&self, transaction: &mut Transaction<'_>) -> Result<State> {
         let row = transaction.run("SELECT * FROM state", row![]).await?.pop().context("it has no state")?;
+        self.state_in(&row)
+    }
+
+    /// Takes the columns of the table `state`.
+    pub(crate) fn state_in(&self, row: &[Value]) -> Result<State> {
         let small = |column: usize| row[column].number() as u32;
         ensure!(
             small(0) == FORMAT,

@@ -9,7 +9,7 @@ use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_payment::PublicKey;
 
-use crate::database::partition_of;
+use crate::database::partition_key;
 use crate::settle::settled;
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Position, Posting};
@@ -65,7 +65,7 @@ pub struct Outcome {
 impl Database {
     /// Adds the hook, or replaces the one with its ID and keeps that one's queue. Returns false if the owner would have too many.
     pub async fn set_hook(&self, hook: &Hook, most: usize) -> Result<bool> {
-        let partition = partition_of(&hook.owner, self.partitions());
+        let partition = partition_key(&hook.owner) % self.partitions();
         let (mut transaction, _) = self.begin(Access::Partition(partition)).await?;
         let (id, owner) = (&hook.id[..], &hook.owner.0[..]);
         let others =

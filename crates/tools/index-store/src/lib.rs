@@ -27,4 +27,4 @@ pub use hooks::{Delivery, Event, Hook, HookId, Outcome, Round};
 pub use inbox::{Appended, complete_time, reader_range};
 pub use posting::{Entry, Position, Posting, Totals};
 pub use rewind::Rewind;
-pub use snapshot::{Page, Snapshot};
+pub use snapshot::{Page, Snapshot, Standing};

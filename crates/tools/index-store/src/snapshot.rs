@@ -1,11 +1,12 @@
 //! Reading one owner's money. Each question is one range of an index, so its cost does not grow with the owner's history.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tollgate_payment::{Input, PublicKey};
 
+use crate::database::partition_key;
 use crate::posting::label_head;
 use crate::settle::{settled, totals_at};
-use crate::sql::{Access, Transaction, row};
+use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Entry, Position, State, Totals, coins};
 
 /// An owner's entries and coins, as of one time. [Close](Self::close) it, so that its connection is used again.
@@ -15,6 +16,13 @@ pub struct Snapshot<'a> {
     pub state: State,
     /// It has every payment up to this time, and none later.
     pub complete_until_us: u64,
+}
+
+/// An owner's totals at the time that was asked for, or at `complete_until_us` if that is earlier.
+pub struct Standing {
+    pub state: State,
+    pub complete_until_us: u64,
+    pub totals: Totals,
 }
 
 /// Which entries to read.
@@ -32,6 +40,19 @@ impl Database {
         let (mut transaction, state) = self.begin(Access::Read).await?;
         let complete_until_us = settled(&mut transaction, state.partition_of(&owner)).await?;
         Ok(Snapshot { transaction, owner, state, complete_until_us })
+    }
+
+    /// What a snapshot's [totals](Snapshot::totals) would be, in one round trip and not five.
+    pub async fn standing(&self, owner: PublicKey, time_us: u64) -> Result<Standing> {
+        let sql =
+            "SELECT (SELECT totals FROM entries WHERE key > $1 AND key <= $2 ORDER BY key DESC LIMIT 1),
+            (SELECT settled FROM partitions WHERE number = $3 % state.partitions), state.* FROM state";
+        let given = row![&owner.0[..], Position::end_of(time_us).key(&owner.0), partition_key(&owner)];
+        let mut transaction = self.pool.begin(Access::Glance).await?;
+        let row = transaction.run(sql, given).await?.pop().context("it has no state")?;
+        transaction.commit().await?;
+        let totals = if row[0] == Value::Null { Totals::default() } else { row[0].decode()? };
+        Ok(Standing { state: self.state_in(&row[2..])?, complete_until_us: row[1].number(), totals })
     }
 
     /// The state, and the time up to which every partition is settled.

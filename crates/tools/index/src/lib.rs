@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tollgate_client::{Client, Endpoint, Error};
@@ -82,7 +83,10 @@ pub async fn run(
         (0..index.databases.len())
             .for_each(|database| _ = tasks.spawn(webhooks::run(index.clone(), database)));
     }
-    tasks.spawn(api::serve(index.clone(), listener, settings.allow_origin));
+    // Reading and settling compute for milliseconds at a time, during which their runtime may not look at its sockets.
+    let requests = runtime::Builder::new_multi_thread().thread_name("requests").enable_all().build()?;
+    tasks.spawn_on(api::serve(index.clone(), listener, settings.allow_origin), requests.handle());
+    let _requests = scopeguard::guard(requests, Runtime::shutdown_background);
     tokio::select! {
         ended = tasks.join_next() => ended.context("there are no tasks")??,
         () = index.clock.run() => Ok(()),

@@ -7,6 +7,8 @@ mod sqlite;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Value {
@@ -69,6 +71,8 @@ pub(crate) use row;
 /// What a transaction may do, and so which others it waits for. SQLite has only one writer at a time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Access {
+    /// It reads with one statement, and so saves the round trips of a transaction.
+    Glance,
     /// It sees the database as of one moment.
     Read,
     Write,
@@ -76,6 +80,24 @@ pub enum Access {
     Partition(u32),
     /// Nobody else writes meanwhile.
     Exclusive,
+}
+
+impl Access {
+    fn writes(self) -> bool {
+        !matches!(self, Self::Glance | Self::Read)
+    }
+}
+
+/// A transaction takes a turn, and then an idle connection or a new one.
+struct Connections<C> {
+    turns: Semaphore,
+    idle: Mutex<Vec<C>>,
+}
+
+impl<C> Connections<C> {
+    fn new(most: usize) -> Self {
+        Self { turns: Semaphore::new(most), idle: Mutex::default() }
+    }
 }
 
 pub enum Pool {

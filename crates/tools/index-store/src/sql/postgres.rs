@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 use tokio_postgres::binary_copy::BinaryCopyInWriter;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Config, Statement};
@@ -39,10 +38,11 @@ const SETTINGS: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET
 pub struct Pool {
     config: Config,
     tls: MakeRustlsConnect,
-    readers: Semaphore,
-    writers: Semaphore,
-    idle: Mutex<Vec<Connection>>,
+    readers: Connections,
+    writers: Connections,
 }
+
+type Connections = super::Connections<Connection>;
 
 struct Connection {
     client: Client,
@@ -53,7 +53,8 @@ struct Connection {
 /// Only a commit gives the connection back. Otherwise it is closed.
 pub struct Transaction<'a> {
     connection: Connection,
-    pool: &'a Pool,
+    home: &'a Connections,
+    access: Access,
     _turn: SemaphorePermit<'a>,
 }
 
@@ -67,13 +68,14 @@ impl Pool {
         let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
         let (tls, _unreadable) = MakeRustlsConnect::with_native_certs()
             .map_err(|errors| anyhow::anyhow!("cannot read the system's certificates: {errors:?}"))?;
-        let [readers, writers] = [CONNECTIONS; 2].map(Semaphore::new);
-        Ok(Self { config, tls, readers, writers, idle: Mutex::default() })
+        let [readers, writers] = [CONNECTIONS; 2].map(Connections::new);
+        Ok(Self { config, tls, readers, writers })
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
-        let turn = if access == Access::Read { &self.readers } else { &self.writers }.acquire().await?;
-        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.client.is_closed());
+        let home = if access.writes() { &self.writers } else { &self.readers };
+        let turn = home.turns.acquire().await?;
+        let idle = std::iter::from_fn(|| home.idle.lock().pop()).find(|it| !it.client.is_closed());
         let connection = match idle {
             Some(connection) => connection,
             None => {
@@ -82,6 +84,7 @@ impl Pool {
         };
         let write = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock";
         let begin = match access {
+            Access::Glance => return Ok(Transaction { connection, home, access, _turn: turn }),
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY".into(),
             Access::Write => format!("{write}_shared({LOCKS}, -1)"),
             Access::Partition(n) => {
@@ -93,7 +96,7 @@ impl Pool {
             }
         };
         connection.client.batch_execute(&begin).await?;
-        Ok(Transaction { connection, pool: self, _turn: turn })
+        Ok(Transaction { connection, home, access, _turn: turn })
     }
 
     async fn connect(&self) -> Result<Connection> {
@@ -164,8 +167,10 @@ impl Transaction<'_> {
     }
 
     pub async fn commit(self) -> Result<()> {
-        self.connection.client.batch_execute("COMMIT").await?;
-        self.pool.idle.lock().push(self.connection);
+        if self.access != Access::Glance {
+            self.connection.client.batch_execute("COMMIT").await?;
+        }
+        self.home.idle.lock().push(self.connection);
         Ok(())
     }
 

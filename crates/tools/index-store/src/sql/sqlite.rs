@@ -4,10 +4,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use parking_lot::Mutex;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, Statement, ToSql, params_from_iter};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::SemaphorePermit;
 
 use super::{Access, Row, Value, list, translate};
 
@@ -33,10 +32,7 @@ pub struct Pool {
     writer: Connections,
 }
 
-struct Connections {
-    turns: Semaphore,
-    idle: Mutex<Vec<Connection>>,
-}
+type Connections = super::Connections<Connection>;
 
 pub struct Transaction<'a> {
     /// It is taken only by `drop`.
@@ -47,12 +43,11 @@ pub struct Transaction<'a> {
 
 impl Pool {
     pub fn new(path: PathBuf) -> Self {
-        let connections = |count| Connections { turns: Semaphore::new(count), idle: Mutex::default() };
-        Self { path, readers: connections(READERS), writer: connections(1) }
+        Self { path, readers: Connections::new(READERS), writer: Connections::new(1) }
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
-        let writes = access != Access::Read;
+        let writes = access.writes();
         let home = if writes { &self.writer } else { &self.readers };
         let turn = home.turns.acquire().await?;
         tokio::task::block_in_place(|| {

@@ -69,7 +69,7 @@ impl Drop for Caller {
 impl Caller {
     /// Asks the cluster, as must be done again after any wait. Returns whether the token is the owner's.
     pub async fn judge(&self) -> Result<bool, ApiError> {
-        let denied = match self.api.index.client.access(self.token_sha256, self.owner).await {
+        let denied = match self.api.client.access(self.token_sha256, self.owner).await {
             Ok(Level::Owner) => return Ok(true),
             Ok(Level::Reader) => return Ok(false),
             Ok(Level::Unknown) => self.if_unknown,

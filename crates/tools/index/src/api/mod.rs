@@ -21,6 +21,7 @@ use axum::{Json, body::Bytes, routing::get};
 use futures::future::try_join_all;
 use serde::Serialize;
 use tollgate_api::ApiError;
+use tollgate_client::Client;
 use tollgate_payment::LedgerId;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::{IntoResponses, OpenApi, ToSchema};
@@ -30,13 +31,15 @@ use self::caller::Quota;
 pub(crate) use self::listener::Listener;
 use self::replies::Complete;
 use self::waiting::{MAX_TIMEOUT_S, Progress};
-use crate::Index;
+use crate::{ASK_WITHIN, Index};
 
 const MAX_BODY_BYTES: usize = 8 << 10;
 const ANSWER_WITHIN: Duration = Duration::from_secs(MAX_TIMEOUT_S + 15);
 
 struct Api {
     index: Arc<Index>,
+    /// Its connections belong to the runtime of the requests.
+    client: Client,
     /// One for each database.
     progress: Vec<Progress>,
     quota: Quota,
@@ -79,6 +82,7 @@ enum Failures {
 
 pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<String>) -> anyhow::Result<()> {
     let progress = Vec::from_iter((0..index.databases.len()).map(|it| Progress::follow(index.clone(), it)));
+    let client = Client::new(index.endpoints.clone())?.with_deadline(ASK_WITHIN);
     let (routes, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(get_index))
         .routes(routes!(money::get_balance))
@@ -88,7 +92,7 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(statement::get_statement_csv))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))
         .routes(routes!(hooks::remove_webhook))
-        .with_state(Arc::new(Api { index, progress, quota: Quota::default() }))
+        .with_state(Arc::new(Api { index, client, progress, quota: Quota::default() }))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);

@@ -4,7 +4,7 @@ use axum::Json;
 use serde::{Deserialize, Serialize};
 use tollgate_api::ApiError;
 use tollgate_export::show_time;
-use tollgate_index_store::{Page, Position, Snapshot};
+use tollgate_index_store::{Page, Position, Snapshot, Standing};
 use tollgate_payment::{Address, Amount, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
@@ -14,7 +14,7 @@ use super::replies::{Coin, Complete, Number, Payment};
 use super::request::{Order, Query, Time, known, page_size, period};
 use super::waiting::{MAX_TIMEOUT_S, WaitFor};
 use super::{Failures, Reply, database_failed, unavailable};
-use crate::now_us;
+use crate::{now_us, opening};
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -52,13 +52,14 @@ pub(super) async fn get_balance(caller: Caller, Query(query): Query<BalanceQuery
         return Err(ApiError::bad_request("that time has yet to come").at_field("at"));
     }
     caller.wait(query.wait_for, at_us.unwrap_or(0), query.timeout_s).await?;
-    let mut snapshot = caller.snapshot().await?;
-    let at_us = known(at_us.unwrap_or(snapshot.complete_until_us), &snapshot.state, "at")?;
-    if at_us > snapshot.complete_until_us {
+    let standing = caller.database().standing(caller.owner, at_us.unwrap_or(u64::MAX)).await;
+    let Standing { state, complete_until_us, totals } = standing.map_err(database_failed)?;
+    opening::check_ledger(&caller.api.index, &state).map_err(database_failed)?;
+    let at_us = known(at_us.unwrap_or(complete_until_us), &state, "at")?;
+    if at_us > complete_until_us {
         return Err(unavailable("not_complete", "the index has just gone back"));
     }
-    let totals = snapshot.totals(at_us).await.map_err(database_failed)?;
-    let (owner, complete) = (Address(caller.owner), finish(snapshot).await?);
+    let (owner, complete) = (Address(caller.owner), Complete::new(state.epoch, complete_until_us));
     Ok(Json(Balance {
         owner,
         balance: totals.balance.into(),
