@@ -97,6 +97,7 @@
 - [A new leader seals from what it read as a candidate](sealing-from-a-reading.md)
 - [Attacking the security fixes](security-review.md)
 - [The simulator](simulator.md)
+- [Witnesses, routing and batches on 63 small machines](sixty-three-machines.md)
 - [A contested coin on a slow log](slow-contests.md)
 - [Elections on slow disks](slow-elections.md)
 - [Rivals that were slow in a healthy cluster](slow-rivals.md)
