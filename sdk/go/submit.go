@@ -23,8 +23,8 @@ func (c *Client) Submit(ctx context.Context, payment *SignedPayment) error {
 // SubmitAll sends the payments in batches, and returns what [Client.Submit] would for each, in their order.
 // They succeed or fail one by one. Put parents before their children.
 func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []error {
-	// Once one batch has run out of time, the others do not each wait as long.
-	ctx, giveUp := context.WithCancelCause(ctx)
+	// Once a whole batch has gone unanswered, no further one is begun.
+	outage, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
 	results, places := make([]error, len(payments)), make(chan struct{}, batchesAtOnce)
 	var batches sync.WaitGroup
@@ -40,7 +40,7 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 		places <- struct{}{}
 		batches.Go(func() {
 			defer func() { <-places }()
-			err := context.Cause(ctx)
+			count, err := len(open), context.Cause(outage)
 			if err == nil {
 				err = c.payments.persist(ctx, func(send sender) (err error) {
 					open, err = submitOnce(send, open)
@@ -50,7 +50,7 @@ func (c *Client) SubmitAll(ctx context.Context, payments []*SignedPayment) []err
 			for _, payment := range open {
 				*payment.result = fmt.Errorf("%w: %w", ErrInDoubt, err)
 			}
-			if err != nil {
+			if len(open) == count {
 				giveUp(err)
 			}
 		})

@@ -20,15 +20,17 @@ export async function submitAll(
   options: CallOptions,
 ): Promise<Outcome[]> {
   const [outcomes, queue] = [new Array<Outcome>(payments.length), batches(payments)];
-  // Once one batch has run out of time, the others do not each wait as long.
-  let error: InDoubtError | undefined;
+  // Once a whole batch has gone unanswered, no further one is begun.
+  let outage: InDoubtError | undefined;
   const work = async () => {
     for (const batch of queue) {
+      const { size } = batch;
       try {
-        if (error) throw error;
+        if (outage) throw outage;
         await transport.persist(options, (send) => submitOnce(send, batch, outcomes));
       } catch (cause) {
-        error ??= new InDoubtError(`the payment is in doubt: ${String(cause)}`, { cause });
+        const error = outage ?? new InDoubtError(`the payment is in doubt: ${String(cause)}`, { cause });
+        if (batch.size === size) outage = error;
         for (const position of batch.keys()) outcomes[position] = { status: "in_doubt", error };
       }
     }
