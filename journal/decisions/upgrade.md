@@ -61,7 +61,7 @@ All from a machine at three times its cores' load, with unoptimised code, so the
 The wire, the storage, the data directory and a witness's disk had a version each, and only a comment asked that they be raised. They are now one number, above all four.
 
 - **A connection or a file names the format, and not each message or entry in it.** Nothing reaches a node by another way, so a check of each could never fail. The next format can mark its place in a log with an entry of a new kind.
-- **The directory does not name a format yet, and a handshake gives no range.** With one format, that code could be tested only against an invented second one. Nor does this release need it: a later build speaks this format until
+- **At first the directory named no format, and a handshake gave no range.** [Now they do](rolling-upgrades.md). With one format, that code could be tested only against an invented second one. Nor does this release need it: a later build speaks this format until
   every process runs that build, and can add both with its own. What must be fixed now is what this build sends and stores, and golden bytes do that.
 - **The golden bytes are recorded, and not written by hand:** one message from the simulator for each variant, and the folders of a crashed cluster. A schema derived from the types would also cover rare variants, but not the bytes inside entries and files.
   Calls between nodes outside their links have no golden bytes.
