@@ -104,9 +104,9 @@ func TestWrongSettingsFailWithoutWaiting(t *testing.T) {
 		if _, err := must(tollgate.NewClient(config)).Ledger(c.ctx); err == nil || c.ctx.Err() != nil {
 			t.Error(err)
 		}
-	}
-	if _, err := must(feed.NewReader(anonymous, feed.FromNow())).Next(c.ctx); err == nil || c.ctx.Err() != nil {
-		t.Error(err)
+		if _, err := must(feed.NewReader(config, feed.FromNow())).Next(c.ctx); err == nil || c.ctx.Err() != nil {
+			t.Error(err)
+		}
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -72,6 +73,7 @@ func NewReader(config tollgate.Config, cursor Cursor, owners ...tollgate.Owner) 
 // says why it had to. The reader can still be used after that, so a deadline is the way to notice an outage.
 func (r *Reader) Next(ctx context.Context) ([]Payment, error) {
 	var trouble error
+	untrusted := map[int]bool{}
 	for ctx.Err() == nil {
 		payments, err := r.receive(ctx)
 		if err == nil {
@@ -83,6 +85,12 @@ func (r *Reader) Next(ctx context.Context) ([]Payment, error) {
 			return nil, fmt.Errorf("%w: %w", ErrRolledBack, err)
 		case codes.Unauthenticated, codes.PermissionDenied, codes.InvalidArgument:
 			return nil, err
+		}
+		// gRPC gives the cause only as text.
+		if strings.Contains(err.Error(), "x509:") {
+			if untrusted[r.turn] = true; len(untrusted) == len(r.urls) {
+				return nil, err
+			}
 		}
 		if ctx.Err() == nil {
 			trouble = fmt.Errorf("%s: %w", r.urls[r.turn], err)

@@ -1,12 +1,14 @@
 // Reading the feed of accepted payments. docs/feed.md describes the protocol.
 
+import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+import { checkServerIdentity } from "node:tls";
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import * as grpc from "@grpc/grpc-js";
 
 import { Cursor } from "./cursor.js";
-import { ApiError, TollgateError } from "./errors.js";
+import { ApiError, TollgateError, UnavailableError } from "./errors.js";
 import { type FeedBatch, FeedBatchSchema, FeedRequestSchema } from "./gen/tollgate/v1/feed_pb.js";
 import { toOwner } from "./owners.js";
 import { SignedPayment } from "./payment.js";
@@ -62,7 +64,7 @@ export class FeedReader implements AsyncIterable<FedPayment[]> {
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<FedPayment[]> {
-    const { urls } = this.#settings;
+    const [{ urls }, untrusted] = [this.#settings, new Set<URL>()];
     for (let turn = 0; ; turn += 1) {
       const url = urls[turn % urls.length]!;
       try {
@@ -74,6 +76,7 @@ export class FeedReader implements AsyncIterable<FedPayment[]> {
           }));
           this.#cursor.advance(batch);
           this.trouble = undefined;
+          untrusted.clear();
           yield payments;
         }
       } catch (error) {
@@ -81,6 +84,8 @@ export class FeedReader implements AsyncIterable<FedPayment[]> {
         if (code === grpc.status.FAILED_PRECONDITION) throw new RolledBackError(details);
         if (FINAL.includes(code)) throw new ApiError(grpc.status[code].toLowerCase(), details);
         this.trouble = `${url.host}: ${String(error)}`;
+        if (this.trouble.includes("certificate") && untrusted.add(url).size === urls.length)
+          throw new UnavailableError(this.trouble, { cause: error });
       }
       yield [];
       await sleep(PAUSE_AFTER_FAILURE_MS);
@@ -89,10 +94,16 @@ export class FeedReader implements AsyncIterable<FedPayment[]> {
 
   async *#call(url: URL): AsyncGenerator<FeedBatch> {
     const [{ ca, headers }, isSecure] = [this.#settings, url.protocol === "https:"];
+    const host = url.hostname.replace(/[[\]]/g, "");
+    const check: grpc.VerifyOptions = {
+      checkServerIdentity: (_, certificate) => checkServerIdentity(host, certificate),
+    };
     const security = isSecure
-      ? grpc.credentials.createSsl(ca ? Buffer.from(ca) : null)
+      ? grpc.credentials.createSsl(ca ? Buffer.from(ca) : null, null, null, check)
       : grpc.credentials.createInsecure();
     const options = {
+      // Newer versions of Node refuse an IP address as the name that TLS announces.
+      "grpc.ssl_target_name_override": isIP(host) ? "tollgate.invalid" : host,
       "grpc.enable_http_proxy": 0,
       "grpc.use_local_subchannel_pool": 1,
       "grpc.service_config_disable_resolution": 1,

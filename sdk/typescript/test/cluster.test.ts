@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { Client, Index, InsufficientFundsError, SecretKey, SignedPayment } from "tollgate-ledger";
+import { Client, Index, InsufficientFundsError, SecretKey, type Settings, SignedPayment } from "tollgate-ledger";
 import { FeedReader } from "tollgate-ledger/feed";
 
 import { acceptAll, client, mint, transfer } from "./cluster.js";
@@ -39,10 +39,11 @@ test("wrong settings fail without waiting", PATIENT, async () => {
   const never = { signal: new AbortController().signal };
   await assert.rejects(new Client({ token: "" }).ledger(never), { code: "credential_missing" });
   await assert.rejects(new Client({ ca: "" }).ledger(never), /certificate/);
-  const read = async () => {
-    for await (const payments of new FeedReader({ token: "", from: "now" })) assert.deepEqual(payments, []);
+  const read = async (settings: Settings) => {
+    for await (const payments of new FeedReader({ ...settings, from: "now" })) assert.deepEqual(payments, []);
   };
-  await assert.rejects(read, { code: "unauthenticated" });
+  await assert.rejects(read({ token: "" }), { code: "unauthenticated" });
+  await assert.rejects(read({ ca: "" }), /certificate/);
 });
 
 // It comes last, since the node stays dead.
