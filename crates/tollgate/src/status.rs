@@ -164,6 +164,12 @@ fn show_without_directory(args: &Args, status: PartialStatus) -> Result<()> {
     }
     status.silent_endpoints.iter().for_each(|url| println!("No answer from {url}"));
     status.starting.iter().chain(&status.refusals).for_each(|reason| println!("{reason}"));
+    if status.roll_call.is_none() && !status.refusals.is_empty() {
+        println!(
+            "\nMost nodes or witnesses may be down or cut off. Start them with the disks that they had.\n\
+             To see which, name every node in --endpoints, or set TOLLGATE_ADMIN_DIR to the folder with ca.key."
+        );
+    }
     print_alarms(&status.alarms);
     Ok(())
 }
