@@ -15,7 +15,8 @@ use tollgate_topology::NodeId;
 
 use crate::{config::NodeConfig, place::Place};
 
-pub(crate) const VERSION: u32 = tollgate_topology::FORMAT as u32;
+/// The format in which these files last changed. The saved view has the one that the cluster requires.
+pub(crate) const VERSION: u32 = 25;
 /// Its spare is made only where the node runs, and counts only once the storage is there. So no empty disk gets an identity from one.
 pub(crate) const IDENTITY: &str = "identity";
 const JOIN_TOKEN: &str = "join-token";
