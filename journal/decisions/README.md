@@ -23,6 +23,7 @@
 - [A coin in 24 bytes](coin-tags.md)
 - [What a node's return costs](coming-back.md)
 - [The console's charts](console-charts.md)
+- [Starting from a secret and an empty volume](containers.md)
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)
 - [What keeping every payment costs](costs.md)
 - [Damaged logs and torn writes](damaged-logs.md)
@@ -43,6 +44,7 @@
 - [When to flush, and when to relay](flush-policy.md)
 - [Follow or scatter](follow-or-scatter.md)
 - [Fuzzing](fuzzing.md)
+- [SDKs for Go and TypeScript](go-and-typescript.md)
 - [A review of held answers, and a cure for the stall after one restart](held-answers-review.md)
 - [A review of the tests that held answers changed](held-answers-tests.md)
 - [Holding answers until every voter or the archive knows](held-answers.md)
@@ -90,6 +92,8 @@
 - [A map that remembers a term from before a restore](reused-terms.md)
 - [An independent review of the fault tests that were removed or changed](review-of-successors.md)
 - [A revocation is an entry in every shard's log](revocations-in-shards.md)
+- [Explaining an incident without the directory](roll-call.md)
+- [Raising the format while payments flow](rolling-upgrades.md)
 - [One turn of a lane for each round of packets](rounds.md)
 - [Salvage and the follower](salvage.md)
 - [When a replica may say that it is current](saying-current.md)
