@@ -1,5 +1,7 @@
 """Addresses: public keys as people pass them to each other, with a checksum (bech32m)."""
 
+from functools import lru_cache
+
 import bech32m
 
 _PREFIX, _VERSION = "toll", 1
@@ -11,6 +13,7 @@ _ORDER_8_Y = int.from_bytes(
 _SMALL_ORDER_Y = {0, 1, _P - 1, _ORDER_8_Y, _P - _ORDER_8_Y}
 
 
+@lru_cache(maxsize=1024)  # A policy names its keys by address, and the checksum costs more than a signature.
 def format_address(public: str) -> str:
     """The address of a public key."""
     key = bytes.fromhex(public)
