@@ -85,6 +85,10 @@ async fn play(harness: &mut Harness) -> Result<()> {
     ];
     for (number, fault) in (1..).zip(faults) {
         let (old, new) = (&issuers[issuers.len() - 1], issuer(number));
+        if let Fault::Splits = fault {
+            begin_splits(harness).await?;
+            check(harness, [&issuers[0], old], Vec::new()).await.context("after a split")?;
+        }
         let mints =
             rotate(harness, old, rotation(number, if number == 1 { old } else { &cold }), fault).await?;
         minted.extend(check(harness, [old, &new], mints).await.with_context(|| format!("after {fault:?}"))?);
@@ -111,6 +115,18 @@ async fn play(harness: &mut Harness) -> Result<()> {
     audit_archive(harness, &new).await
 }
 
+/// Returns once the first shard has split.
+async fn begin_splits(harness: &mut Harness) -> Result<()> {
+    let (shards, split_coins) =
+        (harness.operator.status().await?.shards.len(), (harness.report.coins / 32).max(1));
+    harness.operator.configure(|settings| settings.split_coins = split_coins).await?;
+    let is_unsplit = async |harness: &Harness| {
+        let now = harness.operator.status().await.map_or(0, |it| it.shards.len());
+        (now <= shards).then(|| "no shard has split".into())
+    };
+    harness.wait_until(is_unsplit).await.map(drop)
+}
+
 /// Returns the old issuer's mints, each with whether it was accepted when the rotation returned.
 async fn rotate(
     harness: &mut Harness,
@@ -124,10 +140,6 @@ async fn rotate(
     let (victim, backup) = (harness.any_node(), tempfile::tempdir_in(harness.cluster.dir())?);
     let (archive, began) = (harness.cluster.archive_dir(), harness.now());
     match fault {
-        Fault::Splits => {
-            let split_coins = (harness.report.coins / 32).max(200);
-            harness.operator.configure(|settings| settings.split_coins = split_coins).await?;
-        }
         Fault::ArchiveDown => {
             super::archive_outage::exchange(&archive, backup.path())?;
             harness.fault("unmount a store");
