@@ -55,6 +55,7 @@
 - [Independent checks of the second version](independent-checks.md)
 - [The index](index.md)
 - [An invoice is a reference](invoices.md)
+- [Replacing the issuer](issuer-rotation.md)
 - [What a payment costs in a lane](lane-cost.md)
 - [Reading all the fixes together](last-review.md)
 - [The last runs of the simulator, the reproductions and the scenarios](last-runs.md)
@@ -80,6 +81,7 @@
 - [CPU outside the lanes](outside-the-lanes.md)
 - [A log that overwrites](overwritten-log.md)
 - [Placement and balancing](placement.md)
+- [Owners that are policies](policies.md)
 - [What the public API costs](public-api.md)
 - [Batching Python's submissions](python-batches.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
