@@ -6,8 +6,7 @@ use std::hint::select_unpredictable;
 use tollgate_payment::Amount;
 use wide::i16x32;
 
-use crate::CoinTag;
-use crate::prefetch::prefetch_line;
+use crate::{CoinTag, Fetches};
 
 pub(crate) const CELLS: usize = 31;
 /// The fingerprint of an empty cell.
@@ -78,18 +77,18 @@ impl Bucket {
     }
 
     #[inline]
-    pub fn prefetch_header(&self) {
-        prefetch_line(self.header.as_ptr().cast());
+    pub fn prefetch_header(&self, fetches: &mut Fetches) {
+        fetches.add_line(self.header.as_ptr().cast());
     }
 
     /// Starts to fetch the first cell with this fingerprint, and returns whether there is one. If not, it fetches the
     /// `next` bucket's header. The code has no branches.
     #[inline]
-    pub fn prefetch_cell(&self, fingerprint: u16, next: &Self) -> bool {
+    pub fn prefetch_cell(&self, fingerprint: u16, next: &Self, fetches: &mut Fetches) -> bool {
         let found = self.matching(fingerprint);
         let [first, .., last] = &self.cells[(found.trailing_zeros() as usize).min(CELLS - 1)];
         for end in [first, last] {
-            prefetch_line(select_unpredictable(
+            fetches.add_line(select_unpredictable(
                 found != 0,
                 std::ptr::from_ref(end),
                 next.header.as_ptr().cast(),

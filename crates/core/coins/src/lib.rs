@@ -15,7 +15,7 @@ mod tag;
 mod tagger;
 
 pub use part::CoinTotals;
-pub use prefetch::{prefetch, prefetch_at};
+pub use prefetch::{Fetches, prefetch, prefetch_at};
 pub use table::{CoinChunk, CoinTable, STORED_COIN_BYTES};
 pub use tag::{CoinTag, TagKey};
 pub use tagger::Tagger;

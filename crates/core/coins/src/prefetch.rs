@@ -3,6 +3,7 @@
 const LINE_BYTES: usize = 64;
 /// The processor notices a longer sequential read by itself.
 const MAX_BYTES: usize = 8 * LINE_BYTES;
+const GATHERED_LINES: usize = 64;
 
 /// Starts to fetch the cache lines of the value, and does not wait for them as a read would. So the fetches overlap
 /// with the work that follows (journal/decisions/cache-misses.md).
@@ -19,10 +20,57 @@ pub fn prefetch_at(address: usize, bytes: usize) {
     prefetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
+/// Gathers scattered cache lines, and starts to fetch them when it is [flushed](Self::flush) or dropped.
+///
+/// A prefetch does not retire until its page has been looked up. Only those in a tight loop overlap: with 80 instructions
+/// between them, each takes four times as long (journal/decisions/applying-in-batches.md).
+pub struct Fetches {
+    lines: [*const u8; GATHERED_LINES],
+    count: usize,
+}
+
+impl Default for Fetches {
+    #[inline]
+    fn default() -> Self {
+        Self { lines: [std::ptr::null(); _], count: 0 }
+    }
+}
+
+impl Fetches {
+    #[inline]
+    pub fn add<T>(&mut self, value: &T) {
+        let start = std::ptr::from_ref(value).cast::<u8>();
+        (0..size_of::<T>()).step_by(LINE_BYTES).for_each(|at| self.add_line(start.wrapping_add(at)));
+        if size_of::<T>() > align_of::<T>() {
+            self.add_line(start.wrapping_add(size_of::<T>() - 1));
+        }
+    }
+
+    #[inline]
+    pub(crate) fn add_line(&mut self, address: *const u8) {
+        if self.count >= GATHERED_LINES {
+            self.flush();
+        }
+        self.lines[self.count] = address;
+        self.count += 1;
+    }
+
+    #[inline(never)]
+    pub fn flush(&mut self) {
+        self.lines[..std::mem::take(&mut self.count)].iter().copied().for_each(prefetch_line);
+    }
+}
+
+impl Drop for Fetches {
+    fn drop(&mut self) {
+        self.flush();
+    }
+}
+
 #[cfg(target_arch = "x86_64")]
 #[allow(unsafe_code)]
 #[inline]
-pub(crate) fn prefetch_line(address: *const u8) {
+fn prefetch_line(address: *const u8) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     // SAFETY: Every x86-64 processor has this instruction. It is only a hint, and never faults.
     unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) }
@@ -31,7 +79,7 @@ pub(crate) fn prefetch_line(address: *const u8) {
 #[cfg(target_arch = "aarch64")]
 #[allow(unsafe_code)]
 #[inline]
-pub(crate) fn prefetch_line(address: *const u8) {
+fn prefetch_line(address: *const u8) {
     // SAFETY: Every AArch64 processor has this instruction. It is only a hint, and never faults.
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(readonly, nostack, preserves_flags))
@@ -39,4 +87,4 @@ pub(crate) fn prefetch_line(address: *const u8) {
 }
 
 #[cfg(not(any(target_arch = "x86_64", target_arch = "aarch64")))]
-pub(crate) fn prefetch_line(_: *const u8) {}
+fn prefetch_line(_: *const u8) {}

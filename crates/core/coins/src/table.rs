@@ -18,7 +18,7 @@ use tollgate_payment::Amount;
 use crate::bucket::VACANT;
 use crate::part::Part;
 use crate::starts::Starts;
-use crate::{CoinTag, CoinTotals};
+use crate::{CoinTag, CoinTotals, Fetches};
 
 /// A coin's size in a checkpoint: its tag, and then its amount.
 pub const STORED_COIN_BYTES: usize = 24;
@@ -112,7 +112,7 @@ impl CoinTable {
     }
 
     /// Prefetches the memory that finding some coins and creating others will touch. Each coin costs two dependent cache
-    /// misses, and a few cost three. The loops are short and have no branches, so the misses of many coins overlap.
+    /// misses, and a few cost three. Each kind has a pass of its own, so the misses of many coins overlap.
     pub fn warm(&self, sought: &[CoinTag], created: &[CoinTag]) {
         let (mut sought, mut created) = (sought.chunks(WARM_AT_ONCE), created.chunks(WARM_AT_ONCE));
         while let chunks @ ([Some(_), _] | [_, Some(_)]) = [sought.next(), created.next()] {
@@ -121,21 +121,26 @@ impl CoinTable {
     }
 
     fn warm_batch(&self, [sought, created]: [&[CoinTag]; 2]) {
-        let begin = |tag: CoinTag, fingerprint| {
+        let fetches = &mut Fetches::default();
+        let mut begin = |tag: CoinTag, fingerprint| {
             let buckets = self.parts[self.starts.part_of(tag)].first_buckets(tag);
-            buckets[0].prefetch_header();
+            buckets[0].prefetch_header(fetches);
             (buckets, fingerprint)
         };
         let mut probes = SmallVec::<[_; 2 * WARM_AT_ONCE]>::new();
         probes.extend(sought.iter().map(|&tag| begin(tag, tag.fingerprint())));
         probes.extend(created.iter().map(|&tag| begin(tag, VACANT)));
+        fetches.flush();
         let (probes, mut left) = (&mut probes[..], 0);
         for at in 0..probes.len() {
             let probe @ ([home, next], fingerprint) = probes[at];
             probes[left] = probe;
-            left += usize::from(!home.prefetch_cell(fingerprint, next));
+            left += usize::from(!home.prefetch_cell(fingerprint, next, fetches));
         }
-        probes[..left].iter().for_each(|&([_, next], fingerprint)| _ = next.prefetch_cell(fingerprint, next));
+        fetches.flush();
+        probes[..left]
+            .iter()
+            .for_each(|&([_, next], fingerprint)| _ = next.prefetch_cell(fingerprint, next, fetches));
     }
 
     /// Moves the coins whose prefix is `at` or more into a new table.

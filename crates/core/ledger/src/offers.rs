@@ -72,8 +72,8 @@ impl<T> Offers<T> {
         })
     }
 
-    pub(crate) fn prefetch(&self, ticket: Ticket, payment: PaymentId) {
-        self.attempts.prefetch_row(&key(ticket, payment));
+    pub(crate) fn prefetch(&self, offers: impl Iterator<Item = (PaymentId, Ticket)>) {
+        self.attempts.prefetch_all(offers.map(|(payment, ticket)| key(ticket, payment)));
     }
 
     /// Returns the Commit if this was the last grant that it needed.

@@ -6,7 +6,8 @@
 use std::hash::{BuildHasher, Hash};
 
 use hashbrown::DefaultHashBuilder;
-use tollgate_coins::prefetch;
+use smallvec::SmallVec;
+use tollgate_coins::{Fetches, prefetch};
 
 const FEWEST_ROWS: usize = 4;
 /// A new row's place is fetched this many rows before it is needed.
@@ -25,6 +26,7 @@ pub(crate) struct Table<K, V = ()> {
 }
 
 #[derive(Clone, Copy, Default)]
+#[repr(align(8))]
 struct Link {
     /// Zero marks a gap.
     hash: u32,
@@ -51,15 +53,18 @@ impl<K: Hash + Eq, V> Table<K, V> {
 
     /// Starts to fetch the key's place in the index. That is enough to add the key, or to find that it is absent.
     #[inline]
-    pub fn prefetch(&self, key: &K) {
-        prefetch(&self.index[self.wrap(self.hash(key) as usize)]);
+    pub fn prefetch(&self, key: &K, fetches: &mut Fetches) {
+        fetches.add(&self.index[self.wrap(self.hash(key) as usize)]);
     }
 
-    /// Starts to fetch the key's row. This reads the index.
-    #[inline]
-    pub fn prefetch_row(&self, key: &K) {
-        if let Ok(at) = self.search(self.hash(key), |_| true) {
-            prefetch(&self.rows[self.index[at].row as usize]);
+    /// Fetches the keys' places in the index, and starts to fetch their rows.
+    pub fn prefetch_all(&self, keys: impl Iterator<Item = K>) {
+        let (hashes, fetches) =
+            (SmallVec::<[u32; 128]>::from_iter(keys.map(|key| self.hash(&key))), &mut Fetches::default());
+        hashes.iter().for_each(|&hash| fetches.add(&self.index[self.wrap(hash as usize)]));
+        fetches.flush();
+        for at in hashes.iter().filter_map(|&hash| self.search(hash, |_| true).ok()) {
+            fetches.add(&self.rows[self.index[at].row as usize]);
         }
     }
 

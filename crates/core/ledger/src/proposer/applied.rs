@@ -1,6 +1,7 @@
 //! What a leader does as its own entry is applied: it replies, and wakes the writes that waited.
 
 use smallvec::SmallVec;
+use tollgate_coins::Fetches;
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_probe::reached;
@@ -50,13 +51,12 @@ impl Proposer {
             _ => {}
         });
         coins.extend(batch.settled().iter().filter_map(|&tag| Some(state.claim(tag)?.coin)));
-        for coin in &coins {
-            self.busy.prefetch(coin);
-            self.spenders.prefetch(coin);
-        }
-        payments.iter().for_each(|payment| self.accepting.prefetch(payment));
-        coins.iter().for_each(|coin| self.busy.prefetch_row(coin));
-        payments.iter().for_each(|payment| self.accepting.prefetch_row(payment));
+        let mut fetches = Fetches::default();
+        coins.iter().for_each(|coin| self.spenders.prefetch(coin, &mut fetches));
+        payments.iter().for_each(|payment| self.accepting.prefetch(payment, &mut fetches));
+        fetches.flush();
+        self.busy.prefetch_all(&coins);
+        self.accepting.prefetch_all(payments.iter().copied());
     }
 
     /// The step was queued while the shard had at most this `range`.

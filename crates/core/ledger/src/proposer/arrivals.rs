@@ -5,7 +5,7 @@
 
 use std::cell::RefCell;
 
-use tollgate_coins::{CoinTag, Tagger};
+use tollgate_coins::{CoinTag, Fetches, Tagger};
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{CoinId, Input};
 
@@ -46,7 +46,6 @@ impl Proposer {
 
     #[inline]
     pub(super) fn take_settle<H: History>(&mut self, state: &ShardState<H>, coin: CoinId) {
-        self.busy.prefetch(&coin);
         let settles = &mut self.arrivals().settles;
         settles.push(coin);
         if settles.len() >= MAX_ARRIVALS {
@@ -57,24 +56,26 @@ impl Proposer {
     pub fn screen_arrivals<H: History>(&mut self, state: &ShardState<H>) {
         let Some(mut arrivals) = self.arrivals.take() else { return };
         let Arrivals { writes, settles, inputs, ends, tags } = &mut *arrivals;
+        let fetches = &mut Fetches::default();
         for PendingWrite { write, .. } in writes.iter() {
             match write {
                 Write::Claim { input: Input { coin, owner, .. }, .. } => {
-                    self.busy.prefetch(coin);
+                    self.busy.prefetch(coin, fetches);
                     inputs.push(&coin.payment.0, coin.index, &owner.0);
                 }
                 Write::Commit { payment, .. } => {
                     for input in inputs_in(payment, state.range()) {
-                        self.busy.prefetch(&input.coin());
+                        self.busy.prefetch(&input.coin(), fetches);
                         inputs.push(input.parent(), input.index(), input.spent().owner());
                     }
-                    self.accepting.prefetch(payment.id_in_place());
+                    self.accepting.prefetch(payment.id_in_place(), fetches);
                 }
                 _ => {}
             }
             ends.push(inputs.count());
         }
-        settles.iter().for_each(|coin| self.busy.prefetch_row(coin));
+        fetches.flush();
+        self.busy.prefetch_all(settles);
         self.queue.prefetch(writes.len());
         state.prepare_inputs(inputs, tags);
         settles.drain(..).for_each(|coin| self.enqueue_settle(state.range(), coin));

@@ -4,7 +4,7 @@
 //! every claim in the state must have a row here. A new leader makes the rows from the state.
 
 use smallvec::SmallVec;
-use tollgate_coins::CoinTag;
+use tollgate_coins::{CoinTag, Fetches};
 use tollgate_payment::{CoinId, PaymentId};
 use tollgate_topology::IdRange;
 
@@ -52,13 +52,13 @@ impl BusyCoins {
     }
 
     #[inline]
-    pub fn prefetch(&self, coin: &CoinId) {
-        self.0.prefetch(coin);
+    pub fn prefetch(&self, coin: &CoinId, fetches: &mut Fetches) {
+        self.0.prefetch(coin, fetches);
     }
 
     #[inline]
-    pub fn prefetch_row(&self, coin: &CoinId) {
-        self.0.prefetch_row(coin);
+    pub fn prefetch_all(&self, coins: &[CoinId]) {
+        self.0.prefetch_all(coins.iter().copied());
     }
 
     pub fn tag(&self, coin: &CoinId) -> Option<CoinTag> {

@@ -50,7 +50,7 @@ impl Proposer {
     /// Starts to fetch the Offers that these requests name.
     pub fn warm_offers(&self, requests: &Requests) {
         let offers = requests.views().filter_map(|request| request.offer());
-        offers.for_each(|(payment, ticket)| self.offers.prefetch(ticket, payment));
+        self.offers.prefetch(offers);
     }
 
     pub(super) fn take_granted<H: History>(

@@ -4,6 +4,7 @@
 //! rivals without reading the history, and lets their validators skip asking whether the spender was the rival
 //! itself.
 
+use tollgate_coins::Fetches;
 use tollgate_payment::{CoinId, PaymentId};
 
 /// A ring, which is written in order and so seldom waits for memory. Its index is small, and direct-mapped: a new entry
@@ -36,8 +37,8 @@ impl Spenders {
     }
 
     #[inline]
-    pub fn prefetch(&self, coin: &CoinId) {
-        crate::prefetch(&self.index[self.place(coin)]);
+    pub fn prefetch(&self, coin: &CoinId, fetches: &mut Fetches) {
+        fetches.add(&self.index[self.place(coin)]);
     }
 
     pub fn of(&self, coin: &CoinId) -> Option<PaymentId> {

@@ -3,7 +3,7 @@
 //! It is keyed by tag, as the coins are. So a rival is kept out even if it names another coin whose tag is the same.
 
 use smallvec::SmallVec;
-use tollgate_coins::CoinTag;
+use tollgate_coins::{CoinTag, Fetches};
 use tollgate_payment::{Amount, CoinId, PaymentId};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{IdRange, Now};
@@ -38,13 +38,13 @@ impl Claims {
     }
 
     #[inline]
-    pub fn prefetch(&self, tag: CoinTag) {
-        self.0.prefetch(&tag);
+    pub fn prefetch(&self, tag: CoinTag, fetches: &mut Fetches) {
+        self.0.prefetch(&tag, fetches);
     }
 
     #[inline]
-    pub fn prefetch_row(&self, tag: CoinTag) {
-        self.0.prefetch_row(&tag);
+    pub fn prefetch_all(&self, tags: &[CoinTag]) {
+        self.0.prefetch_all(tags.iter().copied());
     }
 
     #[inline]

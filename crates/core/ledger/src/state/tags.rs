@@ -1,7 +1,7 @@
 //! Making the tags of many writes together, and fetching their coins and claims into the cache before they are needed.
 
 use smallvec::SmallVec;
-use tollgate_coins::{CoinTag, Tagger};
+use tollgate_coins::{CoinTag, Fetches, Tagger};
 use tollgate_payment::Input;
 
 use super::ShardState;
@@ -12,17 +12,22 @@ impl<H> ShardState<H> {
     /// Readies the batch to be applied.
     pub(crate) fn prepare(&self, batch: &mut Batch) {
         batch.make_tags(&self.tag_key, self.range);
-        batch.settled().iter().chain(batch.sought()).for_each(|&tag| self.claims.prefetch(tag));
-        self.coins.warm(batch.sought(), batch.created());
-        batch.settled().iter().for_each(|&tag| self.claims.prefetch_row(tag));
+        self.claims.prefetch_all(batch.settled());
+        self.warm(batch.sought(), batch.created());
     }
 
     /// Readies inputs to be judged, and replaces `tags` with theirs.
     pub(crate) fn prepare_inputs(&self, inputs: &mut Tagger, tags: &mut Vec<CoinTag>) {
         tags.clear();
         inputs.finish(&self.tag_key, tags);
-        tags.iter().for_each(|&tag| self.claims.prefetch(tag));
-        self.coins.warm(tags, &[]);
+        self.warm(tags, &[]);
+    }
+
+    fn warm(&self, sought: &[CoinTag], created: &[CoinTag]) {
+        let mut fetches = Fetches::default();
+        sought.iter().for_each(|&tag| self.claims.prefetch(tag, &mut fetches));
+        fetches.flush();
+        self.coins.warm(sought, created);
     }
 
     /// The tags of one write's inputs here.
