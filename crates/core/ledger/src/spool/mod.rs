@@ -44,7 +44,8 @@ pub struct SpoolLimits {
 
 impl Default for SpoolLimits {
     fn default() -> Self {
-        Self { page_bytes: 512 << 10, memory_bytes: 24 << 20 }
+        // With its spare room, a page nearly fills nine of the allocator's blocks of 64 KiB.
+        Self { page_bytes: 560 << 10, memory_bytes: 24 << 20 }
     }
 }
 
@@ -252,7 +253,11 @@ impl Spool {
         if self.open.summary.size_bytes >= self.limits.page_bytes {
             // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
             let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
-            self.unwritten.push_back(std::mem::replace(&mut self.open.bytes, next).into_boxed_slice().into());
+            let page = std::mem::replace(&mut self.open.bytes, next);
+            // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page,
+            // and soon the coins would lie on small ones (journal/decisions/applying-in-batches.md).
+            let has_grown = page.capacity() > self.open.bytes.capacity();
+            self.unwritten.push_back(if has_grown { Bytes::copy_from_slice(&page) } else { page.into() });
             self.unwritten_bytes += self.open.summary.size_bytes;
             self.add_page(self.open.summary);
             self.open.summary = PageSummary::empty_at(self.end());
