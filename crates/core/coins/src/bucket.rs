@@ -1,4 +1,4 @@
-//! A bucket of the hash table. It has room for 31 coins, laid out so that finding, adding or removing one touches two
+//! A bucket of the hash table. It has room for 29 coins, laid out so that finding, adding or removing one touches two
 //! cache lines and moves nothing.
 
 use std::hint::select_unpredictable;
@@ -8,7 +8,8 @@ use wide::i16x32;
 
 use crate::{CoinTag, Fetches};
 
-pub(crate) const CELLS: usize = 31;
+/// These fill ten cache lines but for two bytes.
+pub(crate) const CELLS: usize = 29;
 /// The fingerprint of an empty cell.
 pub(crate) const VACANT: u16 = 0;
 const TAG_REST_BYTES: usize = 14;
@@ -19,8 +20,8 @@ type Cell = [u8; TAG_REST_BYTES + 8];
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
 pub(crate) struct Bucket {
-    /// One cache line: each cell's fingerprint, or zero if it is empty, and last the overflow count.
-    header: [u16; CELLS + 1],
+    /// One cache line: each cell's fingerprint, or zero if it is empty, and then the overflow count.
+    header: [u16; 32],
     cells: [Cell; CELLS],
 }
 
