@@ -254,8 +254,8 @@ impl Spool {
             // The last record of a page is seldom longer than the spare room, so a busy shard never copies a page.
             let next = Vec::with_capacity((self.limits.page_bytes + self.limits.page_bytes / 64) as usize);
             let page = std::mem::replace(&mut self.open.bytes, next);
-            // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page,
-            // and soon the coins would lie on small ones (journal/decisions/applying-in-batches.md).
+            // Never shrink a page in place. The allocator would give its tail back to the system, which breaks up a huge page
+            // that coins may share (journal/decisions/applying-in-batches.md).
             let has_grown = page.capacity() > self.open.bytes.capacity();
             self.unwritten.push_back(if has_grown { Bytes::copy_from_slice(&page) } else { page.into() });
             self.unwritten_bytes += self.open.summary.size_bytes;
