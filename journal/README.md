@@ -127,9 +127,11 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [thousand-nodes.md](decisions/thousand-nodes.md): growing under load, and a thousand nodes on one machine and on 63.
 - [rounds.md](decisions/rounds.md): one pacing rule in place of six timers, how little that gained, and why leaders change in a healthy cluster.
 - [fewer-turns.md](decisions/fewer-turns.md): replication that does not wait for the round, each change taken out of the whole, and what limits 63 small machines now.
+- [batched-calls.md](decisions/batched-calls.md): one record and timer for a batch of requests, and which lane validates a payment.
 - [batches.md](decisions/batches.md): a model of batches, the first savings, and what remains.
 - [threads.md](decisions/threads.md): a node's threads, the size of a batch of signatures, and the cost of waking.
 - [fallback-verifier.md](decisions/fallback-verifier.md): checking signatures on a processor without IFMA.
+- [vector-signatures.md](decisions/vector-signatures.md): a verifier of our own that is twice as fast, and lost on risk.
 - [public-api.md](decisions/public-api.md): what a batch and a payment cost in the API server.
 - [hostile-clients.md](decisions/hostile-clients.md): what a client, with or without a token, could take through the public port, and the limits now.
 - [every-route.md](decisions/every-route.md): one meter for all routes, fair reads of the archive and the feed, and tokens for some owners.

@@ -8,6 +8,7 @@
 - [Floods and the slowest node](backpressure.md)
 - [Clients that do not make trouble worse](balancing-clients.md)
 - [Baseline](baseline.md)
+- [One record and one timer for a batch of requests](batched-calls.md)
 - [Batches on the payment path](batches.md)
 - [Being paid safely](being-paid.md)
 - [What one client can make a lane do](bounded-turns.md)
