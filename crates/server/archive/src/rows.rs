@@ -15,7 +15,7 @@ use crate::exports::{CoinFileName, CoinRow};
 use crate::table::{GroupReader, GroupWriter, Key, Row};
 
 /// A row group is what one look-up reads. Smaller ones would enlarge the index and slow a scan.
-const PAYMENT_GROUP_BYTES: usize = 256 << 10;
+const PAYMENT_GROUP_BYTES: usize = 64 << 10;
 const ID_GROUP_ROWS: usize = 2048;
 /// A merge holds two groups of each run.
 const COIN_GROUP_ROWS: usize = 2048;

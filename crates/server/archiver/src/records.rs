@@ -27,22 +27,19 @@ pub async fn find_record(
     client: ClientId,
     payment: PaymentId,
 ) -> Option<PaymentRecord> {
+    let locate = || async { timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()? };
+    let place = match archiver.locates.run(client, locate).await? {
+        RecordPlace::Spool(record) => return Some(record),
+        place => place,
+    };
     let archive = archiver.archive.clone();
-    let task = async move { find(&archiver, client, payment).await };
+    let task = async move {
+        archiver.reads.run_for(FETCH_TURN, client, || read_from(&archiver.archive, place, payment)).await
+    };
     // A caller that gives up takes its read out of the queue, or its next try would wait behind that.
     let (task, record) = task.remote_handle();
     archive.spawn(task);
     record.await
-}
-
-async fn find(archiver: &Archiver, client: ClientId, payment: PaymentId) -> Option<PaymentRecord> {
-    let locate = || async { timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()? };
-    match archiver.locates.run(client, locate).await? {
-        RecordPlace::Spool(record) => Some(record),
-        place => {
-            archiver.reads.run_for(FETCH_TURN, client, || read_from(&archiver.archive, place, payment)).await
-        }
-    }
 }
 
 async fn read_from(archive: &NodeArchive, place: RecordPlace, payment: PaymentId) -> Option<PaymentRecord> {
