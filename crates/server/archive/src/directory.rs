@@ -8,8 +8,9 @@ use std::path::Path;
 use bytes::Bytes;
 use tollgate_durable::{Draft, Readers, write_uncached};
 
+pub(crate) const LARGE_BYTES: usize = 1 << 20;
 /// The disk gets one step at a time, so a sync of the log waits behind no more than that.
-pub(crate) const STEP_BYTES: usize = 1 << 20;
+const STEP_BYTES: usize = 128 << 10;
 
 /// Durably creates the file and its folders. Returns false if the name is taken.
 pub(crate) fn create(path: &Path, bytes: &[u8]) -> io::Result<bool> {

@@ -153,7 +153,7 @@ impl Store {
         }
         self.count_write(&bytes);
         let is_created = match &self.directory {
-            Some(root) if bytes.len() > directory::STEP_BYTES => {
+            Some(root) if bytes.len() > directory::LARGE_BYTES => {
                 let path = root.join(name);
                 let create = self.call(|_| compute(move || directory::create(&path, &bytes)));
                 self.timed_transfer(name, create).await?.map_err(Error::unwritable)?
