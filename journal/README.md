@@ -158,10 +158,13 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [overwritten-log.md](decisions/overwritten-log.md): syncs that skip the file system's journal, without reusing old files.
 - [stamped-log.md](decisions/stamped-log.md): writing the log once, in place of raft-engine.
 - [steady-uploads.md](decisions/steady-uploads.md): spreading uploads over time.
+- [background-writes.md](decisions/background-writes.md): segments and checkpoints that leave the disk to the log.
 - [store-limits.md](decisions/store-limits.md): our use of object stores, against their limits.
 - [history-store.md](decisions/history-store.md): why sorted runs of our own replaced a library.
 - [independent-checks.md](decisions/independent-checks.md): what an outside client, hostile readers and long simulator runs found in the second version.
 - [archive-format.md](decisions/archive-format.md): the format of the archive of accepted payments.
+- [archive-bill.md](decisions/archive-bill.md): what routine requests to a bucket cost, and the main job on MinIO.
+- [reading-one-record.md](decisions/reading-one-record.md): reading one payment back cheaply.
 - [spool.md](decisions/spool.md): holding accepted payments until they are archived, through checkpoints and outages.
 - [archive-evidence.md](decisions/archive-evidence.md): never trimming into a copy of the archive, racing uploads, and reading the archive back.
 - [starved-retries.md](decisions/starved-retries.md): why a sharp limit on queries of the archive refused one retry for a minute.

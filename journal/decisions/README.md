@@ -3,8 +3,10 @@
 - [A node at the full ledger's size](a-full-node.md)
 - [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
 - [Admission](admission.md)
+- [What the archive's routine requests cost](archive-bill.md)
 - [What a shard must know before it drops a record](archive-evidence.md)
 - [The archive's format](archive-format.md)
+- [What a node writes besides its log](background-writes.md)
 - [Floods and the slowest node](backpressure.md)
 - [Clients that do not make trouble worse](balancing-clients.md)
 - [Baseline](baseline.md)
@@ -85,6 +87,7 @@
 - [Owners that are policies](policies.md)
 - [What the public API costs](public-api.md)
 - [Batching Python's submissions](python-batches.md)
+- [Reading one payment back](reading-one-record.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [Rejoining, and the holes in it](rejoining.md)
 - [Testing that a release's data opens](released-data.md)

@@ -1,7 +1,7 @@
 # Spreading uploads over time
 
 - **Decision:** A node begins large uploads at no more than twice their recent rate.
-- **Status:** In use.
+- **Status:** Replaced by [phases and direct writes](background-writes.md).
 - **Key figure:** At 150,000 payments a second, p99 fell from 132–137 ms to 77–90.
 - **What lost:** Writing segments directly or in synced steps, and one upload at a time.
 
