@@ -2,7 +2,7 @@
 
 - **Decision:** A mint states its issuer, and its home compares that with the issuer in its own log. A rotation stops the old issuer on every shard, is archived with one time, and then starts the new one. Only the recovery owner signs it.
 - **Status:** In use.
-- **Key figure:** A rotation takes 1.8 to 2.2 s, and at most 5.9 s with a fault of 3 s in its course.
+- **Key figure:** A rotation took 1.0 to 2.2 s, and up to 8.0 s with a fault of 3 s in its course.
 - **What lost:** Telling the signature threads, a rotation as a payment, a single pass over the shards, and rejecting the old issuer.
 
 ## The problem
@@ -50,3 +50,6 @@ An import takes its turn under a key that only a single issuer can work out. Hol
 ## Checking the scenario
 
 With a split made to forget the issuer, `issuer-rotation` failed, but only three rotations after it had asked for splits. The first splits fell within a rotation, whose second pass repaired them. It now waits for a split, and checks the issuers, before it rotates again.
+
+One of its next three runs found a fault that has nothing to do with issuers: a transfer of 19 inputs was told `input_held`, with no rival. A payment's own earlier ticket can make a coin contested, and on a slow log its Claim then pauses for rivals. That pause was reported as a wait for one, and no longer is.
+`tests/shard/copies.rs` reproduces the false report. The run's record cannot show that it took this path, but reading found no other.

@@ -314,7 +314,8 @@ impl Proposer {
             Ok(()) if is_new && self.is_favourite(pending) && self.pace.is_slow(pending.arrived) => (
                 Awaited::Coin(coin_at(&pending.write, 0)),
                 timeouts::FAVOURITE_PAUSE,
-                ShardReply::Busy(RetryReason::InputHeld),
+                // No rival need exist, so its client must not be told of one.
+                ShardReply::Busy(RetryReason::Overloaded),
             ),
             Ok(()) => {
                 // Claims for one payment share the coin, so neither has anything to wait for. But copies must not

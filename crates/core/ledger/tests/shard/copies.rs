@@ -1,6 +1,6 @@
 //! Many attempts at one payment, and many resolvers of one claim.
 
-use tollgate_ledger::{Obstacle, Op, ShardReply, Ticket, Write};
+use tollgate_ledger::{Obstacle, Op, ShardReply, Ticket, Waiting, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Draft, Input, Output, Payment, Placement, RetryReason};
 
@@ -49,6 +49,21 @@ fn a_parked_write_is_told_whether_it_waits_for_a_rival_or_for_its_own_copy() {
     assert_eq!(leader.first_reply(commit(&payment, 1)), None);
     assert_eq!(leader.first_reply(commit(&rival, 2)), Some(ShardReply::Parked { for_parent: false }));
     assert_eq!(leader.first_reply(commit(&payment, 3)), Some(ShardReply::ParkedBehindCopy));
+}
+
+#[test]
+fn the_pause_of_a_claim_on_a_slow_log_is_blamed_on_no_rival() {
+    let mut leader = TestLeader::new();
+    let (payment, unrelated) = (pay(leader.mint(1), 1), pay(leader.mint(2), 1));
+    leader.send(claim(&unrelated, 2), true);
+    [0, 100].into_iter().for_each(|ms| _ = leader.wait(ms));
+    let waiting = Waiting { seniority: Some(Ticket::default()), is_slowed: true, ..Waiting::default() };
+    let call = leader.send_with(claim(&payment, 3), waiting);
+    let notices = Vec::from_iter(leader.shard.take_replies().flat_map(|(_, replies)| replies));
+    assert_eq!(notices, [(call as u64, ShardReply::ParkedBehindCopy)]);
+    leader.wait(100);
+    leader.round();
+    assert!(is_claimed(leader.reply(call)));
 }
 
 #[test]
