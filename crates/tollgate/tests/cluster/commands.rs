@@ -91,6 +91,8 @@ async fn bench_runs_in_parts_that_resume_merge_and_report() {
     let sum = json_of(tollgate(&cluster, "bench merge 1.json 2.json --out sum.json --json"));
     assert_eq!((&sum["rate"], &sum["mix"]["payments"]), (&400.into(), &1200.into()));
     assert_eq!((&sum["violations"], &sum["nodes_measured"]), (&0.into(), &3.into()));
+    let one = json_of(tollgate(&cluster, "bench merge 1.json --json"));
+    assert!(one["server_cpu_us_per_payment"].is_null() && sum["server_cpu_us_per_payment"].is_number());
     assert!(
         tollgate(&cluster, "bench report 1.json sum.json --out report").output().unwrap().status.success()
     );

@@ -17,7 +17,7 @@ const P99_LIMIT_MS: f64 = 100.0;
 /// of the window.
 const LAST_SECONDS: usize = 3;
 
-/// The servers' costs for each payment are `None` unless every node and witness was measured.
+/// The servers' costs for each payment are `None` unless every node and witness was measured, and every part is merged.
 #[derive(Debug, Clone, Serialize)]
 pub struct Figures {
     pub rate: u64,
@@ -78,8 +78,8 @@ impl Figures {
         let used_by =
             |counter: fn(&Usage) -> u64| run.servers.values().map(move |node| growth(node, counter) as f64);
         let has_every_node = run.servers.len() >= run.nodes + run.witnesses;
-        let per_payment =
-            |counter| ratio(used_by(counter).sum(), window.accepted as f64).filter(|_| has_every_node);
+        let all_accepted = if run.missing_parts == 0 { window.accepted as f64 } else { 0.0 };
+        let per_payment = |counter| ratio(used_by(counter).sum(), all_accepted).filter(|_| has_every_node);
         let at_end = |gauge: fn(&Usage) -> u64| {
             run.servers.values().filter_map(|node| node.last()).map(gauge).sum::<u64>() as f64
         };
@@ -111,7 +111,7 @@ impl Figures {
             nodes_measured: node_cpu.len(),
             witnesses_measured: witness_cpu.len(),
             server_cpu_us_per_payment: per_payment(|usage| usage.cpu_us),
-            witness_cpu_us_per_payment: ratio(witness_cpu.iter().sum(), window.accepted as f64),
+            witness_cpu_us_per_payment: ratio(witness_cpu.iter().sum(), all_accepted),
             busiest_node: ratio(
                 node_cpu.iter().copied().fold(0.0, f64::max) * node_cpu.len() as f64,
                 node_cpu.iter().sum(),
@@ -149,7 +149,11 @@ impl Measurement {
             max_ms: quantile(1.0),
             backlog: seconds.iter().map(|second| second.backlog).collect(),
             span_ends_s: spans.keys().copied().collect(),
-            server_cpu_us_per_payment: spans.values().map(|(cpu, ..)| (cpu * 10.0).round() / 10.0).collect(),
+            server_cpu_us_per_payment: spans
+                .values()
+                .filter(|_| self.missing_parts == 0)
+                .map(|(cpu, ..)| (cpu * 10.0).round() / 10.0)
+                .collect(),
             server_memory_bytes: spans.values().map(|(_, memory, _)| *memory).collect(),
             server_stored_bytes: spans.values().map(|(.., stored)| *stored).collect(),
         }

@@ -53,6 +53,9 @@ pub struct Measurement {
     /// And how many witnesses.
     #[serde(default)]
     pub witnesses: usize,
+    /// How many load machines' results have yet to be merged into this. The servers worked for those too.
+    #[serde(default)]
+    pub missing_parts: u64,
     pub warm_up_s: u64,
     /// When the window began.
     pub unix_time_s: f64,
@@ -121,6 +124,9 @@ impl Results {
         ensure!(ours.workload_definition == theirs.workload_definition, "it has another workload");
         ensure!(!theirs.parts.iter().any(|part| ours.parts.contains(part)), "its part is counted already");
         ensure!(self.runs.len() == other.runs.len(), "it has another number of runs");
+        for run in &mut self.runs {
+            run.missing_parts = run.missing_parts.saturating_sub(theirs.parts.len() as u64);
+        }
         ours.parts.extend(theirs.parts);
         ours.import_s = ours.import_s.into_iter().chain(theirs.import_s).reduce(f64::max);
         ours.reference_verify_us = ours.reference_verify_us.min(theirs.reference_verify_us);

@@ -271,6 +271,7 @@ impl<'a> BenchSession<'a> {
                 rate,
                 nodes,
                 witnesses,
+                missing_parts: self.options.remote.part.count() - 1,
                 warm_up_s,
                 unix_time_s,
                 tally,
