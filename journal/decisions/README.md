@@ -134,4 +134,5 @@
 - [Rivals that never finished on slow disks](withdrawn-claims.md)
 - [Checking witnesses: four models, and the simulator](witness-model.md)
 - [The witness process, and the nodes' client of it](witness-process.md)
+- [Ledger time goes by the clocks of a shard's voters and witnesses](witnesses-as-clocks.md)
 - [Witnesses: holding the commit](witnesses.md)

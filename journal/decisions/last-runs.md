@@ -32,7 +32,7 @@ So did 19 cases of lost ledgers and old disks, which were all that finished of a
 | --- | --- | --- |
 | One of three is down, and a second restarts or all lose power (two cases). | `no_majority` | [restart-stall](../fixed-bugs/restart-stall.md) |
 | One disk is empty, and a partner restarts. | Nothing is served. | [empty-disk-and-restart](../fixed-bugs/empty-disk-and-restart.md) |
-| One of three is down, and one clock is 3 h slow. | `expiry_too_far` | [two-clocks-after-outage](../open-bugs/two-clocks-after-outage.md) |
+| One of three is down, and one clock is 3 h slow. | `expiry_too_far` | [two-clocks-after-outage](../fixed-bugs/two-clocks-after-outage.md) |
 | Every sync takes 800 ms, and a node dies. | Claims last 80 s, against 12.5 s at f27bd9e. | [claims-on-a-slow-archive](../fixed-bugs/claims-on-a-slow-archive.md) |
 
 Thirteen of the 70 had to be adapted.

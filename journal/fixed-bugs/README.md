@@ -112,6 +112,7 @@
 - [A member of the directory on an old disk could confirm a revoked token](old-voter-confirms-revoked-token.md)
 - [`tollgate_oldest_claim_seconds` read 0 for a shard without a leader](oldest-claim-without-a-leader.md)
 - [After an outage, one wrong clock kept a shard from catching up](one-clock-holds-time-back.md)
+- [A clock that no other node could outvote kept a shard from catching up](one-clock-of-three.md)
 - [After one voter's reboot while every store is down, a shard answers nothing](one-reboot-in-an-outage.md)
 - [One lost file of the archive lost acked payments](one-store.md)
 - [A shard had no leader for 17 s, since its majority included one very slow follower](one-very-slow-follower.md)
@@ -216,6 +217,7 @@
 - [A hung process that woke beside an old disk could lose what its stand-in had acked](twin-beside-an-old-disk.md)
 - [The simulator's check of twins accused a voter that a rejoin may do without](twin-check-of-five.md)
 - [Twins that each reach one store stop their shards for good](twins-with-a-store-each.md)
+- [Two clocks alone could not show that a shard is hours behind](two-clocks-after-outage.md)
 - [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
 - [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)

@@ -4,7 +4,7 @@
 - **Test:** `a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage`. `two_zones_that_start_with_their_clocks_ahead_are_not_followed` guards against the opposite mistake.
 - **Cost:** The directory's updates are up to nine bytes longer (wire version 19). If every clock but one is ahead, and one of them is in the right clock's zone, that clock no longer holds ledger time back.
 
-It [remains where no other node can outvote the clock](../open-bugs/one-clock-of-three.md).
+It [remains where no other node can outvote the clock](../fixed-bugs/one-clock-of-three.md).
 
 ## How it showed
 

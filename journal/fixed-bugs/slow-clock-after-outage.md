@@ -4,7 +4,7 @@
 - **Test:** `a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow`, in the simulator.
 - **Cost:** The directory's updates are up to nine bytes longer (wire version 20).
 
-It [remains where no other node can say which clock is right](../open-bugs/two-clocks-after-outage.md).
+It [remains where no other node can say which clock is right](../fixed-bugs/two-clocks-after-outage.md).
 
 ## How it showed
 

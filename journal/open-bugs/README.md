@@ -12,7 +12,6 @@
 - [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
-- [A clock that no other node can outvote keeps a shard from catching up](one-clock-of-three.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
@@ -21,4 +20,3 @@
 - [One stalled shard stops every shard's horizon](stalled-shard-stops-horizons.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
 - [A token can fill the ledger with small coins](token-fills-ledger.md)
-- [Two clocks alone cannot show that a shard is hours behind](two-clocks-after-outage.md)

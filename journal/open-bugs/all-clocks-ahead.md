@@ -1,9 +1,9 @@
 # After all clocks were ahead, payments expire at once
 
-- **Outcome:** Shown impossible.
-- **Test:** `payments_are_accepted_once_all_the_clocks_are_right_again`, which is expected to fail.
-- **Cost:** None.
-- **Still open:** If most of the cluster's clocks are ahead for more than half a minute, a shard that hears no right clock follows them. Payments with the default lifetime then expire at once, until true time has caught up. The answer `expired` stays true.
+- **Outcome:** Partly fixed.
+- **Test:** `payments_are_accepted_once_all_the_clocks_are_right_again`, which is expected to fail. `clocks_that_are_all_seen_to_jump_ahead_are_not_followed_for_minutes` guards the part that is fixed.
+- **Cost:** After all machines were suspended, ledger time begins to catch up ten minutes later.
+- **Still open:** If all but one of the clocks of a shard's voters and witnesses are ahead for over ten minutes, or across a restart, the shard follows them. Payments with the default lifetime then expire at once, until true time has caught up. The answer `expired` stays true.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ A lower speed limit would move the half minute, and lengthen the lag after every
 ## Review
 
 An independent reviewer agrees for clocks that stay ahead for long enough, or across a restart. The half minute is a choice, though. A leader that sees the jump happen could wait some minutes before
-it follows, which would pass this test and cost nothing after an ordinary outage. That has not been tried.
+it follows, which would pass this test and cost nothing after an ordinary outage. [That is now the rule.](../decisions/witnesses-as-clocks.md) It lies in the lane, which the old test bypasses, so that test now shows a leader that did not see the jump.

@@ -19,3 +19,8 @@ The rule stays, since `import` and the feed's promise rest on it, and the old bu
 We had a leader refuse a Commit, with a retry, if its parent was above the home's watermark and over four minutes past the home's clocks. That passed this test. But the coins of a shard that is ahead
 could then not be spent elsewhere with any lifetime, and a home with slow clocks would refuse the coins of every other shard. Seed 5 of the simulator, whose clocks can be hours apart, failed: 33 clients
 still waited 30 s after the last fault. Today a client gets through by choosing a longer lifetime, and with that rule it could not, so we took the rule out.
+
+## With witnesses
+
+A shard now [gets five minutes ahead](../decisions/witnesses-as-clocks.md) only if five of its six clocks are wrong, for ten minutes or across a restart. Shards that share a trio then run ahead only if their own voters are wrong too.
+Once one has, the lead spreads as before. The choice is between this and freezing that shard's coins, and more clocks do not change it.

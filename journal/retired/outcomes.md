@@ -16,7 +16,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 
 - [A hung process that reaches only a new shard can still take its stand-in with it](../fixed-bugs/both-twins-exit-after-a-cut.md)
 - [One payment from a shard that is ahead makes its home refuse others](../open-bugs/lead-spreads.md)
-- [A clock that no other node can outvote keeps a shard from catching up](../open-bugs/one-clock-of-three.md)
+- [A clock that no other node can outvote keeps a shard from catching up](../fixed-bugs/one-clock-of-three.md)
 - [An election that overwrites an entry stops a shard while one store is down](../fixed-bugs/overwritten-with-a-store-down.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](../fixed-bugs/partial-loss-destroys-money.md)
 - [A replay can refuse statuses and payments for more than 10 s](../fixed-bugs/replay-outlasts-the-limits.md)
@@ -67,7 +67,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A restart stalls a shard of three replicas while one is down](../fixed-bugs/restart-stall.md)
 - [After two voters have restarted together while every store is down, a shard answers nothing](../fixed-bugs/restarts-together-in-an-outage.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md)
-- [Two clocks alone cannot show that a shard is hours behind](../open-bugs/two-clocks-after-outage.md)
+- [Two clocks alone cannot show that a shard is hours behind](../fixed-bugs/two-clocks-after-outage.md)
 - [A shard that lacks a voter answers nothing while a store is down](../fixed-bugs/voter-and-store-down.md)
 
 ## Fixed

@@ -224,31 +224,9 @@ impl ClusterMonitor {
 
     /// The median of the wall clocks of the nodes that are up.
     pub fn median_clock(&self, now: Now) -> Option<Timestamp> {
-        let clocks = self.clocks_in_order(now);
-        clocks.get(clocks.len() / 2).copied()
-    }
-
-    /// A time that more than half of those clocks have reached. In a tie, this is the earlier and the median the later.
-    pub fn majority_clock(&self, now: Now) -> Option<Timestamp> {
-        let clocks = self.clocks_in_order(now);
-        clocks.get(clocks.len().checked_sub(1)? / 2).copied()
-    }
-
-    fn clocks_in_order(&self, now: Now) -> Vec<Timestamp> {
         let mut clocks: Vec<_> = self.nodes.keys().filter_map(|&node| self.wall_clock(now, node)).collect();
         clocks.sort_unstable();
-        clocks
-    }
-
-    /// A time that every clock but one has reached, if that one is surely wrong should it be far behind. Two whole zones
-    /// can be wrong together, so another node of its own zone must outvote it. A silent node might agree with it.
-    pub fn second_slowest_clock(&self, now: Now, view: &View) -> Option<Timestamp> {
-        let nodes = view.nodes.iter().filter(|node| !node.lifecycle.is_retired());
-        let read = |node| Some((self.wall_clock(now, node)?, &view.node(node)?.profile.zone));
-        let mut clocks: Vec<_> = nodes.map(|node| read(node.id)).collect::<Option<_>>()?;
-        clocks.sort_unstable();
-        let ((_, zone), others) = clocks.split_first()?;
-        (others.len() >= 3 && others.iter().any(|(_, other)| other == zone)).then(|| others[0].0)
+        clocks.get(clocks.len() / 2).copied()
     }
 
     pub fn is_steady(&self, now: Now, node: NodeId) -> bool {

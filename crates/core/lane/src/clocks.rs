@@ -1,38 +1,59 @@
-//! What a lane knows of wall clocks: its own node's, and those of the nodes that it shares groups with.
+//! What a lane knows of wall clocks: its own node's, and those of its groups' voters and witnesses.
 //!
-//! Every message between replicas carries its sender's clock, so a leader knows the clocks of a majority from the
-//! moment it is elected, and no message is sent for the purpose. For the median, a reading is never extrapolated.
-//! A delayed reading is therefore too early, which can hold ledger time back but never push it ahead.
+//! Their messages carry their clocks, so a leader knows those of a majority from the moment it is elected, and no message is sent
+//! for the purpose. For a median, a reading is never extrapolated. A delayed reading is therefore too early, which can hold ledger
+//! time back but never push it ahead.
 
 use std::collections::BTreeMap;
 
 use tollgate_ledger::VoterClocks;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::timeouts::{CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, MEDIAN_CLOCK_LIFE};
-use tollgate_topology::{Membership, NodeId, Now, Timestamp};
+use tollgate_topology::timeouts::{
+    CLOCK_AGREEMENT, CLOCK_MEMORY, CLOCK_READING_LIFE, CLOCK_TOLERANCE, DOUBT_JUMP_FOR,
+};
+use tollgate_topology::{Membership, NodeId, Now, Timestamp, WitnessId};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Machine {
+    Node(NodeId),
+    Witness(WitnessId),
+}
 
 pub(crate) struct WallClocks {
-    me: NodeId,
+    me: Machine,
     pub own: Timestamp,
-    /// The last reading from each node that was heard lately, and when it arrived.
-    others: BTreeMap<NodeId, (Timestamp, Now)>,
+    /// The last reading of this node's clock that was no jump, and when it was taken.
+    steady: Option<(Timestamp, Now)>,
+    /// The last reading from each machine that was heard lately, and when it arrived.
+    others: BTreeMap<Machine, (Timestamp, Now)>,
 }
 
 impl WallClocks {
     pub fn new(me: NodeId, own: Timestamp) -> Self {
-        Self { me, own, others: BTreeMap::new() }
+        Self { me: Machine::Node(me), own, steady: None, others: BTreeMap::new() }
     }
 
-    pub fn hear(&mut self, now: Now, from: NodeId, reading: Timestamp) {
+    pub fn hear(&mut self, now: Now, from: Machine, reading: Timestamp) {
         self.others.insert(from, (reading, now));
     }
 
-    pub fn forget_silent_nodes(&mut self, now: Now) {
+    pub fn tick(&mut self, now: Now) {
         self.others.retain(|_, (_, heard)| now < *heard + CLOCK_MEMORY);
+        let has_jumped = |&steady: &(Timestamp, Now)| {
+            let expected = run_on(steady, now);
+            now < steady.1 + DOUBT_JUMP_FOR
+                && self.own.since(expected).max(expected.since(self.own)) > CLOCK_TOLERANCE
+        };
+        self.steady = self.steady.filter(has_jumped).or(Some((self.own, now)));
     }
 
-    /// The median of the voters' clocks, or the two bounds on it if some voters are silent.
-    pub fn of_voters(&self, now: Now, membership: &Membership) -> VoterClocks {
+    /// What the clocks say to the leader of a shard whose time is `ledger_time`.
+    pub fn of_shard(
+        &self,
+        now: Now,
+        (membership, witnesses): (&Membership, &[WitnessId]),
+        ledger_time: Timestamp,
+    ) -> VoterClocks {
         if planted(Bug::LeadersClock) {
             return VoterClocks {
                 slowest: self.own,
@@ -41,61 +62,51 @@ impl WallClocks {
                 ..VoterClocks::default()
             };
         }
-        let readings = || membership.voters().filter_map(|voter| self.reading(now, voter.node));
+        let voters = || membership.voters().map(|voter| Machine::Node(voter.node));
+        let machines = || voters().chain(witnesses.iter().copied().map(Machine::Witness));
+        let readings = || voters().filter_map(|voter| self.reading(now, voter));
         let majority_reads = |test: &dyn Fn(Timestamp) -> bool| {
-            membership.has_quorum(|node| self.reading(now, node).is_some_and(test))
+            membership.has_quorum(|node| self.reading(now, Machine::Node(node)).is_some_and(test))
         };
         let earliest = readings().filter(|&time| majority_reads(&|other| other >= time)).max();
         let latest = readings().filter(|&time| majority_reads(&|other| other <= time)).min();
+
+        let heard = in_order(machines().filter_map(|machine| self.reading(now, machine)));
+        let of_cluster = heard.get(heard.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+
+        // One clock at ledger time may have stood still in an outage, so it takes two to show that the others have jumped.
+        let is_not_behind = |&time: &Timestamp| time + CLOCK_AGREEMENT >= ledger_time;
+        let remembered = machines().filter_map(|machine| self.last_heard(now, machine));
+        let remembered = in_order(remembered.map(|it| run_on(it, now)).filter(is_not_behind));
+        let steady = self.steady.map(|it| run_on(it, now)).filter(|&it| it + CLOCK_TOLERANCE < self.own);
+        let slowest = remembered.get(1).copied().into_iter().chain(steady.filter(is_not_behind)).min();
         VoterClocks {
-            slowest: membership
-                .voters()
-                .filter_map(|voter| self.run_on(now, voter.node))
-                .min()
-                .unwrap_or_default(),
-            earliest: earliest.unwrap_or_default(),
+            slowest: slowest.unwrap_or_default(),
+            earliest: earliest.unwrap_or_default().min(of_cluster + CLOCK_TOLERANCE),
             latest: latest.unwrap_or(self.own),
-            of_cluster: Timestamp::ZERO,
+            of_cluster,
         }
     }
 
-    fn reading(&self, now: Now, node: NodeId) -> Option<Timestamp> {
-        self.last_heard(now, node)
+    fn reading(&self, now: Now, machine: Machine) -> Option<Timestamp> {
+        self.last_heard(now, machine)
             .filter(|&(_, at)| now < at + CLOCK_READING_LIFE)
             .map(|(reading, _)| reading)
     }
 
-    fn run_on(&self, now: Now, node: NodeId) -> Option<Timestamp> {
-        self.last_heard(now, node).map(|(reading, at)| reading + now.saturating_sub(at))
-    }
-
-    fn last_heard(&self, now: Now, node: NodeId) -> Option<(Timestamp, Now)> {
-        if node == self.me { Some((self.own, now)) } else { self.others.get(&node).copied() }
+    fn last_heard(&self, now: Now, machine: Machine) -> Option<(Timestamp, Now)> {
+        if machine == self.me { Some((self.own, now)) } else { self.others.get(&machine).copied() }
     }
 }
 
-/// Believes a shard's clocks only a little beyond the median of all nodes' clocks, given with the time of its arrival. A
-/// few wrong clocks can be all of one shard's, and must not take it ahead of the others.
-pub(crate) fn limit_to_median(
-    clocks: VoterClocks,
-    median: Option<(Timestamp, Now)>,
-    now: Now,
-) -> VoterClocks {
-    let Some((median, at)) = median.filter(|&(_, at)| now < at + MEDIAN_CLOCK_LIFE) else { return clocks };
-    VoterClocks { earliest: clocks.earliest.min(median + now.saturating_sub(at) + CLOCK_TOLERANCE), ..clocks }
+fn run_on((reading, at): (Timestamp, Now), now: Now) -> Timestamp {
+    reading + now.saturating_sub(at)
 }
 
-/// Disregards a voter's slow clock if no other in the cluster agrees with it. After an outage it could otherwise pass for
-/// the one right clock, and keep ledger time from catching up.
-pub(crate) fn outvote_lone_clock(
-    clocks: VoterClocks,
-    second_slowest: Option<(Timestamp, Now)>,
-    now: Now,
-) -> VoterClocks {
-    let Some((time, _)) = second_slowest.filter(|&(_, at)| now < at + MEDIAN_CLOCK_LIFE) else {
-        return clocks;
-    };
-    VoterClocks { slowest: clocks.slowest.max(time), ..clocks }
+fn in_order(times: impl Iterator<Item = Timestamp>) -> Vec<Timestamp> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times
 }
 
 #[cfg(test)]
@@ -106,10 +117,13 @@ mod tests {
     fn bounds(voters: u32, readings: &[u64]) -> (u64, u64) {
         let mut clocks = WallClocks::new(NodeId(0), Timestamp(readings[0]));
         for (node, &reading) in (0..).zip(readings).skip(1) {
-            clocks.hear(Now::ZERO, NodeId(node), Timestamp(reading));
+            clocks.hear(Now::ZERO, Machine::Node(NodeId(node)), Timestamp(reading));
         }
-        let VoterClocks { earliest, latest, .. } =
-            clocks.of_voters(Now::ZERO, &Membership::founding((0..voters).map(NodeId)));
+        let VoterClocks { earliest, latest, .. } = clocks.of_shard(
+            Now::ZERO,
+            (&Membership::founding((0..voters).map(NodeId)), &[]),
+            Timestamp::ZERO,
+        );
         (earliest.0, latest.0)
     }
 
@@ -122,25 +136,27 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_whose_clocks_are_all_ahead_stays_near_the_median_of_the_cluster() {
-        let (right, wrong) = (Timestamp(1 << 50), Timestamp(1 << 51));
-        let clocks = VoterClocks { slowest: wrong, earliest: wrong, latest: wrong, of_cluster: right };
-        let earliest = |now| limit_to_median(clocks, Some((right, Now::ZERO)), now).earliest;
-        assert_eq!(earliest(Now::from_secs(2)), right + Now::from_secs(2) + CLOCK_TOLERANCE);
-        assert_eq!(earliest(MEDIAN_CLOCK_LIFE), wrong, "a shard does not depend on the directory");
+    fn a_shard_whose_voters_are_all_ahead_stays_near_its_witnesses() {
+        let (right, wrong, witnesses) = (Timestamp(1 << 50), Timestamp(1 << 51), [1, 2, 3].map(WitnessId));
+        let mut clocks = WallClocks::new(NodeId(0), wrong);
+        (1..3).for_each(|node| clocks.hear(Now::ZERO, Machine::Node(NodeId(node)), wrong));
+        witnesses.iter().for_each(|&it| clocks.hear(Now::ZERO, Machine::Witness(it), right));
+        let read = clocks.of_shard(Now::ZERO, (&Membership::founding((0..3).map(NodeId)), &witnesses), right);
+        assert_eq!(read.earliest, right + CLOCK_TOLERANCE);
     }
 
     #[test]
-    fn a_right_clock_that_falls_silent_still_shows_that_the_others_have_jumped() {
+    fn a_right_zone_that_falls_silent_still_shows_that_the_others_have_jumped() {
         let (right, wrong, now) = (Timestamp(1 << 50), Timestamp(1 << 51), Now::from_secs(60));
         let mut clocks = WallClocks::new(NodeId(0), wrong);
-        clocks.hear(Now::ZERO, NodeId(1), right);
-        clocks.hear(now, NodeId(2), wrong);
-        clocks.forget_silent_nodes(now);
-        let read = clocks.of_voters(now, &Membership::founding((0..3).map(NodeId)));
+        clocks.hear(Now::ZERO, Machine::Node(NodeId(1)), right);
+        clocks.hear(Now::ZERO, Machine::Witness(WitnessId(1)), right);
+        clocks.hear(now, Machine::Node(NodeId(2)), wrong);
+        let read =
+            clocks.of_shard(now, (&Membership::founding((0..3).map(NodeId)), &[WitnessId(1)]), right + now);
         assert_eq!(
             read,
-            VoterClocks { slowest: right + now, earliest: wrong, latest: wrong, of_cluster: Timestamp::ZERO }
+            VoterClocks { slowest: right + now, earliest: wrong, latest: wrong, of_cluster: wrong }
         );
     }
 

@@ -65,8 +65,8 @@ pub const LONGEST_TIME_STEP: Duration = Duration::from_secs(5);
 pub const MOST_CLOCK_DOUBT: Duration = Duration::from_secs(3600);
 /// A leader counts a voter's wall clock for this long after it last heard from it.
 pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
-/// How long a lane believes the directory's median of all nodes' clocks.
-pub const MEDIAN_CLOCK_LIFE: Duration = Duration::from_secs(10);
+/// A leader that has seen its own clock jump ahead does not follow any such clock for this long.
+pub const DOUBT_JUMP_FOR: Duration = Duration::from_secs(600);
 /// Clocks that are right differ by less than this.
 pub const CLOCK_TOLERANCE: Duration = Duration::from_secs(10);
 /// Clocks that are further ahead of ledger time than this have jumped, unless the shard has been stopped.

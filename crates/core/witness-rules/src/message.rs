@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_topology::{GroupId, Incarnation, NodeId};
+use tollgate_topology::{GroupId, Incarnation, NodeId, Timestamp};
 
 use crate::{Mark, WitnessStart};
 
@@ -49,5 +49,7 @@ pub struct MarkReply {
     pub number: u64,
     pub from: WitnessStart,
     pub standing: Standing,
+    /// The process fills this in, since the rules have no clock.
+    pub wall_clock: Timestamp,
     pub slots: Vec<Slot>,
 }

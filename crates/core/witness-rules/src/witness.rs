@@ -54,7 +54,14 @@ impl Witness {
             }
             slot.mark = self.marks.get(&slot.group).cloned();
         }
-        MarkReply { asker, number, from: self.start, standing: self.standing, slots }
+        MarkReply {
+            asker,
+            number,
+            from: self.start,
+            standing: self.standing,
+            wall_clock: Default::default(),
+            slots,
+        }
     }
 
     /// Stops taking marks and confirming reads, for good.

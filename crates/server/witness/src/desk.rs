@@ -10,7 +10,7 @@ use std::{io, time::Instant};
 use tokio::sync::{mpsc, oneshot};
 use tollgate_mesh::{Channel, Messages};
 use tollgate_pki::Identity;
-use tollgate_witness_rules::Witness;
+use tollgate_witness_rules::{MarkReply, Witness};
 
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
@@ -131,7 +131,10 @@ impl Desk {
 
     fn answer(&mut self, request: Request) -> io::Result<Reply> {
         Ok(match request {
-            Request::Marks(request) => Reply::Marks(self.witness.answer(request)),
+            Request::Marks(request) => Reply::Marks(MarkReply {
+                wall_clock: tollgate_process::wall_clock(),
+                ..self.witness.answer(request)
+            }),
             Request::Status => Reply::Status(self.status()),
             Request::AdmitRestore(stores) => Reply::RivalRestore(self.witness.admit_restore(stores)),
             Request::AllMarks { retires } => {

@@ -26,9 +26,17 @@ impl World {
         START + self.time_switched_off + self.event_queue.now()
     }
 
+    fn time_with(&self, ClockError { skew, jump_s }: ClockError) -> Timestamp {
+        Timestamp((self.true_time() + skew).0.strict_add_signed(jump_s * 1_000_000))
+    }
+
+    pub fn read_witness_clock(&self, witness: usize) -> Timestamp {
+        let neighbour = &self.servers[witness % self.servers.len()];
+        self.time_with(self.witnesses[witness].clock_error.unwrap_or(neighbour.clock_error))
+    }
+
     pub fn read_wall_clock(&mut self, server: usize) -> Timestamp {
-        let ClockError { skew, jump_s } = self.servers[server].clock_error;
-        let reading = Timestamp((self.true_time() + skew).0.strict_add_signed(jump_s * 1_000_000));
+        let reading = self.time_with(self.servers[server].clock_error);
         if let Some(node) = self.servers[server].node {
             self.time_checker.note_clock(self.event_queue.now(), node, reading);
         }

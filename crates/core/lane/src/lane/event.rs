@@ -13,6 +13,7 @@ use tollgate_validator::ArchiveAnswer;
 use tollgate_witness_rules::{LastResort, MarkReply};
 
 use super::Lane;
+use crate::clocks::Machine;
 use crate::witnesses::{HeldOutcome, WitnessRequest};
 use crate::{LaneMessage, LocateCaller, RecordPlace, SealOutcome};
 
@@ -70,7 +71,10 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::Disk(DiskDone::ExpiredRead(rows)) => self.sealing.read = Some(rows),
             LaneEvent::Disk(done) => self.host.disk_done(now, done),
             LaneEvent::MarkReply(reply) if reply.asker.lane != self.me.lane => {}
-            LaneEvent::MarkReply(reply) => self.host.take_mark_reply(now, reply),
+            LaneEvent::MarkReply(reply) => {
+                self.clocks.hear(now, Machine::Witness(reply.from.id), reply.wall_clock);
+                self.host.take_mark_reply(now, reply)
+            }
             LaneEvent::Command(tag, command) => self.agent.command(now, tag, *command),
             LaneEvent::AskShard(tag, client, op) => self.validator.ask_shard(now, tag, client, *op),
             LaneEvent::Inspect(tag, node, group) => {

@@ -1,6 +1,6 @@
 //! The host's doors to the witnesses.
 
-use tollgate_topology::{NodeId, Now};
+use tollgate_topology::{GroupId, NodeId, Now};
 use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, StandIns, WitnessId};
 
 use super::MultiRaft;
@@ -48,6 +48,12 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     /// Lets groups that have no majority without these nodes go on without them. It lasts until they speak, or this process ends.
     pub fn rebuild_without(&mut self, lost: &[NodeId]) {
         self.io.lost_nodes.extend(lost.iter().filter(|&&node| node != self.io.node));
+    }
+
+    /// Those of the group's applied roster.
+    pub fn witnesses_of(&self, group: GroupId) -> Vec<WitnessId> {
+        let state = self.replicas.get(&group).and_then(|replica| replica.state());
+        state.map_or_else(Vec::new, |state| state.roster.ids().collect())
     }
 
     pub fn witness_contacts(&self) -> Vec<WitnessContact> {

@@ -80,6 +80,7 @@ mod tests {
         senders
             .map(|from| {
                 awaited.count(&MarkReply {
+                    wall_clock: Default::default(),
                     asker,
                     number: 1,
                     from,

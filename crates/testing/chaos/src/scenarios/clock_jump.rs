@@ -1,14 +1,14 @@
 //! Wall clocks jump: first one leader's, and then every node's.
 //!
-//! One wrong clock must change nothing but an alarm. When all are a year ahead, ledger time may gain no more than its
-//! speed limit allows, so the load's payments, which live for five minutes, still succeed.
+//! One wrong clock must change nothing but an alarm. When all are a year ahead, ledger time may go only a little past
+//! the witnesses' clocks, so the load's payments, which live for five minutes, still succeed.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tollgate_admin::{AlarmKind, ClusterStatus};
 use tollgate_payment::{ClientRequest, Draft, Expiry, SignedPayment};
-use tollgate_topology::timeouts::{LEDGER_TIME_SPEED, LONGEST_TIME_STEP};
+use tollgate_topology::timeouts::CLOCK_TOLERANCE;
 
 use super::Scenario;
 use crate::faults::preload::{PreloadedFault, SHIFTED_CLOCK};
@@ -31,7 +31,7 @@ const BACK_S: i64 = -12 * 3600;
 const ONE_WRONG_FOR_S: f64 = 6.0;
 /// Long enough for ledger time to pass `SHORT_LIFETIME`, and far too short for it to pass the load's.
 const ALL_WRONG_FOR_S: f64 = 8.0;
-const SHORT_LIFETIME: Duration = Duration::from_secs(30);
+const SHORT_LIFETIME: Duration = Duration::from_secs(14);
 /// The directory compares times from reports that took a while to arrive.
 const MEASURING_ERROR_S: i64 = 3;
 
@@ -45,7 +45,7 @@ async fn play(harness: &mut Harness) -> Result<()> {
             break;
         }
     }
-    // This comes once and last, since ledger time then stays ahead for over a minute.
+    // This comes once and last, since ledger time then stays ahead for some seconds.
     jump_all(harness, &clocks).await?;
     let tally = harness.stop_load().await?;
     harness.demand_no_failed_payments(&tally);
@@ -78,14 +78,13 @@ async fn jump_all(harness: &mut Harness, clocks: &PreloadedFault) -> Result<()> 
     ensure!(reply == RecordedReply::Accepted, "a mint was answered {reply:?}");
 
     harness.recording_client.distrust_clocks();
-    let (nodes, began) = (harness.running(), harness.now());
+    let nodes = harness.running();
     shift(harness, clocks, &nodes, YEAR_S)?;
     harness.wait(ALL_WRONG_FOR_S).await;
     wait_for_status(harness, "no alarm tells of the jump", |it| has_alarm(it, AlarmKind::LedgerTimeWrong))
         .await?;
     shift(harness, clocks, &nodes, 0)?;
-    let allowed_s =
-        harness.seconds_since(began) * f64::from(LEDGER_TIME_SPEED) + LONGEST_TIME_STEP.as_secs_f64();
+    let allowed_s = CLOCK_TOLERANCE.as_secs_f64() + MEASURING_ERROR_S as f64;
 
     let is_ahead = |status: &ClusterStatus| !has_alarm(status, AlarmKind::ClockWrong) && lead_s(status) > 0;
     let lead_s = lead_s(&wait_for_status(harness, "ledger time is not ahead", is_ahead).await?) as f64;

@@ -20,6 +20,7 @@ use self::machine::{Reply, WitnessMachine, Work};
 pub use self::operator::WitnessChange;
 use crate::event_queue::Time;
 use crate::server::{LaneAddress, SimInput};
+use crate::wall_clocks::ClockError;
 use crate::world::{Event, World};
 
 const ASK_ARCHIVE_EVERY: Duration = Duration::from_millis(250);
@@ -38,6 +39,8 @@ pub struct SimWitness {
     has_forgotten: bool,
     /// How much longer than usual each sync takes.
     pub sync_delay: Duration,
+    /// Unless a script sets this, its clock is as wrong as that of the server with its number.
+    pub clock_error: Option<ClockError>,
     /// The start that the operator's last abandonment named.
     survivor: Option<WitnessStart>,
     paused_until: Time,
@@ -81,6 +84,7 @@ impl SimWitness {
             archived: Vec::new(),
             has_forgotten: false,
             sync_delay: Duration::ZERO,
+            clock_error: None,
             survivor: None,
             paused_until: Time::ZERO,
             disk_busy_until: Time::ZERO,
@@ -144,6 +148,7 @@ impl World {
 
     fn reply(&mut self, witness: usize, replies: Vec<Reply>) {
         for (place, mut reply) in replies {
+            reply.wall_clock = self.read_witness_clock(witness);
             crate::samples::offer("MarkReply", &reply);
             if self.pass_cuts(reply.asker.node, witness, true, &mut reply.slots) {
                 self.carry_for(witness, WitnessEvent::Reply(place, reply));

@@ -1,0 +1,27 @@
+# Ledger time goes by the clocks of a shard's voters and witnesses
+
+- **Decision:** A witness's reply carries its clock. Ledger time stays within 10 s of the median of all six, and two clocks that agree with it keep it from following a jump. The directory has no part in it.
+- **Status:** In use.
+- **Key figure:** Three nodes now get right two cases that we had called impossible, and three figures have left the directory's updates.
+- **What lost:** Three statistics from the directory, and the plain median of six.
+
+## The problem
+
+Three clocks cannot tell [one that stood still](../fixed-bugs/one-clock-of-three.md) from two that jumped, and [two cannot tell anything](../fixed-bugs/two-clocks-after-outage.md). The directory therefore sent a median, a majority's time and a second slowest clock,
+each with conditions of its own. None of them helped three nodes, or any cluster while the directory was down.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The plain median of six | Not built. Two zones with a wrong time server are four clocks of six, and today's rule withstands that. Running ahead cannot be undone, while lagging refuses nothing. |
+| The median, and a veto by any two clocks that agree with ledger time | Chosen. A sound zone has two, and one broken clock has one. |
+| Ten minutes of doubt after the leader's own clock jumps | Added. It is the only evidence when [all clocks jump](../open-bugs/all-clocks-ahead.md). Followers keep it too, so it outlasts an election. |
+
+One case is worse than before. If five clocks are ahead at a restart and one voter's is right, that one used to hold the shard back. It now looks like a clock that stood still.
+
+## Changed tests
+
+In the simulator a witness's clock is as wrong as that of the server with its number, so storms and wrong zones include the witnesses.
+
+The scenario `clock-jump` shifts only the nodes' clocks. It allowed ledger time to gain 85 s, and now allows 13. Its short-lived payment has 14 s and not 30, so that it still expires early.
