@@ -211,6 +211,7 @@
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
+- [A token could fill the ledger with small coins](token-fills-ledger.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
 - [A power cut in a node's very first write later costs it every replica](torn-first-write.md)
 - [Shards dropped their records into copies of the archive](trimming-into-copies.md)

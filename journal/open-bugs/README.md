@@ -19,4 +19,3 @@
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [One stalled shard stops every shard's horizon](stalled-shard-stops-horizons.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
-- [A token can fill the ledger with small coins](token-fills-ledger.md)

@@ -24,6 +24,7 @@ In the model nothing lies unread, and the surge takes 100 s. A client whose unde
 ## What is left
 
 A client whose undecided payments are over three minutes of work still fills its socket, as the model shows.
+No pace of reading can mend that test. Its 320,000 payments come back at 107 a millisecond, and the model's node can refuse only 100 if it does nothing else. Only a cheaper refusal, or ending the stream, could.
 
 The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
 a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.

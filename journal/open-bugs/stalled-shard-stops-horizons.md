@@ -27,3 +27,11 @@ The first can be mended, by having a new shard wait once for the common target. 
 ## A fix to try
 
 A home could forget every payment but those that may still hold claims. It would have to log which of its accepted payments have yet to be settled on each other shard, so every Settle would need an answer and an entry at the home.
+
+## A limit on the wait, considered and not built
+
+A shard could stop waiting for the others after some minutes. The second failure above would then need a long stall and an outage of the archive together. On reading the code we found two more obstacles.
+
+- Leaving the stalled shard out of the directory's target would pass the test, but cure nothing under load. Sound shards hold claims whose home is the stalled one, so their own progress stops too.
+- Today a payment is sealed only when every shard's time is two minutes past it, and so normally long after its parents were archived. With the limit, a child could be sealed while its parent is only in the stalled shard's spool.
+  If that shard never returns, a restore gives both up, while a sealed file calls the child accepted. That would trade a refusal for a wrong answer, so restores need a rule for it first.

@@ -59,7 +59,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 | A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../fixed-bugs/restore-in-an-outage-revives-tokens.md). |
 | Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../fixed-bugs/view-with-a-lost-era.md), and a node remembers it. |
 | A confirmed change of credentials or settings is kept | A vouched clone [forks the directory](../fixed-bugs/vouched-clone-forks-the-directory.md), which can also stop it. |
-| A client harms only itself | It [fills the ledger with coins](../open-bugs/token-fills-ledger.md), or [shares a proxy's connection](../open-bugs/shared-proxy-connection.md). |
+| A client harms only itself | It [fills the ledger with coins](../fixed-bugs/token-fills-ledger.md), or [shares a proxy's connection](../open-bugs/shared-proxy-connection.md). |
 | `this replica is current` is true | A machine was [paused together with its clock](../fixed-bugs/current-with-a-stopped-clock.md). |
 
 ## Known limits

@@ -7,7 +7,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 
 - [Peers that object in turn prolong the wait for a store without limit](../fixed-bugs/objections-in-turn.md)
 - [An election that overwrites a follower's entry stops a shard while the archive is down](../fixed-bugs/overwritten-in-an-outage.md)
-- [A token can fill the ledger with small coins](../open-bugs/token-fills-ledger.md)
+- [A token can fill the ledger with small coins](../fixed-bugs/token-fills-ledger.md)
 - [Twins that each reach one store stop their shards for good](../fixed-bugs/twins-with-a-store-each.md)
 - [After a false vouch, a replica stops for entries of which no client was told](../fixed-bugs/unreleased-fork-needs-an-operator.md)
 - [One simulated run answers `not_found` wrongly after an accepted loss](../fixed-bugs/wrong-not-found-in-one-seed.md)

@@ -40,7 +40,7 @@ pub use message::{AddressedMessage, DirectoryMessage};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState, RosterReport};
 pub use rotations::{RotationError, RotationStep, Rotations};
-pub use settings::{Credential, Settings};
+pub use settings::{Credential, Settings, client_of};
 pub use status::{
     Alarm, AlarmKind, ClusterStatus, MoveStatus, NodeState, NodeStatus, ShardStatus, WitnessProcess,
     WitnessStatus, ZoneStatus,

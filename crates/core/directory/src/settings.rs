@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_payment::PublicKey;
-use tollgate_topology::Scope;
+use tollgate_topology::{ClientId, Scope};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -80,6 +80,12 @@ pub struct Credential {
     /// If this is not empty, the feed shows the holder only the payments of these owners.
     #[serde(default)]
     pub owners: BTreeSet<PublicKey>,
+}
+
+/// It is never zero, which stands for requests without a token.
+pub fn client_of(token_sha256: &[u8; 32]) -> ClientId {
+    let [a, b, c, d, ..] = *token_sha256;
+    ClientId(u32::from_be_bytes([a, b, c, d]).max(1))
 }
 
 impl Credential {

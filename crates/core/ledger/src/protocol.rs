@@ -54,6 +54,8 @@ pub enum Write {
     Reserve { key: PaymentId, value: [u8; 32], client: ClientId },
     /// Sent to the shard that has prefix `at`: this is who may mint, unless it knows of a later step. The reply is its watermark.
     SetTenure { at: u32, tenure: Box<crate::Tenure> },
+    /// Made by the leader itself: the client has grown the shard by this many more coins.
+    Charge { client: ClientId, coins: u64 },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -146,6 +148,7 @@ impl Write {
             }
             Self::RaiseFloor(_)
             | Self::RaiseHorizon(_)
+            | Self::Charge { .. }
             | Self::AdvanceTime(_)
             | Self::CutSpool(_)
             | Self::TrimSpool(_) => None,

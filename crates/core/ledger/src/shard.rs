@@ -17,8 +17,8 @@ use crate::sealer::{SealPart, Sealer};
 use crate::spool::{UploadStep, Uploader};
 use crate::trace::{SyncTracer, TracedSync};
 use crate::{
-    Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardRequest, ShardState, ShardStats,
-    StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
+    CoinQuota, Grant, LedgerTuning, Op, Read, Requester, Requests, ShardReply, ShardRequest, ShardState,
+    ShardStats, StaleTicket, TagKey, Ticket, Upload, UploadOutcome, VoterClocks, Write,
 };
 
 /// One request in this many is sampled, to find where the load lies.
@@ -225,6 +225,14 @@ impl<H: History> Shard<H> {
             proposer.shrink();
         }
         self.look_at_claims(now)
+    }
+
+    /// Call it with [`Self::tick`].
+    pub fn set_quota(&mut self, now: Now, quota: &CoinQuota) {
+        let Some(proposer) = &mut self.proposer else { return };
+        for (client, coins) in proposer.growth.tick(self.state.coin_count(), &self.state.charges, quota) {
+            proposer.write(now, &self.state, Write::Charge { client, coins });
+        }
     }
 
     /// Tells a leader how slow its node is, so that it does not take that for a queue.

@@ -6,6 +6,7 @@ use std::time::SystemTime;
 use governor::clock::MonotonicClock;
 use hashbrown::{HashMap, HashSet};
 use tollgate_api::{Caller, Denied};
+pub use tollgate_directory::client_of;
 use tollgate_directory::{Credential, View};
 use tollgate_topology::ClientId;
 
@@ -135,12 +136,6 @@ impl Keyring {
 
 fn client_id(credential: &Credential) -> ClientId {
     client_of(&credential.token_sha256)
-}
-
-/// Derived from the token, so that a shard sees the same client whichever node its requests come through.
-pub fn client_of(token_sha256: &[u8; 32]) -> ClientId {
-    let [a, b, c, d, ..] = *token_sha256;
-    ClientId(u32::from_be_bytes([a, b, c, d]).max(ANYONE.0 + 1))
 }
 
 /// Checks that the name of a node or a credential is safe to use in paths, URLs and certificates.

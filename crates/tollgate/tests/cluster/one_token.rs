@@ -7,7 +7,6 @@ use tokio::time::sleep;
 use tollgate_admin::{CredentialInfo, Scope};
 use tollgate_client::feed::{FeedCursor, FeedReader, IdRange, OwnerFilter};
 use tollgate_client::{Client, Endpoint, FoundPayment};
-use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{
     ClientRequest, ClientResponse, Draft, MAX_OUTPUTS, PaymentId, PublicKey, RetryReason, Verdict,
@@ -217,34 +216,31 @@ async fn a_token_for_one_owner_reads_nobody_elses_payments() {
 /// Any rate limit allows this in the end. The test's is high, and its node is small, only to save time.
 #[tokio::test]
 async fn one_token_cannot_fill_the_ledger_with_small_coins() {
-    let test = async {
-        let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
-        let (scopes, owners, rate_limit) = ([Scope::Pay].into(), [].into(), Some(std::num::NonZeroU32::MAX));
-        let wanted = CredentialInfo { name: "dust".into(), scopes, expires_unix_s: None, rate_limit, owners };
-        let token = eventually("a token", async || cluster.admin(0).issue(&wanted).await.ok()).await.token;
-        let limit_mb = 2 * resident_mb(&cluster, 0) + 32;
-        cluster.local.node_mut(0).kill();
-        cluster.local.node_mut(0).set("memory_limit", format!("{limit_mb}MiB"));
-        cluster.local.start().await.unwrap();
-        let hoarder = Client::new([cluster.endpoints[0].clone().with_token(&token).unwrap()]).unwrap();
-        let mint = |amount| cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, amount)]));
-        let source = mint(1 << 40);
-        cluster.via(0).submit(&source).await.unwrap();
+    let mut cluster = TestCluster::start_as(Spec { secure: true, ..Spec::new(1) }).await;
+    let (scopes, owners, rate_limit) = ([Scope::Pay].into(), [].into(), Some(std::num::NonZeroU32::MAX));
+    let wanted = CredentialInfo { name: "dust".into(), scopes, expires_unix_s: None, rate_limit, owners };
+    let token = eventually("a token", async || cluster.admin(0).issue(&wanted).await.ok()).await.token;
+    let limit_mb = 2 * resident_mb(&cluster, 0) + 32;
+    cluster.local.node_mut(0).kill();
+    cluster.local.node_mut(0).set("memory_limit", format!("{limit_mb}MiB"));
+    cluster.local.start().await.unwrap();
+    let hoarder = Client::new([cluster.endpoints[0].clone().with_token(&token).unwrap()]).unwrap();
+    let mint = |amount| cluster.sign(&Draft::mint(rand::random(), vec![to(&cluster.alice, amount)]));
+    let source = mint(1 << 40);
+    cluster.via(0).submit(&source).await.unwrap();
 
-        let (mut coin, began) = (source.payment().spend(0), Instant::now());
-        while began.elapsed() < 2 * PATIENCE {
-            let mut outputs = vec![to(&cluster.alice, 1); 2048];
-            outputs[0] = to(&cluster.alice, coin.amount.get() - 2047);
-            let dust = cluster.sign(&Draft::transfer(vec![coin], outputs));
-            let answer = hoarder.ask_once(ClientRequest::Submit(dust.bytes().clone())).await;
-            if matches!(answer, Ok(ClientResponse::Submit(Verdict::Accepted))) {
-                coin = dust.payment().spend(0);
-                continue;
-            }
-            let answer = cluster.via(0).ask_once(ClientRequest::Submit(mint(1).bytes().clone())).await;
-            let is_full = matches!(answer, Ok(ClientResponse::Submit(Verdict::Retry(it))) if it.reason == RetryReason::LedgerFull);
-            assert!(!is_full, "another client is told that the ledger is full");
+    let (mut coin, began) = (source.payment().spend(0), Instant::now());
+    while began.elapsed() < 2 * PATIENCE {
+        let mut outputs = vec![to(&cluster.alice, 1); 2048];
+        outputs[0] = to(&cluster.alice, coin.amount.get() - 2047);
+        let dust = cluster.sign(&Draft::transfer(vec![coin], outputs));
+        let answer = hoarder.ask_once(ClientRequest::Submit(dust.bytes().clone())).await;
+        if matches!(answer, Ok(ClientResponse::Submit(Verdict::Accepted))) {
+            coin = dust.payment().spend(0);
+            continue;
         }
-    };
-    known_bug_async("token-fills-ledger", "another client is told that the ledger is full", test).await;
+        let answer = cluster.via(0).ask_once(ClientRequest::Submit(mint(1).bytes().clone())).await;
+        let is_full = matches!(answer, Ok(ClientResponse::Submit(Verdict::Retry(it))) if it.reason == RetryReason::LedgerFull);
+        assert!(!is_full, "another client is told that the ledger is full");
+    }
 }

@@ -107,6 +107,9 @@ impl Proposer {
                 }
                 self.grant(&sender, claim, watermark);
             }
+            (Step::Commit(_), ShardReply::Accepted) => {
+                self.growth.note_accepted(sender.client, state.coin_count())
+            }
             _ => {}
         }
         sender.caller.reply(&mut self.replies, reply);

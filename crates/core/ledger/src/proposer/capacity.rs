@@ -27,7 +27,7 @@ pub(crate) struct Capacity {
     pub ceiling: Ceiling,
     /// Outputs of the Commits that are on their way through the log. Their inputs count as freed only once
     /// they are applied, since a Commit may still fail.
-    queued_outputs: u64,
+    pub queued_outputs: u64,
     /// True if some replica's disk is below its reserve. No payment at all is then admitted, since each adds history.
     pub is_disk_full: bool,
 }

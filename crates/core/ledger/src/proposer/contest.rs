@@ -358,7 +358,7 @@ impl Proposer {
         };
         let claim = heir.write.clone();
         // A copy of the holder would prolong its claim without a break.
-        if held.holder != senior.1 && self.refusal(state, &claim, false).is_none() {
+        if held.holder != senior.1 && self.refusal(state, heir, false).is_none() {
             reached("proposer: a claim was queued behind a release");
             self.contests.mark(coin).heir = Some(senior);
             for Parked { pending, .. } in

@@ -17,6 +17,7 @@ mod offered;
 mod pace;
 mod parking;
 mod queue;
+mod quota;
 mod spenders;
 mod timekeeper;
 mod turn;
@@ -41,6 +42,8 @@ use self::offered::Offerer;
 use self::pace::LogPace;
 use self::parking::{Awaited, Parked, Parking};
 use self::queue::{Queue, Sender};
+pub use self::quota::CoinQuota;
+use self::quota::Growth;
 use self::spenders::Spenders;
 use self::timekeeper::Timekeeper;
 pub use self::timekeeper::VoterClocks;
@@ -166,6 +169,7 @@ pub(crate) struct Proposer {
     pub timekeeper: Timekeeper,
     /// Refuses payments that add coins.
     pub capacity: Capacity,
+    pub growth: Growth,
     /// This state lacks archived payments, so no answer may rest on it.
     pub has_diverged: bool,
 }
@@ -195,6 +199,7 @@ impl Proposer {
             open_reads: Vec::new(),
             closed_reads: Vec::new(),
             capacity,
+            growth: Growth::default(),
             has_diverged: false,
             reads_awaiting_time: Vec::new(),
             timekeeper: Timekeeper::default(),
@@ -293,7 +298,7 @@ impl Proposer {
         let patience = self.patience(pending);
         let (awaited, wait, reply) = match self.judge_contest(state, pending, tags, judged) {
             Ok(()) if pending.is_dry_run => {
-                let refusal = self.refusal(state, &pending.write, is_new);
+                let refusal = self.refusal(state, pending, is_new);
                 let reply = refusal.map_or(self.pace.pass(pending.arrived), ShardReply::Busy);
                 // On a slow log no holder finishes within the grace period.
                 let is_slow = reply == ShardReply::GrantedSlowly;
@@ -332,7 +337,7 @@ impl Proposer {
                 let contested = find_taken(range, &pending.write, |_, coin, _| {
                     is_rival(coin, self.busy.taker(coin)?).then_some(*coin)
                 });
-                match (contested, self.refusal(state, &pending.write, is_new)) {
+                match (contested, self.refusal(state, pending, is_new)) {
                     (Some(coin), _) => {
                         // The write may be waiting for a copy of itself, in which case the delay is the log's
                         // and not a rival's.
@@ -451,7 +456,12 @@ impl Proposer {
 
     /// Why the write may not enter the log now, if it may not. A write that has already waited here is not refused
     /// for the length of the queue.
-    fn refusal<H: History>(&self, state: &ShardState<H>, write: &Write, is_new: bool) -> Option<RetryReason> {
+    fn refusal<H: History>(
+        &self,
+        state: &ShardState<H>,
+        PendingWrite { write, client, .. }: &PendingWrite,
+        is_new: bool,
+    ) -> Option<RetryReason> {
         // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
         let expiring = if let Write::Reserve { key, .. } = write { Some(*key) } else { payment_of(write) };
         if expiring.is_some_and(|id| self.timekeeper.is_too_far_ahead(&id)) {
@@ -464,7 +474,12 @@ impl Proposer {
                 reached("spool: a payment refused for lack of disk");
                 return Some(RetryReason::LedgerFull);
             }
-            Write::Commit { payment, .. } if !self.capacity.admits(state, payment) => {
+            Write::Commit { payment, .. }
+                if !self.capacity.admits(state, payment)
+                    || !self
+                        .growth
+                        .admits(*client, payment, || state.coin_count() + self.capacity.queued_outputs) =>
+            {
                 return Some(RetryReason::LedgerFull);
             }
             // Settles and Releases are never refused. Nobody would send them again, and there are no more of them than

@@ -22,6 +22,7 @@ enum StateChunk {
     Spool(SpoolPiece),
     Revoked(Vec<ClientId>),
     Reserved(Vec<Reservation>),
+    Charges(Vec<(ClientId, u64)>),
 }
 
 impl StateChunk {
@@ -47,7 +48,9 @@ impl<H: History> ShardState<H> {
         let revoked = revoked.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Revoked(rows.to_vec()));
         let reserved = self.reservations.capture();
         let reserved = reserved.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Reserved(rows.to_vec()));
-        let rows = claims.chain(aborts).chain(revoked).chain(reserved);
+        let charges = Vec::from_iter(self.charges.clone());
+        let charges = charges.chunks(ROWS_PER_PIECE).map(|rows| StateChunk::Charges(rows.to_vec()));
+        let rows = claims.chain(aborts).chain(revoked).chain(reserved).chain(charges);
         self.captured = rows.chain([StateChunk::Totals(self.totals)]).map(|it| it.encode()).collect();
         self.captured.extend(self.spool.capture().into_iter().rev().map(|it| StateChunk::Spool(it).encode()));
         self.coins.begin_capture();
@@ -72,6 +75,7 @@ impl<H: History> ShardState<H> {
             StateChunk::Aborts(rows) => {
                 self.aborts.extend(rows.into_iter().map(|(payment, ticket)| (ticket, payment)))
             }
+            StateChunk::Charges(rows) => self.charges.extend(rows),
             StateChunk::Revoked(rows) => self.revoked.extend(rows),
             StateChunk::Reserved(rows) => self.reservations.restore(rows),
             StateChunk::Coins(coins) => self.coins.restore(&coins),

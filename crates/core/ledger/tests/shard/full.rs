@@ -2,9 +2,10 @@
 
 use std::{iter::repeat_with, time::Duration};
 
-use tollgate_ledger::{Op, ShardReply, Write};
+use tollgate_ledger::{CoinQuota, Op, ShardReply, Write};
 use tollgate_multiraft::StateMachine;
 use tollgate_payment::{Amount, Draft, Input, Output, Payment, PaymentId, Placement, PublicKey, RetryReason};
+use tollgate_topology::ClientId;
 
 use crate::support::{TestLeader, commit, ticket};
 
@@ -152,4 +153,29 @@ fn a_shard_that_is_split_off_a_full_one_is_full_from_the_start() {
     shard.leader.shard.lead(Duration::ZERO, true);
     let dust = shard.commit(1, 1000, 2000);
     assert_eq!(shard.leader.call(dust), FULL);
+}
+
+#[test]
+fn a_quota_stops_only_the_client_that_grew_the_shard_and_outlasts_its_leader() {
+    let (mut leader, [hoarder, other]) = (TestLeader::new(), [1, 2].map(ClientId));
+    let quota = CoinQuota { clients: [hoarder, other].into(), percent: 50 };
+    let mut nonces = 0..;
+    let mut add = |leader: &mut TestLeader, client, count: usize| {
+        for _ in 0..2 {
+            leader.shard.set_quota(Duration::ZERO, &quota);
+            leader.round();
+        }
+        leader.client = client;
+        leader.call(commit(
+            &Draft::mint(nonces.next().unwrap(), outputs(count, count as u64)).seal().unwrap(),
+            1,
+        ))
+    };
+    assert_eq!(add(&mut leader, hoarder, 2000), ACCEPTED);
+    assert_eq!([hoarder, other].map(|client| add(&mut leader, client, 1)), [FULL, ACCEPTED]);
+
+    let mut next = TestLeader::new();
+    leader.shard.begin_capture();
+    std::iter::from_fn(|| leader.shard.capture_piece(1 << 20)).for_each(|it| next.shard.restore_piece(&it));
+    assert_eq!([hoarder, other].map(|client| add(&mut next, client, 1)), [FULL, ACCEPTED]);
 }
