@@ -40,6 +40,7 @@
 - [What really limits Fabric-X, and why it does not limit us](fabric-x.md)
 - [The slowest payment when a machine fails](failover.md)
 - [Signatures without IFMA](fallback-verifier.md)
+- [On a slow log, rivals meet in the leader's memory](favourites.md)
 - [The feed](feed.md)
 - [Fewer turns, and replication that does not wait](fewer-turns.md)
 - [Why a node's memory kept growing](flat-memory.md)

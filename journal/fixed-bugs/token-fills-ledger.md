@@ -16,6 +16,8 @@ A coin does not record which client made it, so nothing could count a client's c
 
 A client is [charged](../../crates/core/ledger/src/proposer/quota.rs) when it takes a shard beyond the most coins that it has held. It may account for four times what is still free on the leader's node. Each further hoarder then gets four fifths of the rest.
 
+At first the test still failed. Its node has a limit of 140 MB, and grew by 30 MB a second, mostly in buffers. So 64 MiB are now set aside for those.
+
 ## Options that we rejected without building them
 
 - A client's ID in each coin is exact, but costs every coin four bytes.

@@ -1,9 +1,9 @@
 # Claims outlast 10 s when a node dies among slow disks or very starved nodes
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_when_a_node_dies_among_slow_disks`, `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms` and `so_do_starved_ones` on a bare group, all expected to fail. `claims_end_when_a_node_dies_among_starved_ones` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
+- **Test:** `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms` and `so_do_starved_ones` on a bare group, all expected to fail. `claims_end_when_a_node_dies_among_starved_ones` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
 - **Cost:** [That of the partial fix](../fixed-bugs/one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
-- **Still open:** After a node dies, claims can last 11 to 24 s if every node's disk takes about 700 ms to sync (400 ms if the witnesses' disks are as slow), if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. Stalls of 0.8 s on every node give 10 to 14 s in about one simulated run of 100, where rival payments are resent again and again. If a voter that the majority needs runs only for an instant every 1.8 s or more, its shard may have no leader for as long as that lasts. If the witnesses take 2.5 s to mark an entry, claims can last 30 s or more although no node dies. No answer is wrong.
+- **Still open:** After a node dies, claims can last over 10 s if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. With syncs of 700 ms that is rare. If such a follower runs only for an instant every 1.8 s or more, its shard may have no leader meanwhile. If a mark takes 2.5 s, or 1.4 s on disks as slow, claims outlast 10 s although no node dies.
 
 ## How it showed
 
@@ -89,3 +89,7 @@ A third reviewer attacked the changes to elections on bare groups of three, in `
   `starved_followers_without_a_leader_make_up_their_ticks` each fail without their rule.
 - The rest was only read. A replica that has not rejoined ignores both requests and grants, a fenced one does not campaign, and a winner with a hung disk becomes a candidate, which answers pre-votes again.
   A ticket that begins a claim joins it at age zero, so an attempt that was aborted for joining late has its full time on a new claim.
+
+## Since then
+
+[Several changes](../decisions/favourites.md) have removed the tail with stalls of 0.8 s, and nearly all of that with syncs of 700 ms. The rest is near the protocol's floor. A write waits for up to two marks, and a claim needs two more writes, which is 10 s with marks of 2.5 s. A follower that is needed must take at least five turns.

@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
-- **Outcome:** Tried and failed.
-- **Test:** `rivals_find_a_winner_when_a_node_dies_among_slow_disks`, `rivals_find_a_winner_beside_slow_witnesses_while_every_voter_is_up` and `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share` in the simulator, all expected to fail.
+- **Outcome:** Partly fixed.
+- **Test:** `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share`, which is expected to fail. The three other `rivals_find_a_winner` tests now pass.
 - **Cost:** None.
-- **Still open:** If every node's disk takes 400 ms or more to sync (250 ms if the witnesses' disks are as slow), if the witnesses take about 450 ms to mark an entry, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Still open:** If a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 
@@ -49,3 +49,7 @@ gave 15 s against 11 s, so it has not been taken.
 ## Review
 
 An independent reviewer ran the test. It fails for the stated reason, with a contest of 10.3 s.
+
+## Since then
+
+[Favourites](../decisions/favourites.md) cured the cases with syncs of 400 ms and marks of 480 ms. A contest still needs five writes in a row if two first attempts collide: a Claim, an Abort, a Release, a Claim and the Commit. In the test that is left, a write takes up to 1.8 s.

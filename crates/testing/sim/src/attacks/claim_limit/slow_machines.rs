@@ -212,9 +212,7 @@ fn patience_with_a_slow_follower_does_not_keep_a_deaf_leader_in_office() {
 
 #[test]
 fn claims_end_when_a_node_dies_among_slow_disks() {
-    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowDisks(700), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowDisks(700), MANY, "a claim", |it| it.longest_claim);
 }
 
 #[test]
