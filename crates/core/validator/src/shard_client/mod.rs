@@ -392,7 +392,8 @@ impl<T: Copy> ShardClient<T> {
             let is_passed_over = || call.owed_since.is_some_and(|since| is(&|it| it.has_passed_over(since)));
             let lost = match now >= call.resend_at {
                 true => is_overdue() || !wanted(&call.purpose),
-                false => !call.copied && !call.parked && is_passed_over(),
+                // A copy can be lost too, since a dead relay is trusted for a while on each path.
+                false => !call.parked && is_passed_over(),
             };
             if lost || (call.sent_to != self.batches.destination(position) && !is(&|it| it.leaderless)) {
                 due.push((call.began, call.request.call, place));
