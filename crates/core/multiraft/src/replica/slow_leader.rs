@@ -1,7 +1,8 @@
 //! A leader on a slow node hands over to a quicker follower, without asking the directory.
 //!
-//! Every envelope carries its sender's [`Slowness`]. A leader that has been clearly slower than a follower for half a
-//! second transfers its leadership. Two rules keep the leadership from moving back and forth:
+//! Every envelope carries its sender's [`Slowness`]. A leader that has been clearly slower than a follower for long enough
+//! transfers its leadership. That is half a second for a large difference, and up to 16 s for a small one.
+//! Two rules keep the leadership from moving back and forth:
 //!
 //! 1. For 20 s after a voter has led the group, it counts as no quicker than it was as the leader. So the leadership
 //!    returns within that time only from a leader that is clearly slower still.
@@ -28,6 +29,16 @@ const GRAVE: Duration = Duration::from_millis(50);
 /// pause the shard for seconds, and a few of those would keep claims beyond their limit.
 const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 
+/// A leader that is twice as slow as a follower hands over after this long.
+const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(8);
+
+/// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does.
+fn time_to_be_sure(own: Duration, successors: Duration) -> Duration {
+    let gain = own - successors;
+    let doubt = if gain < GRAVE { successors.div_duration_f32(gain) } else { 0.0 };
+    HAND_OVER_AFTER.max(TWICE_AS_SLOW_FOR.mul_f32(doubt))
+}
+
 /// What a replica knows of the other members' slowness.
 #[derive(Default)]
 pub(super) struct MemberSlowness {
@@ -35,8 +46,8 @@ pub(super) struct MemberSlowness {
     current: BTreeMap<NodeId, (Slowness, Now)>,
     /// The same, from when it last led this group.
     as_leader: BTreeMap<NodeId, (Slowness, Now)>,
-    /// Set while this replica leads and has a quicker follower: when to hand over.
-    hand_over_at: Option<Now>,
+    /// Set while this replica leads and has a quicker follower: since when that counts.
+    slower_since: Option<Now>,
 }
 
 impl MemberSlowness {
@@ -104,10 +115,11 @@ impl MemberSlowness {
         let successors =
             leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
         let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {
-            self.hand_over_at = None;
+            self.slower_since = None;
             return None;
         };
-        let due = *self.hand_over_at.get_or_insert(io.now + HAND_OVER_AFTER);
+        let quickest = successors.iter().filter_map(|it| self.expected(it.node)).min()?;
+        let due = *self.slower_since.get_or_insert(io.now) + time_to_be_sure(own.into(), quickest.into());
         if io.now < due || leader.raft.is_changing() {
             return None;
         }
@@ -116,7 +128,7 @@ impl MemberSlowness {
         let (own_us, its_us) = (own.0, self.expected(successor.node).map(|it| it.0));
         tracing::info!(%group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
         reached("slowness: leadership handed over");
-        self.hand_over_at = Some(io.now + HAND_OVER_AGAIN_AFTER);
+        self.slower_since = Some(io.now + HAND_OVER_AGAIN_AFTER - HAND_OVER_AFTER);
         io.slow_handovers += 1;
         Some(successor)
     }
