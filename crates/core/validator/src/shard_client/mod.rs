@@ -192,6 +192,7 @@ impl<T: Copy> ShardClient<T> {
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
+        call.hurried = false;
     }
 
     #[inline]
@@ -392,18 +393,18 @@ impl<T: Copy> ShardClient<T> {
             let is_passed_over = || call.owed_since.is_some_and(|since| is(&|it| it.has_passed_over(since)));
             let lost = match now >= call.resend_at {
                 true => is_overdue() || !wanted(&call.purpose),
-                // A copy can be lost too, since a dead relay is trusted for a while on each path.
-                false => !call.parked && is_passed_over(),
+                false => !call.hurried && !call.parked && is_passed_over(),
             };
             if lost || (call.sent_to != self.batches.destination(position) && !is(&|it| it.leaderless)) {
-                due.push((call.began, call.request.call, place));
+                due.push((call.began, call.request.call, place, lost));
             }
         }
         // Resend in the original order, so that in a chain of payments each parent arrives before its child.
         due.sort_unstable();
-        for (.., place) in due {
+        for (.., place, lost) in due {
             if wanted(&self.calls.singles[place].purpose) {
                 self.resend(now, place);
+                self.calls.singles[place].hurried = lost;
             } else {
                 self.abandon(now, place);
             }
