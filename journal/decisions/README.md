@@ -3,6 +3,7 @@
 - [A node at the full ledger's size](a-full-node.md)
 - [Losing a zone at 500,000 a second](a-zone-at-full-load.md)
 - [Admission](admission.md)
+- [Screening and applying in batches](applying-in-batches.md)
 - [What the archive's routine requests cost](archive-bill.md)
 - [What a shard must know before it drops a record](archive-evidence.md)
 - [The archive's format](archive-format.md)
