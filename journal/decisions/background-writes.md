@@ -2,7 +2,7 @@
 
 - **Decision:** Segments are encoded once and written past the page cache in small steps. Shards upload in turns. A shard's log grows to 192 MiB between checkpoints.
 - **Status:** In use.
-- **Key figure:** A payment writes 2.5 kB with both stores. It was 2.7 kB without them.
+- **Key figure:** A payment writes 2.5 kB with both stores, once the log has its full size. It was 2.7 kB without them.
 - **What lost:** Resting between the steps of a file, and [spacing uploads](steady-uploads.md) as well as giving them phases.
 
 ## The problem
@@ -24,6 +24,7 @@ So 500,000 a second need 1.3 GB/s, and needed 1.7. The archive's floor in CPU is
 
 Commit 5b99b308 has a switch for each change, and the script that ran them. The machine was a quiet 32-core EPYC without IFMA, and the command `bench --nodes 6 --coins 3000000 --rate 150000 --seconds 18`.
 Each row is one run, in this order. The host withheld 149 s of CPU during the first seven, and the medians suggest that the first rows bore most of that. **So the first row overstates the gain.**
+The bytes leave out the blocks that a growing log stamps ahead, which `bench` now counts too. By the kernel's count, each whole run wrote 15 to 16 GiB, and we put about a third of that down to them.
 CPU seconds are for the whole run of 4.7 million payments and mints.
 
 | | p50, ms | p99, ms | the slowest percent's ms in syncs | bytes a payment | archive's CPU, s | files' CPU, s |

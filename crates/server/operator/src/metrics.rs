@@ -80,9 +80,7 @@ impl Snapshot {
                 + disk.checkpoint_disk_bytes
                 + disk.history_disk_bytes
                 + disk.spool_disk_bytes,
-            disk_written_bytes: disk.log_written_bytes
-                + disk.log_rewritten_bytes
-                + disk.log_copied_bytes
+            disk_written_bytes: disk.log_total_bytes()
                 + disk.checkpoint_written_bytes
                 + disk.spool_written_bytes
                 + disk.history_written_bytes
@@ -388,7 +386,7 @@ impl Snapshot {
             sizes.map(|(part, size)| (part, ConstGauge::new(size))),
         )?;
         let written = [
-            (log, disk.log_written_bytes + disk.log_rewritten_bytes + disk.log_copied_bytes),
+            (log, disk.log_total_bytes()),
             (checkpoints, disk.checkpoint_written_bytes),
             (history, disk.history_written_bytes),
             ("spool", disk.spool_written_bytes),

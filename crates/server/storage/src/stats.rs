@@ -10,6 +10,8 @@ pub struct StorageStats {
     pub log_rewritten_bytes: u64,
     /// The copies of the log's outline, which are not in `log_written_bytes` either.
     pub log_copied_bytes: u64,
+    /// The blocks that a growing log has stamped ahead.
+    pub log_blank_bytes: u64,
     pub checkpoint_written_bytes: u64,
     pub spool_written_bytes: u64,
     /// Includes what merges have rewritten.
@@ -25,4 +27,11 @@ pub struct StorageStats {
     pub history_disk_bytes: u64,
     /// The filters and indexes of the history on disk.
     pub history_memory_bytes: u64,
+}
+
+impl StorageStats {
+    /// All that has been written for the log.
+    pub fn log_total_bytes(&self) -> u64 {
+        self.log_written_bytes + self.log_rewritten_bytes + self.log_copied_bytes + self.log_blank_bytes
+    }
 }

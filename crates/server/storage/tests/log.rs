@@ -93,6 +93,10 @@ fn an_idle_group_pins_no_files_and_a_busy_one_is_not_copied() {
     let stats = node.storage.stats();
     assert!(stats.log_rewritten_bytes < stats.log_written_bytes / 100, "{stats:?}");
     assert!(stats.log_copied_bytes > 0, "the copies of the outline are not counted: {stats:?}");
+    assert!(
+        stats.log_blank_bytes >= TINY.log_file_bytes,
+        "the stamps of new files are not counted: {stats:?}"
+    );
     assert_eq!(node.disk.entries(idle, 1, 2, 0), [entry(1, 1, 50)]);
 }
 

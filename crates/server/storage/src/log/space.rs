@@ -34,6 +34,8 @@ pub struct Space {
     end: Option<(u32, u32)>,
     /// Other files, which no synced write needs.
     free: Vec<u32>,
+    /// The blank blocks that this process has written.
+    blanks: u64,
 }
 
 /// Where a write goes.
@@ -53,7 +55,11 @@ impl Space {
         end: Option<(u32, u32)>,
     ) -> Self {
         let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
-        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new() }
+        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), blanks: 0 }
+    }
+
+    pub fn blank_bytes(&self) -> u64 {
+        self.blanks * BLOCK_BYTES as u64
     }
 
     /// Finds stamped blocks for a write, with one more after them to prove the log's end. The caller must sync the file.
@@ -67,7 +73,7 @@ impl Space {
 
         let stamped = self.stamped.get_mut(&number).expect("it is open");
         let ahead = blocks.saturating_mul(WRITES_AHEAD).clamp(*BLOCKS_AHEAD.start(), *BLOCKS_AHEAD.end());
-        let is_short = *stamped < needed;
+        let (stamped_before, is_short) = (*stamped, *stamped < needed);
         if is_short {
             file.write_blanks(*stamped..needed)?;
             *stamped = needed;
@@ -77,6 +83,7 @@ impl Space {
         if *stamped < wanted.min(needed + ahead) && file.write_blanks(*stamped..wanted).is_ok() {
             *stamped = wanted;
         }
+        self.blanks += u64::from(*stamped - stamped_before);
         if is_short {
             file.sync()?;
         }
