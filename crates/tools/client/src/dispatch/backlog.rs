@@ -30,8 +30,6 @@ pub(super) struct Backlog {
     retries: BinaryHeap<Reverse<Place>>,
     /// Calls by when they are due. Those that were refused together share an entry, which keeps a large backlog cheap.
     deferred: BTreeMap<Instant, Vec<Place>>,
-    /// Calls that have left the line, by the endpoint for whose window they wait.
-    held: BTreeMap<usize, VecDeque<usize>>,
     budget: f64,
     has_budget: bool,
     advanced_at: Instant,
@@ -39,8 +37,8 @@ pub(super) struct Backlog {
 
 impl Backlog {
     pub fn new(now: Instant, has_budget: bool) -> Self {
-        let (new, retries, deferred, held) = Default::default();
-        Self { new, retries, deferred, held, budget: LARGEST_BUDGET, has_budget, advanced_at: now }
+        let (new, retries, deferred) = Default::default();
+        Self { new, retries, deferred, budget: LARGEST_BUDGET, has_budget, advanced_at: now }
     }
 
     pub fn push(&mut self, place: Place) {
@@ -67,9 +65,9 @@ impl Backlog {
         self.earn(if failures == 0 { RETRIES_PER_ANSWER } else { RETRIES_PER_ANSWERED_RETRY });
     }
 
-    /// How many calls are in line or held.
+    /// How many calls are in line.
     pub fn due(&self) -> usize {
-        self.new.len() + self.retries.len() + self.held.values().map(VecDeque::len).sum::<usize>()
+        self.new.len() + self.retries.len()
     }
 
     pub fn next_deferred(&self) -> Option<Instant> {
@@ -88,27 +86,6 @@ impl Backlog {
             self.budget -= f64::from(self.has_budget);
         } else {
             self.new.pop_front();
-        }
-    }
-
-    pub fn hold(&mut self, endpoint: usize, key: usize) {
-        self.held.entry(endpoint).or_default().push_back(key);
-    }
-
-    pub fn held_for(&self, endpoint: usize) -> usize {
-        self.held.get(&endpoint).map_or(0, VecDeque::len)
-    }
-
-    /// The first call that is held for some endpoint which has room, with that endpoint.
-    pub fn pop_held(&mut self, has_room: impl Fn(usize) -> bool) -> Option<(usize, usize)> {
-        let mut ready = self.held.iter_mut().filter(|(it, keys)| !keys.is_empty() && has_room(**it));
-        ready.find_map(|(&endpoint, keys)| Some((keys.pop_front()?, endpoint)))
-    }
-
-    /// Puts held calls back at the head of the line, unless their endpoint is still worth waiting for.
-    pub fn release_held(&mut self, is_awaited: impl Fn(usize) -> bool) {
-        for (_, keys) in self.held.extract_if(.., |&it, keys| keys.is_empty() || !is_awaited(it)) {
-            keys.into_iter().rev().for_each(|key| self.new.push_front(key));
         }
     }
 

@@ -317,8 +317,7 @@ impl<P: Purpose> Dispatcher<P> {
 
     /// Fills the batch for the `chosen` endpoint, and chooses again when that batch or its window is full.
     fn send_due(&mut self, now: Instant, kind: Kind, chosen: &mut Option<usize>) {
-        self.send_held(now, kind);
-        if let Some(division) = self.pool.division(now, kind, &self.backlogs[kind]) {
+        if let Some(division) = self.pool.division(now, kind) {
             return self.route_due(now, kind, division);
         }
         while let Some(key) = self.next_due(kind) {
@@ -341,23 +340,9 @@ impl<P: Purpose> Dispatcher<P> {
             let Some(endpoint) = division.choose(request, detour.avoids(self.last_endpoint)) else { break };
             self.backlogs[kind].pop();
             self.last_endpoint = endpoint;
-            match self.pool.has_room(now, kind, endpoint) {
-                true => self.send(now, key, endpoint),
-                false => self.backlogs[kind].hold(endpoint, key),
-            }
-            if !self.pool.can_take(now, kind, endpoint, self.backlogs[kind].held_for(endpoint)) {
+            self.send(now, key, endpoint);
+            if !self.pool.has_room(now, kind, endpoint) {
                 division.note_full(endpoint);
-            }
-        }
-    }
-
-    fn send_held(&mut self, now: Instant, kind: Kind) {
-        self.backlogs[kind].release_held(|it| self.pool.is_awaited(now, it));
-        while let Some((key, endpoint)) = self.backlogs[kind].pop_held(|it| self.pool.has_room(now, kind, it))
-        {
-            match self.calls[key].purpose.is_abandoned() {
-                true => _ = self.calls.remove(key),
-                false => self.send(now, key, endpoint),
             }
         }
     }

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use tokio::{runtime::Handle, sync::mpsc::UnboundedSender};
 
-use super::backlog::Backlog;
 use super::balancer::Balancer;
 use super::link::{Batch, Link, LinkEvent, LinkId};
 use super::router::{Candidate, Division, Router};
@@ -158,23 +157,10 @@ impl Pool {
     }
 
     /// `None` unless the client routes.
-    pub fn division(&self, now: Instant, kind: Kind, backlog: &Backlog) -> Option<Division> {
+    pub fn division(&self, now: Instant, kind: Kind) -> Option<Division> {
         let layout = self.router.as_ref()?.layout()?.clone();
-        let takers = self.up().filter(|&it| self.can_take(now, kind, it, backlog.held_for(it)));
+        let takers = self.up().filter(|&it| self.has_room(now, kind, it));
         Some(Division::new(layout, takers.map(|it| self.candidate(now, it)).collect()))
-    }
-
-    /// Whether a client that routes may send the endpoint a call, or hold one for it beside those that are `held`.
-    ///
-    /// After a stall every window is full. If each call then went wherever a place came free, it would cost the cluster
-    /// more hops just when that has no time to spare. So calls may wait for about half a round trip.
-    pub fn can_take(&self, now: Instant, kind: Kind, endpoint: usize, held: usize) -> bool {
-        self.has_room(now, kind, endpoint)
-            || 2 * held < self.peers[endpoint].windows[kind].load() && self.is_awaited(now, endpoint)
-    }
-
-    pub fn is_awaited(&self, now: Instant, endpoint: usize) -> bool {
-        self.up().any(|it| it == endpoint) && !self.balancer.is_shunned(now, endpoint)
     }
 
     /// Whether some endpoint in use, or about to be, has not refused lately.

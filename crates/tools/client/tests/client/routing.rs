@@ -8,8 +8,8 @@ use tollgate_client::dispatch::{Dispatcher, Policy, Purpose, USUAL_LINKS};
 use super::*;
 
 const NODES: usize = 4;
-/// Several times what the windows hold at first.
-const BURST: usize = 20_000;
+/// It fits in the windows.
+const BURST: usize = 3000;
 
 struct LedBy(usize);
 
