@@ -107,9 +107,7 @@ impl Pool {
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
-        let up = Vec::from_iter(self.up());
-        self.balancer.compare(&up);
-        self.balancer.review(now, &up);
+        self.balancer.review(now, &Vec::from_iter(self.up()));
         let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
         let mut opening = 0;
         let can_count_on = |it: usize| {
