@@ -103,6 +103,7 @@
 - [Explaining an incident without the directory](roll-call.md)
 - [Raising the format while payments flow](rolling-upgrades.md)
 - [One turn of a lane for each round of packets](rounds.md)
+- [Routing requests to their homes](routing.md)
 - [Salvage and the follower](salvage.md)
 - [When a replica may say that it is current](saying-current.md)
 - [Scattered expiries](scattered-expiries.md)

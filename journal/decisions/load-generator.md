@@ -1,10 +1,10 @@
 # The load generator
 
-- **Decision:** The generator signs as it sends, with nonces that advance by a fixed step. That is insecure, and only for keys that guard
-  nothing.
+- **Decision:** The generator signs cheaply: with nonces in steps for a local cluster, whose keys guard nothing, and from a table of multiples for any other. Beside a local
+  cluster it also signs ahead, if the run fits in memory.
 - **Status:** In use.
-- **Key figure:** A signature takes about 2 µs instead of 10, and costs the servers the same to verify.
-- **What lost:** Signing whole payments ahead of time (not built), and preparing only the signatures ahead.
+- **Key figure:** At 200,000 a second it takes 0.8 of a core, where it took 3.
+- **What lost:** Preparing only the signatures ahead, and a general signer for remote runs.
 
 ## Background
 
@@ -48,6 +48,42 @@ could not catch up after being descheduled. `bench` then took a thread for every
 busy Xeon, fell behind for good, so it is now one for every 40,000.
 
 The issuer's key may be real, so mints are signed in the ordinary way.
+
+## The regression at the client
+
+On 63 machines the slowest percent spent 91 to 200 ms in the stage `client`, against 15 at f27bd9e. The dispatcher had gained three lines since then. But 9d048065 had made remote runs
+[sign securely](../fixed-bugs/bench-mints-real-money.md), with a scalar multiplication and an inversion for each signature, and `bench` still took a thread for every 40,000 a second.
+Such a thread could send only 32,000, so near that rate it hardly caught up after a delay. Local runs use the other signer, and never showed it.
+
+A nonce need not depend on the message if it is random. So its point is now a sum of 21 entries of a table, and 128 points share an inversion (61a51bda). These runs had one thread, `--endpoints` and TLS, on a shared machine.
+The second column also has the thread's own networking, described below.
+
+| offered | 8dd51726: cores, p99 | 87147f8c |
+| --- | --- | --- |
+| 25,000 | 1.01, 38 ms; 1.02, 40 ms | 0.48, 35 ms; 0.48, 35 ms |
+| 40,000 | 1.08, 1,450 ms, of which 1,396 in `client` | 0.67, 54 ms |
+
+On 63 machines at 500,000 a second, the slowest percent now spend 16 ms there.
+
+## Signing ahead after all
+
+We had rejected this for its 10 GB a minute. But beside a local cluster every core of the generator is one that the servers lack, and a 32-core machine has the memory.
+These are three probes of each, in turns, at 200,000 a second on a quiet 32-core EPYC without IFMA, with one part of 87147f8c switched off.
+
+| | generator's cores | the median's ms in `client` |
+| --- | --- | --- |
+| **all** | 0.82, 0.78, 0.81 | 5.9–6.2 |
+| signing as it sends, on five threads and not two | 2.17, 2.45, 2.18 | 9.0–9.9 |
+| links on the shared runtime, and not on each sending thread | 0.98, 0.95, 1.01 | 6.0–6.4 |
+
+That is 4 µs a payment, so about two cores at 500,000 a second. No local cluster could yet take that rate. Offered 400,000 and with a deep backlog, the generator took 2.0 cores.
+Copying a payment twice and a handful of cache misses would take about 1 µs. The profile is flat: the tracker's table has 26%, the dispatcher's 20%, and copies and counts of references 15%.
+Halving it would free 3% of the machine, and we stopped there.
+
+- The price is a pause before each run, of 5 µs for each payment of a thread.
+- We first gave a thread 170,000 a second. On a shared machine it was then up to 80% busy, so it gets 125,000.
+- Payments that were signed and never sent are undone, or a search for capacity would lose its coins at the first overload.
+- An import takes 13 µs a mint at the generator, and about 31 at six nodes. The fast signer would save a quarter of that, but needs the issuer's secret scalar, which `SecretKey` does not give out. We left it.
 
 ## Ways in which a generator flatters the servers, and what we do
 

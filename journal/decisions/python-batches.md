@@ -1,6 +1,7 @@
 # Batching Python's submissions
 
 - **Decision:** `submit` goes alone while fewer than four calls are under way. Otherwise it joins a batch, which leaves when one of them ends, or after 20 ms.
+  Once payments share batches, none goes alone, and two calls are the limit.
 - **Status:** In use.
 - **Key figure:** 2,000 asyncio tasks made 7,109 payments a second at 103 µs of CPU each. With a call for each payment, no number of threads got under 3,000 µs.
 - **What lost:** One HTTP call for each payment.
@@ -18,7 +19,22 @@ about 200, so trust the CPU times more than the rates. Where there are two figur
 | 256 tasks | | 3,298, at 181 µs |
 | 2,000 tasks | | 7,109, at 103 µs |
 
-So the aim of 5,000 is met with many tasks, and missed with threads. Gathering alone gives 18 times less CPU at 256 threads. Tasks in place of as many threads save a further 29%.
+So the aim of 5,000 was met with many tasks, and at first missed with threads. Gathering alone gives 18 times less CPU at 256 threads. Tasks in place of as many threads save a further 29%.
 
 The cost is that a node answers a batch only when it knows every outcome. A payment that waits for its parent delays its batch by up to 2 s, once: its retries go without those that are final.
-That is why a client with few calls under way does not gather. We did not try other limits than four calls and 20 ms, or gRPC's stream, which has no such wait but would make `grpcio` a dependency of every user.
+That is why a client with few calls under way does not gather. We did not try another limit than 20 ms, or gRPC's stream, which has no such wait but would make `grpcio` a dependency of every user.
+
+## Threads
+
+When a batch was answered, its first callers to wake found a free place and went alone. So most calls carried one payment. Now a client whose last batch had several payments sends none alone.
+These runs used TLS, on the same machine at a load of about 90.
+
+| threads | before: a second, and µs of CPU each | now |
+| --- | --- | --- |
+| 16 | 430 at 1,527; 535 at 1,373; 664 at 1,608 | 670 at 493; 654 at 641; 808 at 766 |
+| 64 | 1,241 at 506; 1,392 at 532; 1,840 at 558 | 1,743 at 275; 2,087 at 266; 2,771 at 257 |
+| 256 | 2,924 at 237; 3,399 at 225; 3,956 at 275 | 3,359 at 156; 4,479 at 171; 5,553 at 181 |
+| 1,000 | 3,970 at 221; 3,832 at 218; 4,793 at 261 | 4,098 at 220; 4,697 at 221; 5,787 at 237 |
+
+Only the third run of each had priority over the machine's other work, and only it reached 5,000. With four batches at once, 256 threads took 196 µs, and with one 150 and 162. We chose two, so that a batch
+that waits for a parent does not hold up the next. Starting the batch's thread outside the lock gained nothing that we could measure by itself. In a profile, over half of the client's time was in the kernel, mostly waking threads.
