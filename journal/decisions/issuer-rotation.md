@@ -2,7 +2,7 @@
 
 - **Decision:** A mint states its issuer, and its home compares that with the issuer in its own log. A rotation stops the old issuer on every shard, is archived with one time, and then starts the new one. Only the recovery owner signs it.
 - **Status:** In use.
-- **Key figure:** A rotation took 1.0 to 2.2 s, and up to 8.0 s with a fault of 3 s in its course.
+- **Key figure:** A rotation took 1.0 to 2.6 s, and up to 8.0 s with a fault of 3 s in its course.
 - **What lost:** Telling the signature threads, a rotation as a payment, a single pass over the shards, and rejecting the old issuer.
 
 ## The problem
