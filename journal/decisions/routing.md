@@ -68,6 +68,7 @@ We stopped nodes for 4 s with their connections open, among 18 processes at 30,0
 | --- | --- | --- |
 | the timeout of 8dd51726 | 1.36, 1.41 | 1.80 |
 | 450 ms | 2.02, 1.14; unrouted 1.38 | 2.00 |
+| 450 ms, with quicker resending (a2c92098) | 1.11, 1.35 | 1.47 |
 
 In the two runs that were traced, the slowest percent spent 14 and 27 ms at the client, and 391 and 178 on hops between nodes. We first blamed the election. But the p99 of the worst second
 stayed near 1.04 s in most runs when that became quicker, which points to the validator's resending after a second. We changed nothing in the client.
