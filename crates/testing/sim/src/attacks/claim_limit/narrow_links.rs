@@ -58,7 +58,7 @@ fn claims_end_during_a_surge_on_narrow_links() {
 #[test]
 fn claims_end_when_a_leader_dies_during_a_surge_on_narrow_links() {
     known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || {
-        (0..50).for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))))
+        (0..200).for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))))
     });
 }
 
