@@ -121,6 +121,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         if message.msg_type == MessageType::MsgHeartbeatResponse && has_unsent() {
             message.index = ACKNOWLEDGEMENT_FOLLOWS;
         }
+        // A starved voter's next tick, at which it would say so, may come after the candidate has given up.
+        let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse && !message.reject;
+        if is_vote && io.missed_ticks > 0 && !self.writes.is_empty() {
+            self.send(io, to, Payload::VoteFollows { term: message.term });
+        }
         let payload = Payload::Raft(RaftMessage(Box::new(message)));
         if after_sync { self.send_once_saved(io, to, payload) } else { self.send(io, to, payload) }
     }
