@@ -43,6 +43,13 @@ Sending requests for votes before the candidate's own sync made claims at 700 ms
 
 Two more changes matter only with very slow witnesses. A stalled leader takes Aborts, and a witness is silent only after 600 ms more than it has lately needed. With the others, they took claims beside marks of 2.5 s from over 30 s to 17.5. We did not part them, and that trial also let Commits through.
 
+## The tails that were left
+
+With the new payment path, 160 seeds gave a longest claim of 9.3 s at 700 ms. A favourite joined an old claim of its own payment, which was overdue by the time of the grant, and was aborted with it.
+Giving it time all the same was worse, at 11.2 s. It now waits for a claim that is 1.5 s old to end, which gave 8.5 s.
+
+The longest contest at 400 ms stays at 9.4 s. That seed has an election of 4.6 s and then the five writes of a collision, so this test has little margin.
+
 ## A hole that a shorter timeout showed
 
 A follower now misses a steady leader after 450 ms. That made `a_holder_in_reach_makes_up_for_a_reverted_witness` fail with two histories, a fault beyond the model. A restarted replica stopped asking its partners once it had any leader, even one that never sealed, and so forgot their logs.

@@ -1,9 +1,9 @@
 # Claims outlast 10 s when a node dies among slow disks or very starved nodes
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms` and `so_do_starved_ones` on a bare group, all expected to fail. `claims_end_when_a_node_dies_among_starved_ones` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
+- **Test:** `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `so_do_starved_ones` on a bare group, all expected to fail. `claims_end_when_a_node_dies_among_starved_ones` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
 - **Cost:** [That of the partial fix](../fixed-bugs/one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
-- **Still open:** After a node dies, claims can last over 10 s if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. With syncs of 700 ms that is rare. If such a follower runs only for an instant every 1.8 s or more, its shard may have no leader meanwhile. If a mark takes 2.5 s, or 1.4 s on disks as slow, claims outlast 10 s although no node dies.
+- **Still open:** After a node dies, claims can last over 10 s if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. With syncs of 700 ms that is rare. If a mark takes 2.5 s, or 1.4 s on disks as slow, claims outlast 10 s although no node dies.
 
 ## How it showed
 
@@ -83,8 +83,8 @@ A third reviewer attacked the changes to elections on bare groups of three, in `
 - **Making up a candidate's ticks was a regression, and is undone.** Beside a voter that takes one turn every 2.5 s, a candidate with a turn every 100 to 200 ms gave up before each vote arrived. In nine such cases of twelve nobody
   was elected in five minutes, where it had taken at most 55 s. It now takes at most 40 s. `a_starved_candidate_waits_for_a_voter_that_is_slower_still` fails if they do so again.
   Making up ticks only until the first or second timeout left some of those stalls.
-- **An older stall is still open.** A candidate that is not starved gives up in the same way, with or without these changes. A vote takes the voter two turns, and the longest timeout is 2.8 to 4.2 s.
-  A voter says that its vote will follow only at its next tick. Saying so at once might help, and has not been tried.
+- **An older stall remained.** A candidate that is not starved gives up in the same way, with or without these changes. A vote takes the voter two turns, and the longest timeout is 2.8 to 4.2 s.
+  A voter says that its vote will follow only at its next tick. A starved one now says so at once, which has cured it.
 - The rule for ties caused no stall. It matters only if messages are reordered or lost, since the winner's request is sent before its grant. `the_winner_of_a_tie_does_not_help_its_rival_to_split_the_vote` and
   `starved_followers_without_a_leader_make_up_their_ticks` each fail without their rule.
 - The rest was only read. A replica that has not rejoined ignores both requests and grants, a fenced one does not campaign, and a winner with a hung disk becomes a candidate, which answers pre-votes again.

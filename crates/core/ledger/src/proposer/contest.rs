@@ -238,7 +238,14 @@ impl Proposer {
         let is_rival = |it: &PendingWrite| !it.is_dry_run && payment_of(&it.write) != Some(payment);
         let has_rival = || self.parking.waiting_for(Awaited::Coin(coin)).any(is_rival);
         let is_behind = || !self.is_favourite(pending) && (!self.is_senior(pending, coin) || has_rival());
-        let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
+        // On a slow log the claim would be overdue by the time that this ticket joined it.
+        let is_too_late = || {
+            pending.waiting.is_slowed
+                && self.pace.is_slow(pending.arrived)
+                && self.claim_age(state, &coin, self.contests.now) >= self.tuning.resolve_after / 2
+        };
+        let must_queue =
+            holder == Some(payment) && (is_stale(self) || is_too_late() || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged
         } else if is_contested && met_holder.is_none() && pending.waiting.seniority.is_none() {

@@ -151,13 +151,11 @@ fn so_do_starved_ones() {
     }
 }
 
-/// A vote takes `b` two turns, one to cast it and one to send it. By then `c` has given up, however often it has doubled its timeout.
+/// A vote takes `b` two turns, one to cast it and one to send it. `c` would give up by then, unless it were told that the vote follows.
 #[test]
 fn a_leader_is_elected_with_a_voter_that_takes_one_turn_in_2500_ms() {
-    known_bug("claims-on-slow-machines", "no leader after a minute", || {
-        let mut cluster = leaderless();
-        link_voters(&mut cluster, "bc");
-        let pace = Pace { turn_ms: [0, 2500, 0], sync_ms: [0; 3] };
-        assert!(run_at(&mut cluster, pace, has_leader).is_some(), "no leader after a minute");
-    });
+    let mut cluster = leaderless();
+    link_voters(&mut cluster, "bc");
+    let pace = Pace { turn_ms: [0, 2500, 0], sync_ms: [0; 3] };
+    assert!(run_at(&mut cluster, pace, has_leader).is_some(), "no leader after a minute");
 }
