@@ -139,7 +139,8 @@ impl Pacer {
         }
     }
 
-    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off.
+    /// Takes the outboxes of replication ahead of their round. That round pays for them, so they cannot put it off. After a
+    /// commit it takes those of requests too, if the round is paced by its turns or entries and so has packets to spare.
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
         let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
         let has_room = self.packet_cost * packets <= self.last_cost.min(LONGEST_ROUND_FOR_TURN);
@@ -237,6 +238,25 @@ mod tests {
             assert!(pacer.finish(0, turn));
             pacer.take_prepared_round(START, &mut Vec::new());
             assert_eq!(pacer.turn_due(0), START + cost);
+        }
+    }
+
+    #[test]
+    fn a_commit_sends_its_replies_early_only_with_budget_to_spare() {
+        for (links, early) in [(4, 4), (14, 0)] {
+            let (mut pacer, mut taken) = (Pacer { paid: START, ..Pacer::new(3_000) }, Vec::new());
+            let fill =
+                |pacer: &mut Pacer| (0..links).for_each(|it| pacer.add(START, NodeId(it), Class::Request));
+            fill(&mut pacer);
+            pacer.note_entries();
+            flushed(&mut pacer, START);
+            assert!(pacer.turn_due(0) >= START + ROUND_WITH_ENTRIES);
+            fill(&mut pacer);
+            pacer.take_replication(START, &mut taken);
+            assert_eq!(taken, []);
+            pacer.note_commit();
+            pacer.take_replication(START, &mut taken);
+            assert_eq!(taken.len(), early);
         }
     }
 

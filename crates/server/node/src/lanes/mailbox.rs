@@ -38,6 +38,7 @@ struct Mail {
     /// Input that causes no turn, and goes with the next one.
     unhurried: Vec<LaneInput>,
     has_replication: bool,
+    has_remainder: bool,
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
@@ -45,19 +46,21 @@ struct Mail {
     waiter: Option<(&'static Bell, Option<Instant>)>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Turn {
     Round,
-    /// One for replication, before the round.
-    Early,
+    /// One before the round, which takes only the input of replication, so that nothing delays its next step.
+    Replication,
+    /// It follows one for replication and takes the other input, so that the round's turn is short.
+    Remainder,
 }
 
 impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let now = Instant::now();
-        if self.has_replication && now + ROUND_IS_NEAR < round {
-            return Some(Turn::Early);
+        if (self.has_replication || self.has_remainder) && now + ROUND_IS_NEAR < round {
+            return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
     }
@@ -146,6 +149,15 @@ impl Mailbox {
         turn
     }
 
+    /// Moves the input of replication to `inputs`.
+    pub fn take_replication(&self, inputs: &mut Vec<LaneInput>) {
+        let mail = &mut *self.mail.lock();
+        inputs.extend(
+            mail.inputs.extract_if(.., |input| input.is_replication()).chain(mail.unhurried.drain(..)),
+        );
+        (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
+    }
+
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.
     pub fn take(&self, empty: &mut Vec<LaneInput>) -> bool {
         let mut mail = self.mail.lock();
@@ -153,7 +165,7 @@ impl Mailbox {
         empty.append(&mut mail.unhurried);
         mail.requests = 0;
         mail.waited = Duration::ZERO;
-        mail.has_replication = false;
+        (mail.has_replication, mail.has_remainder) = (false, false);
         let overloaded_after = mail.overloaded_after.take();
         drop(mail);
         self.has_room.notify_all();
@@ -165,4 +177,27 @@ fn unlock_and_ring(mut mail: MutexGuard<Mail>) {
     let bell = mail.take_bell();
     drop(mail);
     bell.into_iter().for_each(Bell::ring);
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_multiraft::disk::DiskDone;
+
+    use super::*;
+
+    #[test]
+    fn replication_goes_first_but_cannot_keep_the_other_input_waiting() {
+        let (mailbox, bell) = (Mailbox::default(), &*Box::leak(Box::default()));
+        let (round, mut inputs) = (Instant::now() + Duration::from_secs(3_600), Vec::new());
+        let synced = || mailbox.tell(LaneEvent::Disk(DiskDone::Logged { sequence: 1 }));
+        mailbox.tell(LaneEvent::HandOver);
+        assert_eq!(mailbox.turn_wanted(round, bell), None);
+        synced();
+        assert_eq!(mailbox.turn_wanted(round, bell), Some(Turn::Replication));
+        mailbox.take_replication(&mut inputs);
+        assert!(matches!(inputs[..], [LaneInput::Event(LaneEvent::Disk(_))]));
+        synced();
+        assert_eq!(mailbox.turn_wanted(round, bell), Some(Turn::Remainder));
+        assert_eq!(mailbox.turn_wanted(Instant::now(), bell), Some(Turn::Round));
+    }
 }

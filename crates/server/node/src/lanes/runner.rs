@@ -143,19 +143,23 @@ impl<'a> LaneRunner<'a> {
         let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
-        self.turn(mailbox, turn == Turn::Round || self.round.as_ref().is_some_and(is_far));
+        let may_make_entries = turn == Turn::Round || self.round.as_ref().is_some_and(is_far);
+        self.turn(mailbox, turn, may_make_entries);
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
     }
 
-    fn turn(&mut self, mailbox: &Mailbox, may_make_entries: bool) {
+    fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool) {
         self.lane.hold_proposals(!may_make_entries);
         if may_make_entries {
             self.last_entries = Instant::now();
         }
         let mut inputs = std::mem::take(&mut self.inputs);
-        self.lane.set_backpressure(mailbox.take(&mut inputs));
+        match turn {
+            Turn::Replication if !may_make_entries => mailbox.take_replication(&mut inputs),
+            _ => self.lane.set_backpressure(mailbox.take(&mut inputs)),
+        }
         let now = self.shared.started.elapsed();
         // Client requests go last. Their payments reach the cache meanwhile, and they reuse the tasks that replies end.
         let is_from_client = |input: &LaneInput| matches!(input, LaneInput::Requests(_));
