@@ -20,7 +20,7 @@ const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// A turn has a fixed cost too: wake-ups, an entry for each shard, and a sync at every replica. So on a node with few
 /// links, a round costs this many times the length of its longest turn, up to a limit.
 const TURNS_PER_ROUND: u32 = 16;
-const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(5);
+const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(8);
 /// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
 const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
@@ -143,7 +143,7 @@ impl Pacer {
     /// commit it takes those of requests too, if the round is paced by its turns or entries and so has packets to spare.
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
         let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
-        let has_room = self.packet_cost * packets <= self.last_cost.min(LONGEST_ROUND_FOR_TURN);
+        let has_room = self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES);
         let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
         self.take(taken, |class, _| class >= least);
     }
