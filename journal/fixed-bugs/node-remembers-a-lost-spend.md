@@ -17,6 +17,7 @@ That rested on an accepted payment never being given up, like [the leader's cach
 ## The fix
 
 An entry counts for one second, which is enough for a burst of rivals. It is dated to the lane's turn before the one that read the shard's reply, so a reply that has waited through a pause of the process is already out of date.
+Since lanes [read their own sockets](../decisions/fixed-costs.md), the first turn after a pause may come before that read. So the date is now that of a turn at least 100 ms earlier.
 
 This is a lease, and no proof. A reply is usually milliseconds old, and at most as old as its attempt, which ends within 6 s. The fix relies on it taking longer than that and a second to lose a shard's disks, start others, accept the loss and replay the archive.
 No test pauses a node in that moment.

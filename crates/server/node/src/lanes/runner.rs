@@ -52,9 +52,22 @@ pub struct LaneRunner<'a> {
     shard_replies: Callers<Option<ShardReply>>,
     /// When the leaders here were last allowed to make entries.
     last_entries: Instant,
-    last_poll: Instant,
+    earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
     closed: Vec<(IdRange, Retry)>,
+}
+
+/// A reply may have waited in a socket through a pause of this process, and be taken only some turns after it. So a reply is dated to a
+/// poll that is at least 100 ms old.
+struct EarlierPolls([Instant; 2]);
+
+impl EarlierPolls {
+    fn date(&mut self, poll: Instant) -> Instant {
+        if poll >= self.0[1] + Duration::from_millis(100) {
+            self.0 = [self.0[1], poll];
+        }
+        self.0[0]
+    }
 }
 
 fn load(shared: &LaneShared, index: usize, genesis: &Genesis) -> Result<Lane<LaneDisk>, Corrupt> {
@@ -114,7 +127,7 @@ impl<'a> LaneRunner<'a> {
             abandonments: Callers::default(),
             shard_replies: Callers::default(),
             last_entries: Instant::now(),
-            last_poll: Instant::now(),
+            earlier_polls: EarlierPolls([Instant::now(); 2]),
             closed: Vec::new(),
         }
     }
@@ -238,8 +251,7 @@ impl<'a> LaneRunner<'a> {
         self.send_messages();
         self.shared.spans.add(self.lane.take_spans());
         self.open_requests.answer(now, &mut self.output.responses, self.shared);
-        // A reply may have waited through a pause of this process, so it is dated to the poll before.
-        let heard = std::mem::replace(&mut self.last_poll, self.shared.started + now);
+        let heard = self.earlier_polls.date(self.shared.started + now);
         if !self.output.contested.is_empty() {
             self.shared.screen.note_spent(heard, self.output.contested.drain(..));
         }
@@ -313,6 +325,14 @@ mod tests {
     use tollgate_topology::{GroupId, NodeId};
 
     use super::*;
+
+    #[test]
+    fn replies_in_the_first_turns_after_a_pause_are_dated_before_it() {
+        let paused = Instant::now();
+        let mut polls = EarlierPolls([paused; 2]);
+        let after = |ms: u64| paused + Duration::from_millis(60_000 + ms);
+        assert_eq!([0, 1, 99, 100].map(|ms| polls.date(after(ms))), [paused, paused, paused, after(0)]);
+    }
 
     #[test]
     fn a_relay_cannot_pass_on_what_only_travels_directly() {
