@@ -13,7 +13,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   first_data           a read-only folder with a founder's `data`, which its first empty data_dir gets
   lanes                threads that run shards and payments [default: 1 to 8, by cores]
   signature_threads    threads that check signatures [default: the cores; a third of them with AVX-512 IFMA]
-  network_threads      threads for the links to other nodes [default: an eighth of the cores, at most 8]
+  network_threads      threads for upkeep and other nodes' calls [default: an eighth of the cores, at most 8]
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]
   signature_backend    fastest, or fallback for the portable code [default: fastest]
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
