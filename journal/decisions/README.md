@@ -89,6 +89,7 @@
 - [Owners that are policies](policies.md)
 - [What the public API costs](public-api.md)
 - [Batching Python's submissions](python-batches.md)
+- [A steady leader is missed sooner, and a slightly slow one stays longer](quicker-failover.md)
 - [Reading one payment back](reading-one-record.md)
 - [A survivor answers for its lost partners](rebuilding-a-shard.md)
 - [Rejoining, and the holes in it](rejoining.md)

@@ -56,3 +56,7 @@ An independent reviewer read the change, also together with held answers, and fo
 The simulator's changed links are a fair model of the mesh, and the test's rate, steps and limit are the same. But its buffer is an estimate, so only the mesh's own test shows the real link.
 
 The tests of the mesh and of Aborts each fail with their fix taken out.
+
+## Since then
+
+With [the changes to contests and elections](../decisions/favourites.md), the longest claim after a death is 5.5 to 7 s in most seeds, but about one in thirty still passes 10 s. We have not traced those. The test now tries up to 200 seeds to show one.

@@ -3,6 +3,7 @@
 //! These are not [`Attack`]s, since their faults are never repaired. The checkers of right answers watch them all the same.
 
 mod copies_and_rivals;
+mod failover;
 mod full_disks;
 mod hung_disks;
 mod narrow_links;
