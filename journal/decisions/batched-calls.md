@@ -35,7 +35,7 @@ The machine was an EPYC with IFMA, at a load average of 45 to 100. For `lane_cos
 | batches as bytes, with no scans (48531c28) | 13.08, 15.20, 18.05 | 12.12, 13.61, 14.66 |
 | and reused buffers, fetched ahead of the writing (2c7c1d8a) | 12.90, 14.95, 18.00 | 11.88, 13.35, 16.29 |
 
-**We had expected 2 to 3 µs.** Borsh and the moves were not the cost. It is the first touch of each cache line, and a batch's bytes are as cold as the records were. `lane_cost` has no backlog, so it shows little of the scans.
+**We had expected 2 to 3 µs.** Borsh and the moves were little of the cost. Most is probably the first touch of each cache line, and a batch's bytes are as cold as the records were. `lane_cost` has no backlog, so it shows little of the scans.
 
 The next rows are pairs of clusters side by side: `bench --nodes 3 --set cores=5 --coins 1000000 --rate 120000 --seconds 6 --discard-archive`, with files in memory and clients that send to the home's leader.
 
@@ -45,6 +45,25 @@ The next rows are pairs of clusters side by side: `bench --nodes 3 --set cores=5
 | letting 100 payments gather for 3 ms, in place of 50 for 1.5 (not kept) | 26.6 → 28.2 | 68.1 → 68.6 | 46.7 → 46.5 |
 
 The next lane had been chosen so that two threads share a chain's work. A chain stays in one slot, so a slot that gets 16 payments in a row still goes there.
+
+## Storms and overload
+
+These compare 8dd51726 with ee159a9a, which has many other changes too. Each is one run on the busy machine, with `--capacity 60000`, and none had a violation. We did not run `overload`.
+
+| scenario | figure | before | after |
+| --- | --- | --- | --- |
+| `storm` | all rivals answered, without and with claims | 83 and 168 ms | 64 and 140 ms |
+| | p99 before the storm | 37 ms | 51 ms |
+| | writes that rivals with claims put into the hot shard's log (the aim is 99) | 2 | **401** |
+| `sweep-chain` | links a second, of 50,000 | 49,454 | 49,827 |
+| | bystanders' p99 | 47 ms | 59 ms |
+| `retry-storm` | accepted, as a multiple of the stated capacity | 1.79 | 1.65 |
+
+Both builds missed `retry-storm`'s aim for recovery in these short runs.
+
+The 401 seems to follow the machine's load. In shorter storms, several at once, the old build logged 2, 2, 81, 536 and 6,297 writes. The newer builds logged 2 to 5,540 in eleven runs, and over 99 in five of them. Seven more runs, two of them of the old build, did not end in our time limit.
+
+Three starved runs of ee159a9a, which ran together, told 3 to 6 payments `input_held` although they had no rival. That is the symptom that b22efaaa [has since fixed](issuer-rotation.md). Three runs with that fix had none, but neither had five other runs without it.
 
 ## A single payment over HTTP
 

@@ -44,7 +44,7 @@ These are from `batch_sizes`, with a warm cache, on a busy EPYC with IFMA. Each 
 With no forgeries the library took 21 to 23 in most columns, so its 34 is probably noise. With every signature forged, ours cost 75 to 174 µs and the library 111 to 166.
 `commonware` had [taken 7.0 to 7.7](batches.md). On three nodes with IFMA at 150,000 a second, the signature threads took 8.4 µs a payment, where earlier runs had 12.6. Those were not run in turns.
 
-**The compiler was the surprise.** It regrouped the hundred products of a multiplication until it ran out of registers, and turned each multiplication by 19 into five instructions. Empty `asm!` statements cut 375 instructions to 285.
+**The compiler was the surprise.** It regrouped the hundred products of a multiplication until it ran out of registers, and turned each multiplication by 19 into five instructions. Empty `asm!` statements cut 375 instructions to about 290.
 
 ## Why it lost
 
