@@ -41,6 +41,31 @@ We kept the fourth row because it removes 3.4 of a payment's 18 such fetches, bu
 Signatures did not change, so they show the machine's speed. The later builds also have routing, fewer checkpoints and longer rounds, which must account for some of the gain. A shard's code includes Offers and status queries.
 By their own lines in the profiles, gathering the prefetches saved about 0.8 µs on coins, and the history's index 0.3. The smaller bucket saves 2% of the table's memory, by arithmetic.
 
+### These changes alone, on a machine of their own
+
+We ran 2f85087d with and without them, in turns, on 32 cores without IFMA: `bench --nodes 3 --coins 5000000 --rate 200000 --seconds 12`, on disk. **No run of either build held that rate,** and we did not find why.
+Refusals count towards the CPU, and the earlier build made more, so the gain of 13 µs in the median is probably too high. The two runs that accepted the full rate took 89.7 and 78.2.
+
+| three runs each | servers' µs a payment | accepted, thousands a second | p99, s | bytes of disk a payment |
+| --- | --- | --- | --- | --- |
+| before | 94.1, 89.7, 92.3 | 180, 200, 189 | 8.4, 0.15, 5.2 | 2,289, 2,358, 2,365 |
+| after | 79.4, 84.4, 78.2 | 172, 183, 200 | 5.6, 3.6, 0.96 | 2,362, 2,651, 2,585 |
+
+### Chains and storms
+
+These had 20 shared cores, and builds with the other changes of that day too. None had a violation.
+
+| scenario | build | result |
+| --- | --- | --- |
+| `sweep-chain`, offering 50,000 links a second beside 50,000 payments | before [batched calls](batched-calls.md) | 45,619 a second, p99 1,047 ms |
+| | 564ac20b | 49,750 a second, p99 45 ms |
+| | the same with a narrowest window of 4,096, which we did not keep | 49,736 a second, p99 101 ms |
+| `storm`: ms until all rivals are answered, then the same with coins of their own | 8dd51726 | 58, 62, 52; 113, 154, 164 |
+| | before batched calls | 34; 183 |
+| | 564ac20b | 119, 45; 170, 156 |
+
+The storms' ranges overlap, but the slowest run of each kind is of a new build.
+
 ## Why these gained
 
 **A prefetch overlaps with others only in a tight loop.** A throwaway program read 96 random lines of a gigabyte at a time:
@@ -61,6 +86,7 @@ Two such loads were the hottest instructions of apply. Views of the bytes have n
 
 A Commit gains 32 bytes for its ID. A Claim has 12 bytes of its tag in place of the owner's 33, and a Settle takes 17 and not 35. For `retail` we calculate 11 bytes fewer in each log.
 In `lane_cost` it is 30 more, because all its coins have one owner, which packed to a byte. [Logging the ID lost once](lane-cost.md), when nothing paid for it.
+**Real nodes wrote about 230 bytes more for a payment, as the table above shows.** That counts the archive, checkpoints and the padding of writes too, and we have not found which part grew.
 
 ## Wrong guesses, and what we did not build
 
