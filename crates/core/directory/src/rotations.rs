@@ -49,8 +49,12 @@ impl Rotations {
         self.all.last().filter(|_| self.is_unfinished)
     }
 
+    pub fn finished(&self) -> &[Rotation] {
+        &self.all[..self.all.len() - usize::from(self.is_unfinished)]
+    }
+
     pub fn has_finished(&self, number: u32) -> bool {
-        number as usize + usize::from(self.is_unfinished) <= self.all.len()
+        number as usize <= self.finished().len()
     }
 
     pub(crate) fn after(mut self, step: &RotationStep) -> Result<Self, RotationError> {

@@ -3,8 +3,8 @@
 use tollgate_archive_rules::names;
 use tollgate_payment::Rotation;
 
-use crate::archive::{create_json, decode_json};
-use crate::{Archive, Result};
+use crate::archive::{create_json, decode_json, encode_json};
+use crate::{Archive, Error, Result};
 
 impl Archive {
     /// It may be repeated.
@@ -14,6 +14,26 @@ impl Archive {
         create_json(&self.store, &name, self.ledger(), rotation).await?;
         // Another node may have made the file, and not have synced its folder yet.
         self.store.sync_name(&name).await
+    }
+
+    /// Writes again each of this epoch's `finished` rotations that is absent or damaged, and returns their files' names.
+    pub async fn mend_rotations(&self, finished: &[Rotation]) -> Result<Vec<String>> {
+        let (epoch, mut mended) = (self.epoch().number, Vec::new());
+        let inherited = self.epoch().opening.as_ref().map_or(0, |it| it.rotations.len());
+        for rotation in finished.iter().skip(inherited) {
+            let name = names::rotation(epoch, rotation.appointment.number);
+            match self.rotation(epoch, rotation.appointment.number).await {
+                Ok(Some(stored)) if stored == *rotation => continue,
+                Ok(Some(_)) => return Err(Error::Mismatch { name }),
+                Ok(None) => self.store_rotation(rotation).await?,
+                Err(Error::Damaged { .. }) => {
+                    self.store.replace(&name, encode_json(self.ledger(), rotation)).await?
+                }
+                Err(error) => return Err(error),
+            }
+            mended.push(name);
+        }
+        Ok(mended)
     }
 
     pub async fn rotation(&self, epoch: u32, number: u32) -> Result<Option<Rotation>> {

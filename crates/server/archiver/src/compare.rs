@@ -1,7 +1,7 @@
 //! Comparing the stores' listings for ever, so that a file which one has lost is restored before another loses it too.
 //!
 //! Each node compares the streams of its own shards. Sealed files are filed by time and not by shard, so the nodes of
-//! the first shard compare them all.
+//! the first shard compare them all. The directory knows the issuer's rotations, so its members check their files against it.
 //!
 //! A store that has been replaced may be a fork. So each node compares all of it once, and believes it only if it has no
 //! file that a known store lacks or contradicts.
@@ -44,13 +44,21 @@ pub(super) async fn keep_vetting(archiver: Arc<Archiver>) {
 async fn round(archiver: &Archiver) -> Result<Option<String>, Error> {
     let (stores, health) = (&archiver.archive.stores, &archiver.archive.health);
     health.set_loss_accepted(stores.is_loss_accepted().await?);
+    let (replicas, mut fault) = (archiver.lanes.replicas().await, None);
+    if replicas.iter().any(|it| it.status.group == GroupId::DIRECTORY) {
+        let view = archiver.view.borrow().clone();
+        match stores.on_all(|store| store.mend_rotations(view.rotations.finished())).await {
+            Ok(mended) => health.note_restored(mended.concat()),
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => fault = Some(error),
+        }
+    }
     if stores.stores().len() == 1 {
-        return Ok(None);
+        return Ok(fault.map(|error| error.to_string()));
     }
     let epoch = stores.any().ok_or(Error::Untrusted)?.epoch().number;
-    let mut fault = None;
     health.note_restored(stores.restore_suspects().await);
-    for replica in archiver.lanes.replicas().await {
+    for replica in replicas {
         let Some(route) = replica.status.route.filter(|it| it.group != GroupId::DIRECTORY) else { continue };
         let mut folders = vec![names::stream(epoch, route.range.first)];
         if route.range.first == 0 {

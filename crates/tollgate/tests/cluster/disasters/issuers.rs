@@ -79,3 +79,20 @@ async fn a_rotation_holds_for_imports_and_drills_and_after_going_back_in_time() 
     let refusal = new.via(0).with_deadline(Duration::from_secs(3)).submit(&stale).await.unwrap_err();
     assert_says(refusal.to_string(), "is not the issuer now");
 }
+
+/// A restore cannot tell that the last rotation is missing, and would let the old issuer mint again.
+#[tokio::test]
+async fn a_rotation_that_the_stores_lose_or_damage_is_written_again() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let rotation = rotation(cluster.ledger, 1, &(&cluster.issuer).into(), &(&key(1)).into());
+    cluster.admin(0).rotate(&rotation).await.unwrap();
+    let files = cluster.local.archive_dirs().map(|it| it.join(tollgate_archive::names::rotation(0, 1)));
+    let sound = fs::read(&files[0]).unwrap();
+    let are_sound = async || files.iter().all(|it| fs::read(it).is_ok_and(|it| it == sound)).then_some(());
+
+    fs::remove_file(&files[0]).unwrap();
+    eventually("the file to be back in one store", are_sound).await;
+    fs::remove_file(&files[0]).unwrap();
+    fs::write(&files[1], vec![0; sound.len()]).unwrap();
+    eventually("the file to be back in both stores", are_sound).await;
+}
