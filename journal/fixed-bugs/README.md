@@ -18,6 +18,7 @@
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
 - [Claims outlast 10 s when a voter is down and the archive is slow](claims-on-a-slow-archive.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
+- [Each query of a coin scanned all of its shard's claims](coin-reads-scan-claims.md)
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
 - [Records are lost if all nodes mount complete copies of every store, and those are thrown away](complete-copies.md)
 - [Nodes exited when a lost store was replaced by a copy of the other](copied-store-stops-every-node.md)
@@ -92,6 +93,7 @@
 - [A payment that its home had lost was acked again, and did not exist](lost-payment-is-acked-again.md)
 - [A request that was lost just after its shard had been slow was never sent again](lost-request-taken-for-queued.md)
 - [A load that ran out of coins dropped its open requests from the record](lost-requests-in-the-harness.md)
+- [A rotation's file was never restored, so a restore could revive a stolen key](lost-rotation-file.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
 - [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)

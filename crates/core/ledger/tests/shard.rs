@@ -171,7 +171,7 @@ fn an_old_claim_is_reported_and_stays_until_its_home_has_answered() {
         [StaleTicket { coin: coin.coin, payment: payment.id(), ticket: ticket(2) }]
     );
     leader.round();
-    assert_eq!(leader.shard.state().holder(&coin.coin), Some(payment.id()));
+    assert_eq!(leader.shard.state().holder(&coin), Some(payment.id()));
 
     leader.call(Op::Write(Write::Settle { coin: coin.coin }));
     assert_eq!(leader.call(Op::Read(Read::Coin(coin))), Some(ShardReply::Spent));
@@ -231,7 +231,7 @@ fn claims_and_dead_tickets_go_with_their_range() {
 
     leader.shard = child;
     leader.shard.lead(Duration::ZERO, true);
-    assert_eq!(leader.shard.state().holder(&coin.coin), Some(holder.id()));
+    assert_eq!(leader.shard.state().holder(&coin), Some(holder.id()));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));
     leader.call(release(coin, 2));
     assert!(matches!(leader.call(commit(&dead, 3)), Some(ShardReply::Dead { .. })));

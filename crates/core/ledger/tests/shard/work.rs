@@ -1,10 +1,12 @@
-//! How much work clients can make a shard do, in all and in one turn. Work is counted, never timed.
+//! How much work clients can make a shard do, in all and in one turn. Work is counted wherever it can be, and not timed.
 
-use tollgate_ledger::{LedgerTuning, Obstacle, ShardReply};
+use std::{hint::black_box, time::Instant};
+
+use tollgate_ledger::{LedgerTuning, Obstacle, Read, ShardReply};
 use tollgate_payment::{Amount, Draft, Input, MAX_INPUTS, Output, Payment, PublicKey, RetryReason};
 use tollgate_topology::ClientId;
 
-use crate::support::{TestLeader, commit, mint, pay};
+use crate::support::{TestLeader, claim, commit, is_claimed, mint, pay};
 
 /// A turn's allowance of 8,192 inputs, and the payment that uses it up, with a little to spare.
 const MOST_LOOKUPS_IN_A_TURN: usize = 8192 + 2 * MAX_INPUTS;
@@ -87,4 +89,24 @@ fn judging_stops_at_the_first_spent_input() {
     assert_eq!(leader.call(commit(&gather(&coins, 1), 1)), Some(spent));
     assert_eq!(leader.call(commit(&gather(&coins, 0), 2)), Some(ShardReply::Accepted));
     assert_eq!(leader.history.take_lookups(), 4);
+}
+
+/// It takes the quickest of many reads, which a busy machine does not slow.
+#[test]
+fn reading_a_coin_costs_no_more_beside_many_claims() {
+    let [alone, beside_claims] = [0, 20_000].map(|claims| {
+        let mut leader = TestLeader::new();
+        for nonce in 0..claims {
+            let payment = pay(leader.mint(nonce), 0);
+            assert!(is_claimed(leader.call(claim(&payment, 1))));
+        }
+        let read = Read::Coin(leader.mint(claims));
+        let time = |_| {
+            let began = Instant::now();
+            black_box(leader.shard.state().read(black_box(&read)));
+            began.elapsed()
+        };
+        (0..1000).map(time).min().unwrap()
+    });
+    assert!(beside_claims.as_nanos() < 20 * (alone.as_nanos() + 50), "{beside_claims:?} against {alone:?}");
 }

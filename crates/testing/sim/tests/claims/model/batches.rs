@@ -193,8 +193,7 @@ impl Model for BatchCase {
         self.attempts.actions(&state.attempts, &mut of_attempts);
         for (place, op) in state.parts.iter().map(|(place, op)| (*place, decode(op))) {
             if let Op::Offer(Write::Claim { payment, ticket, input }) = op {
-                let is_held =
-                    state.attempts.shards[state.attempts.shard(op.prefix())].state().holder(&input.coin);
+                let is_held = state.attempts.shards[state.attempts.shard(op.prefix())].state().holder(&input);
                 of_attempts.extend(
                     (is_held == Some(payment)).then_some(Action::Resolve(input.coin, payment, ticket)),
                 );
