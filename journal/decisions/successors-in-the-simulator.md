@@ -53,7 +53,7 @@ The narrated script `stalled_rejoin` is now `lost_witnesses`. The storms keep ev
 - The limit on claims excuses a new shard that no replica has, if its source has lost the split and says so. Seed 257 showed that gap in the checker.
 - `lost-hellos` also demands that the partners are heard within 750 ms. A start no longer waits for them, so its planted bug had stopped showing.
 - The two tests of a slow disk that the witnesses share give those the nodes' sync time. With marks of 450 ms, the expected failure had become rare.
-- Seven planted bugs no longer give a wrong answer by themselves, since the witnesses do their rules' work too. `tests/planted.rs` lists them, and runs all the others.
+- Seven planted bugs no longer give a wrong answer by themselves, since the witnesses do their rules' work too. `witnessed/second_guards.rs` checks those rules directly.
 
 ## Fresh seeds
 

@@ -14,6 +14,7 @@ mod quorums;
 mod rebuilds;
 mod seals;
 mod search;
+mod second_guards;
 mod slow_disks;
 mod slow_files;
 mod staging;
