@@ -2,7 +2,7 @@
 
 - **Decision:** Segments are encoded once and written past the page cache in small steps. Shards upload in turns. A shard's log grows to 192 MiB between checkpoints.
 - **Status:** In use.
-- **Key figure:** A payment writes 2.5 kB with both stores, once the log has its full size. It was 2.7 kB without them.
+- **Key figure:** A payment writes 2.66 kB with both stores, once the log has its full size. It was 2.7 kB without them, and the aim is 2.6.
 - **What lost:** Resting between the steps of a file, and [spacing uploads](steady-uploads.md) as well as giving them phases.
 
 ## The problem
@@ -46,6 +46,11 @@ CPU seconds are for the whole run of 4.7 million payments and mints.
 - **Encoding once** has no switch. It saves one pass of `archive_cost`'s append, which takes 0.57 µs.
 
 The archive's 19 s are 4 µs a payment, which is far from the floor. In a profile at 80,000 a second, half of its samples were the ledger's first seal, which writes a hundred files for each shard. After that a payment took about 2 µs on a busy machine, and that includes the routine checks, whose cost is fixed.
+
+## Every byte
+
+With those stamps counted, we gave three nodes the main job's state each: `bench --nodes 3 --set cores=5 --coins 2000000 --idle-coins 8000000 --rate 200000,200000 --seconds 20`, with files in memory.
+A payment wrote 3,890 bytes in the first window, while the logs grew to about 2 GB each, and 2,661 in the second. So a larger log costs a new node more writes at first. A longer replay would meet the aim, and take yet more room.
 
 ## The size of a step
 
