@@ -52,6 +52,14 @@ The archive's 19 s are 4 µs a payment, which is far from the floor. In a profil
 With those stamps counted, we gave three nodes the main job's state each: `bench --nodes 3 --set cores=5 --coins 2000000 --idle-coins 8000000 --rate 200000,200000 --seconds 20`, with files in memory.
 A payment wrote 3,890 bytes in the first window, while the logs grew to about 2 GB each, and 2,661 in the second. So a larger log costs a new node more writes at first. A longer replay would meet the aim, and take yet more room.
 
+Counting the stamps also showed a cause of the tail that we had not suspected. A growing log stamped 32 writes' worth at once, up to 8 MiB, in a sync that payments wait for. It now stamps four writes' worth, or 1 MiB at least.
+These runs of `bench --nodes 6 --coins 3000000 --rate 150000 --seconds 12` took turns on a shared disk, with logs that grew throughout. One more was cut off by our time limit.
+
+| writes stamped ahead | p99, ms | p99.9, ms | the slowest percent's ms in syncs |
+| --- | --- | --- | --- |
+| 32 | 77, 77 | 106, 112 | 44, 32 |
+| **4** | 55, 56 | 70, 69 | 9, 9 |
+
 ## The size of a step
 
 A throw-away script made six logs write and sync 1,500 bytes a payment, every 4 ms, beside twelve writers of 8 MiB files with 1,000 bytes a payment. Builds shared the disk, and each cell is one run of 3 s.

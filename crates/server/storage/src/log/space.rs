@@ -14,8 +14,9 @@ use crate::{
     failure::{At, Result},
 };
 
-/// A growing file is stamped ahead for about this many writes, in the sync of one that comes before them.
-const WRITES_AHEAD: u32 = 32;
+/// A growing file is stamped ahead for about this many writes, in the sync of one that comes before them. Payments wait
+/// for that sync, so it must stay short (journal/decisions/background-writes.md).
+const WRITES_AHEAD: u32 = 4;
 const BLOCKS_AHEAD: std::ops::RangeInclusive<u32> = 256..=2048;
 /// A file is emptied once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
