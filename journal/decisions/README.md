@@ -44,6 +44,7 @@
 - [On a slow log, rivals meet in the leader's memory](favourites.md)
 - [The feed](feed.md)
 - [Fewer turns, and replication that does not wait](fewer-turns.md)
+- [The fixed costs: threads, wake-ups and rounds](fixed-costs.md)
 - [Why a node's memory kept growing](flat-memory.md)
 - [One policy on overload: a first attempt](flow.md)
 - [When to flush, and when to relay](flush-policy.md)

@@ -2,7 +2,7 @@
 
 - **Decision:** Leaders make entries once a round. An entry, an acknowledgement or a sync gets a turn at once. Responses to clients have a budget of their
   own, and a round lasts at least 16 times its turn, up to 5 ms.
-- **Status:** In use since 12c87df. That commit also ran lanes at real-time priority, which df3f824 took back.
+- **Status:** In use since 12c87df, but a round now lasts [up to 8 ms](fixed-costs.md). That commit also ran lanes at real-time priority, which df3f824 took back.
 - **Key figure:** On 63 two-core machines at 500,000 a second, the median is 55 ms with turns for replication and 71 ms without.
 - **What lost:** Other budgets of packets, a network thread that naps, signatures timed to the round, holding requests back, and every way to schedule the threads that we tried.
 
