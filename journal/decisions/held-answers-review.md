@@ -7,7 +7,7 @@
 - **What lost:** One named store; the handover; four weaker forms of the cure; any cure for two restarts with the third voter down, which is impossible.
 
 A voter **forgets** if its disk is old, its machine is reverted, or it has a twin. Otherwise it is **sound**. The tests are in
-[`reviewed.rs`](../../crates/testing/sim/tests/held_answers/reviewed.rs) and [`moves.rs`](../../crates/testing/sim/tests/held_answers/moves.rs).
+`reviewed.rs` (then `crates/testing/sim/tests/held_answers/reviewed.rs`) and `moves.rs` (then `crates/testing/sim/tests/held_answers/moves.rs`).
 
 ## Why the rule is safe
 

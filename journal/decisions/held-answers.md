@@ -30,7 +30,7 @@ Rules 1 to 4 are a **first stage** that can be built alone.
 
 ## What the model showed
 
-[The model](../../crates/testing/sim/tests/held_answers/main.rs) has three voters, one coin and two rival payments. An image of a node is taken at any moment.
+The model (then `crates/testing/sim/tests/held_answers/main.rs`) has three voters, one coin and two rival payments. An image of a node is taken at any moment.
 It later replaces the disk, replaces the running machine, or starts as a twin. Any two processes may talk at any moment or never, which covers cuts and pauses.
 A vouch is always given, and no doubt voids it. The search looks for two `accepted` answers, and for a read that says `unspent` after one.
 The tests that always run search two terms. An ignored one, which takes a minute or more, adds a third term or a restart.
@@ -59,7 +59,7 @@ Each part was taken out in turn:
 | held reads, or the last entry in a confirmation | A read says `unspent` after `accepted`. |
 | one store that all rounds use | Two leaders make their rounds in different stores. |
 
-[A second model](../../crates/testing/sim/tests/held_answers/outputs.rs) lets three shards lose whatever they have not released, and asks which outputs must wait.
+A second model (then `crates/testing/sim/tests/held_answers/outputs.rs`) lets three shards lose whatever they have not released, and asks which outputs must wait.
 
 | output | if it is not held |
 | --- | --- |
@@ -111,7 +111,7 @@ So we can have the shortcut or the cure, and have found no way to have both.
 
 [The documentation](../retired/replication-without-witnesses.md#holding-answers) describes the result. These choices were not in the model.
 
-- **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter [testifies](../../crates/core/multiraft/src/replica/inherit.rs) to the new leader instead. That form was added to the model [afterwards](#review).
+- **The handover of rule 2 counts no votes,** since `raft` stops counting at a majority. Each voter testifies (then `crates/core/multiraft/src/replica/inherit.rs`) to the new leader instead. That form was added to the model [afterwards](#review).
   We first tried to do without it, and to begin a handover or a split only just after a round. Then a slow archive delayed every handover, and eleven more attacks failed.
 - **A change of voters begins only just after a round has passed.** An outage that begins within those 120 ms, or before the next round, still stops that shard.
 - **The directory is not held.** It decides no payment, and the alarms and the repairs need it most when a node and the archive are both down. The archive's panel is also chosen from its view.
@@ -147,7 +147,7 @@ The ledger's tests also tell their shard that its entries are released, as its r
 
 ## Review
 
-An independent reviewer added the inherited shortcut to [the model](../../crates/testing/sim/tests/held_answers/inherit.rs), with votes that a twin may be given again. These searches ended with no wrong answer.
+An independent reviewer added the inherited shortcut to the model (then `crates/testing/sim/tests/held_answers/inherit.rs`), with votes that a twin may be given again. These searches ended with no wrong answer.
 
 | rule | faults | also searched with | most states |
 | --- | --- | --- | --- |

@@ -69,7 +69,7 @@ opened elsewhere joins as a new node. The price is a snapshot of every shard for
 
 We meant to delete the crash vector in exchange, and did not. Binding cannot see a clone that keeps its machine's ID. Nor can it see a copy of a founder's folder from
 before its first start, which is just what the review's script used. Without the vector either gives the first bug back. A peer's table is also how a node
-[learns that its disk is old](../../crates/core/multiraft/src/vouch.rs).
+learns that its disk is old (then `crates/core/multiraft/src/vouch.rs`).
 
 ## The model
 
@@ -105,6 +105,6 @@ In the other, the model kept answers by node, where the code keeps them by repli
 
 ### Two twins of five
 
-With two twins a replaced start *can* count, at the other replaced process, so the first model's rule does not apply. [A second model](../../crates/testing/sim/tests/rejoin/two_twins.rs) checks the quorums instead:
+With two twins a replaced start *can* count, at the other replaced process, so the first model's rule does not apply. A second model (then `crates/testing/sim/tests/rejoin/two_twins.rs`) checks the quorums instead:
 a term has one leader, and a deposed leader confirms no read. It has one election with up to two candidates, and no logs, moves or duels. It finds no fault in 2,900,178 states, or in 17,473,299 if votes may arrive
 late (`--ignored`). It finds one as soon as a twin's vote is kept, a twin's confirmation is kept, or a rejoining replica does not abstain.

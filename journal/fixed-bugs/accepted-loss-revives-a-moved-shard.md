@@ -16,7 +16,7 @@ The vouch overrode the marks of the members that the old disks knew. Neither sid
 
 ## The fix
 
-Before such a vouch [overrides the marks](../../crates/core/multiraft/src/replica/moved_away.rs), the replica looks in every node's marks for a later replica than it knows of, and waits until each such node has answered.
+Before such a vouch overrides the marks (then `crates/core/multiraft/src/replica/moved_away.rs`), the replica looks in every node's marks for a later replica than it knows of, and waits until each such node has answered.
 One that still has the shard names its members, which ends the old replicas as usual. The alarm lists the shards that wait.
 
 We did not make the shard provisional, as first proposed. By then it would have begun its era, and it has a log that clients were told of, so it could not simply be deleted.

@@ -17,7 +17,7 @@ Since [an earlier fix](start-counts-as-an-outage.md), a store that takes probes 
 ## The fix
 
 A check meets an **objection** if the store has replaced the one that the node knew, if another node does not see the probe, or if another node's store does not work.
-[The wait](../../crates/server/node/src/archive/awaited_stores.rs) now ends when one node repeats its objection 3 s after it first made it, and has not withdrawn it or fallen silent in between. That leaves time for several checks, since a node that is just starting objects too.
+The wait (then `crates/server/node/src/archive/awaited_stores.rs`) now ends when one node repeats its objection 3 s after it first made it, and has not withdrawn it or fallen silent in between. That leaves time for several checks, since a node that is just starting objects too.
 
 We did not simply shorten the 10 s. Nodes that are cut off or paused hold each check up for 5 s, so a limit of 5 s would lapse between two checks and open the shortcut beside stores that work.
 

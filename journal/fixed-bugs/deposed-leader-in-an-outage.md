@@ -10,7 +10,7 @@ The independent checker paused a node for 3 s while the archive was down. The sh
 
 ## The cause
 
-A new leader [inherits the shortcut](../../crates/core/multiraft/src/replica/inherit.rs) only if its log contains that with which each voter came into the term. A busy leader that is cut off nearly always has entries that reached nobody.
+A new leader inherits the shortcut (then `crates/core/multiraft/src/replica/inherit.rs`) only if its log contains that with which each voter came into the term. A busy leader that is cut off nearly always has entries that reached nobody.
 
 ## The fix
 

@@ -21,7 +21,7 @@ Votes compared only positions too, so A could also win a later term with its riv
 
 ## The fix
 
-A leader already compares hashes with each follower. Now [a fenced replica stands in for the voters that answered it](../../crates/core/multiraft/src/replica/reported.rs).
+A leader already compares hashes with each follower. Now a fenced replica stands in for the voters that answered it (then `crates/core/multiraft/src/replica/reported.rs`).
 
 1. An answer to a rejoin names the hash of the voter's last entry. A fenced replica names those that lie beyond its own log in every envelope. A leader or candidate whose log ends in that term counts the replica only if it has them,
    and a leader answers a read only once it has applied them. A leader that has not reached one steps down.

@@ -14,7 +14,7 @@ We made a copy of that test wait until the node which it kills leads a shard, an
 
 ## The cause
 
-Only the first leader of an era can tell from the marks that no other history has replaced [the end of the old log](../../docs/archive.md#the-end-of-an-old-log). A successor must assume that one has, and undoes what the log does not note as released.
+Only the first leader of an era can tell from the marks that no other history has replaced the end of the old log. A successor must assume that one has, and undoes what the log does not note as released.
 It may also lack the first leader's excuse for the missing marks, and begin a second era, with the same effect.
 
 Nothing kept the first leader in place. It handed over as usual to a quicker node, or when the planner evened out the leaderships. Both are likely just after a node is lost.

@@ -11,11 +11,11 @@ The scenario `old-ledger` failed on a machine with ten times more work than core
 ## The cause
 
 Nodes that were slow by turns handed leaderships back and forth, and the planner evened them out again, several times a second. Some of those elections timed out, and the logs show the skipped terms.
-A leader [inherits the shortcut](../../crates/core/multiraft/src/replica/inherit.rs) only from the term just before its own, and only if that term released an entry. So each such failure lasted for the rest of the outage.
+A leader inherits the shortcut (then `crates/core/multiraft/src/replica/inherit.rs`) only from the term just before its own, and only if that term released an entry. So each such failure lasted for the rest of the outage.
 
 ## The fix
 
-While rounds fail, a leader [counts its followers as unfit to lead](../../crates/core/multiraft/src/replica/outage.rs), so neither it nor the planner moves the leadership for speed or balance.
+While rounds fail, a leader counts its followers as unfit to lead (then `crates/core/multiraft/src/replica/outage.rs`), so neither it nor the planner moves the leadership for speed or balance.
 An order that was already on its way waits until the term has released an entry. A node that stops still hands over.
 
 A lane learns of an outage only when it tries a round, which a late voter or a new term makes it do. So a first handover can still begin, and [elections that nobody asked for](overwritten-in-an-outage.md) can still stop a shard.

@@ -14,7 +14,7 @@ With a voter down, [every answer needs a round](../decisions/held-answers.md), a
 
 ## The fix
 
-A leader that has refused requests for 1.5 s says so in its envelopes. Its followers then try the archive themselves, and it [hands over](../../crates/core/multiraft/src/replica/outage.rs) to one that reached every store within 500 ms.
+A leader that has refused requests for 1.5 s says so in its envelopes. Its followers then try the archive themselves, and it hands over (then `crates/core/multiraft/src/replica/outage.rs`) to one that reached every store within 500 ms.
 The successor releases entries by the usual rules. If nobody reaches the archive the leader stays, and keeps its right to the shortcut for when the missing voter returns.
 
 ## Review

@@ -11,7 +11,7 @@ If it had waited for about 85 minutes, and the voter's machine had rebooted, it 
 
 ## The cause
 
-Two rules met. A leader proposes nothing while 1,024 entries are unreleased, and one that waits still logs the time every 5 s. And after a voter's [new start](../../crates/core/multiraft/src/replica/new_starts.rs),
+Two rules met. A leader proposes nothing while 1,024 entries are unreleased, and one that waits still logs the time every 5 s. And after a voter's new start (then `crates/core/multiraft/src/replica/new_starts.rs`),
 a round in one store counts only once every voter has acknowledged an entry that was made after that start. The leader had no room for that entry.
 
 ## The fix

@@ -20,7 +20,7 @@ The 10 s without answers were the wait for a store to be confirmed, which [now e
 
 ## The fix
 
-[New stores are compared](../../crates/server/node/src/archive/compare.rs) by a task of their own, which looks for them every second. What a store must show to be believed has not changed. The node also logs when it has passed.
+[New stores are compared](../../crates/server/archiver/src/compare.rs) by a task of their own, which looks for them every second. What a store must show to be believed has not changed. The node also logs when it has passed.
 
 A [shorter time](../open-bugs/store-lost-before-a-copy-is-believed.md) remains in which the other store must not be lost.
 

@@ -11,7 +11,7 @@ A new payment spent it, and was accepted. The node that had seen the rival rejec
 
 ## The cause
 
-Each node keeps [a cache](../../crates/server/node/src/spent.rs) of contested coins and their spenders, and rejects further rivals from it without asking any shard. An entry was dropped only after at least 16,384 others had come.
+Each node keeps [a cache](../../crates/server/admission/src/spent.rs) of contested coins and their spenders, and rejects further rivals from it without asking any shard. An entry was dropped only after at least 16,384 others had come.
 That rested on an accepted payment never being given up, like [the leader's cache](lost-payment-is-acked-again.md). The simulator does not have this cache.
 
 ## The fix

@@ -19,7 +19,7 @@ and the nodes came back as after a reboot. Twelve of the payments were then not 
 
 ## The cause
 
-Two fixes met. One makes [missing marks](../fixed-bugs/restore-without-marks.md) need an accepted loss. The other has a replay [undo the end of the log](../../docs/archive.md#the-end-of-an-old-log) unless the marks show that no other leader has followed.
+Two fixes met. One makes [missing marks](../fixed-bugs/restore-without-marks.md) need an accepted loss. The other has a replay undo the end of the log unless the marks show that no other leader has followed.
 Missing marks cannot show that, and the log notes a release only up to 200 ms after the ack. So that procedure undid the last payments of every busy shard.
 
 So did any accepted loss while one store was down or late. The era's first entry was released without that store, and the tail was then never judged.

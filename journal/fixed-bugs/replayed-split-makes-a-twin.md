@@ -17,7 +17,7 @@ A replayed split gives the new shard the source's members, since the archive rec
 
 ## The fix
 
-Such a shard is [provisional](../../crates/core/multiraft/src/replica/made_again.rs) until it has released an entry of its own. Its rounds look in every node's marks, and pass only once each other node that has held it says that it knows of the shard nowhere else.
+Such a shard is provisional (then `crates/core/multiraft/src/replica/made_again.rs`) until it has released an entry of its own. Its rounds look in every node's marks, and pass only once each other node that has held it says that it knows of the shard nowhere else.
 A node whose marks are missing counts as one that has held it. After a restore of the whole cluster the restored nodes say so at once. One that is silent is waited for, unless a vouch accepts the loss of this shard by name.
 
 Its era would make the second shard outrank the first, and stop it. So a provisional shard writes no regular marks, gives its route the version and the term of a guess, and shows a lineage that stops nobody. It is deleted when a replica of the first shard answers.

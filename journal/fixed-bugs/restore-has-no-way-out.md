@@ -19,7 +19,7 @@ Nothing brought a shard up to the archive, and a shard compared itself only with
 
 ## The fix
 
-A shard [replays the archive](../../docs/archive.md#replaying-after-a-loss) before it answers. These were the choices.
+A shard replays the archive before it answers. These were the choices.
 
 - **What starts it.** A flag on the replica that took the vouch would be lost if another replica were elected. So that replica moves its term to a new era, and every replica sees that in the log.
 - **No cut and no new epoch.** A cut at one watermark gives a consistent ledger, but denies archived payments. We keep them all. The price is that an archived payment may have spent an output of one that was not

@@ -57,7 +57,7 @@ We also ran the independent checker on real nodes, with rivals, 37 s in which ev
 
 ## Signs of a revert
 
-A revert that a lane can notice needs no wait for every answer. [Three signs](../../crates/core/multiraft/src/revert_signs.rs) make it forget its verdict, so that the next answers wait as the first of an outage do.
+A revert that a lane can notice needs no wait for every answer. Three signs (then `crates/core/multiraft/src/revert_signs.rs`) make it forget its verdict, so that the next answers wait as the first of an outage do.
 
 - Its monotonic clock has moved by a second between two polls, as where the machine's clock runs on through the revert.
 - Its wall clock has, either way, as where the clock is set right on resuming.

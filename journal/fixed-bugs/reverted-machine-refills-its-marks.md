@@ -10,7 +10,7 @@ A process that had run since before [the loss](restore-without-marks.md) trusted
 
 ## The fix
 
-Before every write, in a round or not, a process [reads its entry in the register](../../crates/server/archive/src/mark_files.rs). An entry beyond its own sequence was made by a twin, or by this machine before it went back.
+Before every write, in a round or not, a process reads its entry in the register (then `crates/server/archive/src/mark_files.rs`). An entry beyond its own sequence was made by a twin, or by this machine before it went back.
 If the folder still has those marks, the process adds them to its own. If not, it writes nothing until it has [copied them from another store](copied-store-stops-every-node.md). If no store has them, it exits as a superseded process does, and a new start waits as usual. The tests show the refusal. None shows the exit.
 
 The first proposal was to look only when the previous file is gone, and then to delete the new one. That is cheaper, but misses a folder that has lost only its newest files.

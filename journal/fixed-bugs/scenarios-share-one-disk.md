@@ -36,7 +36,7 @@ In the failed run, nodes installed 6, 12 and 8 snapshots in three successive min
 
 The time goes into the thread that writes a node's files. The scenarios ask for a checkpoint after 64 KiB of log, where the default is 32 MiB. Each checkpoint takes at least eight syncs in a row, for the history, its manifest and the checkpoint itself,
 so on a slow disk that thread is never idle. Every piece of a snapshot waits behind such a checkpoint at both ends. A move thus lasts over a hundred syncs, and the failed run's rate would fit syncs of about 200 ms.
-Nothing promises how quickly a move ends while disks are slow, so we left that alone, and the README lists it under [where it is slow](../../README.md#where-it-is-slow). But the trace did lead to [a defect](snapshot-restarts-on-a-slow-disk.md), which is fixed: a snapshot began again for ever if one such wait passed 5 s.
+Nothing promises how quickly a move ends while disks are slow, so we left that alone, and the README lists it under where it is slow. But the trace did lead to [a defect](snapshot-restarts-on-a-slow-disk.md), which is fixed: a snapshot began again for ever if one such wait passed 5 s.
 
 **We had suspected the rounds,** since a change of voters may begin only within 120 ms of one. That was wrong. In the simulator, with quick logs, a drain of 15 replicas took 8 s with rounds of 10 ms, 11 s with 300 ms, 15 s with 250 to 750 ms,
 and 22 s with 0.5 to 1.5 s. With syncs of 100 ms it took 26 s beside quick rounds, and 28 s beside rounds of 400 ms. Syncs that varied between 50 and 150 ms made that 55 and 77 s, with 31 and 49 handovers between nodes that were equally slow on the whole. Each figure is of one seed.

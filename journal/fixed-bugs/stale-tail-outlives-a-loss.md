@@ -24,7 +24,7 @@ Reading showed three more faults with the same cause.
 
 ## The fix
 
-The replay [undoes payments](../../docs/archive.md#the-end-of-an-old-log) from the end of the spool, through the log. So it does not matter which replicas had applied them, and a new leader can go on at any step.
+The replay undoes payments from the end of the spool, through the log. So it does not matter which replicas had applied them, and a new leader can go on at any step.
 
 - **What goes.** All from the first record that the archive contradicts. Beyond the archive's end, all that the log does not note as released, unless the marks show that no other leader has followed.
   In that case the lost history had the same entries, and they may hold the only copy of acked payments. The other streams are read from that note on.

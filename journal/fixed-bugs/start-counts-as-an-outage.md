@@ -27,7 +27,7 @@ A lane counted every failed or late exchange towards an outage, and then [answer
 
 ## The fix
 
-The node tells the lane as soon as it knows that some store works, and the rest of that exchange counts as neither failed nor late. [The first two kinds](../../crates/server/node/src/archive/awaited_stores.rs) have a limit,
+The node tells the lane as soon as it knows that some store works, and the rest of that exchange counts as neither failed nor late. The first two kinds (then `crates/server/node/src/archive/awaited_stores.rs`) have a limit,
 since a store that takes this node's probe may be down for the nodes that must confirm it, or be a copy. Nodes that merely do not answer do not use that limit up.
 
 The fourth kind would then have held the lane's other shards for 3 s in every round. So a store that has outlasted that wait is left out until it has answered the regular write of marks.

@@ -25,7 +25,7 @@ f27bd9e has the same code, and passed this schedule with a median of 16 s for a 
 
 ## The fix
 
-[Admission](../../crates/server/node/src/admission/mod.rs) releases its lock before it wakes a thread. We ran each schedule twice with the fix, on cores that nothing else used. The figures are from the first runs.
+[Admission](../../crates/server/admission/src/lib.rs) releases its lock before it wakes a thread. We ran each schedule twice with the fix, on cores that nothing else used. The figures are from the first runs.
 
 | | e0184e40 | with the fix |
 | --- | --- | --- |

@@ -66,7 +66,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 
 - **No command recovers a shard that has lost its majority for good,** short of [a cold restore](../../docs/deployment.md) of the whole cluster. It refuses for ever, and the coins that its
   payments have claimed elsewhere stay held. Losing one disk during a repair, or one zone
-  during a move, [does not cause this](../decisions/moves-and-repairs.md). Nor does any command, [unless it accepts the loss](../retired/replication-without-witnesses.md#giving-up-a-disk).
+  during a move, [does not cause this](../decisions/moves-and-repairs.md). Nor does any command, unless it accepts the loss.
   But a removed node counts as a lost disk until its replicas are rebuilt. The simulator counts a run as one of `lost_majorities` only if a
   majority of a shard's disks are lost or old, and then demands only right answers, and an end to the claims that do not need that shard.
 - **Expiry and timestamps go by [ledger time](../../docs/architecture.md#time), which is only as good as the clocks.** While most of the cluster's clocks are ahead,
@@ -102,7 +102,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 - **A hung process and its stand-in can both exit.** A process that wakes, and [for 2 s reaches only a new shard](../fixed-bugs/both-twins-exit-after-a-cut.md), may
   supersede its stand-in there while it is itself superseded elsewhere. No answer is wrong. Start one of them again.
 - **Old disks are noticed only as far as the marks go.** If a majority of a shard's replicas come back on old disks, or former members
-  do, or an old disk is vouched for, the archive's [marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer [waits](../../docs/replication.md#holding-answers) until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
+  do, or an old disk is vouched for, the archive's [marks](../retired/replication-without-witnesses.md#marks-when-a-majority-may-have-forgotten) make the shard refuse. An answer waits until a mark covers it. While rounds fail in every store, or take over half a second, it is enough that every voter has its entry.
   The mark then follows as soon as it can. Until it has, [two voters that forget the entry](../fixed-bugs/outage-forgotten.md) can lose it unnoticed, if they are vouched for or the third forgets it too. So can disks that go back together with the archive, which
   [no protocol can notice](../open-bugs/everything-goes-back.md).
   While just one store is down, the mark is [only in the other](../open-bugs/mark-in-one-store.md). Machines that are reverted with their memory can then lose the entry unnoticed, if they resume when only the store without the mark answers.

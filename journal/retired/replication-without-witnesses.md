@@ -4,7 +4,7 @@ This is the manual's account as of 064f1c65, the last commit that had these mech
 [One way](../decisions/one-way.md) says why they went.
 
 A cluster that was formed without witnesses commits as Raft does. It guards against forgetting by rejoining, and by holding answers until the archive has their mark. These sections replace
-[committing with witnesses](#committing-with-witnesses) and [starting and electing](#starting-and-electing) for such a cluster, and a mark here is a file in the archive.
+committing with witnesses and starting and electing for such a cluster, and a mark here is a file in the archive.
 
 ## Rejoining after a restart
 
@@ -76,7 +76,7 @@ it just as the first did. Only a tail that was never committed can have gone. Th
 One start of each replica has nothing to forget, and [skips these steps](#who-may-skip-rejoining). The code for the rest is in
 `rejoin.rs`.
 
-A replica that was [dropped for damage](#damaged-disks) is also fenced at the position that its log had reached.
+A replica that was dropped for damage is also fenced at the position that its log had reached.
 
 ### Five replicas
 
@@ -106,10 +106,10 @@ applies these rules:
 
 For example, A and B store entry 100 while C is down, and both come back on disks that end at entry 80. Their marks say 100, so all three
 wait, and raise `rejoin_stalled`. They go on by themselves once A or B is started on its newest disk. Only a vouch with `--accept-loss`
-overrides the marks. The replica then moves to a much higher term, so that new marks lie above the lost ones, and the shard [replays the archive](../../docs/archive.md#replaying-after-a-loss) before it answers.
+overrides the marks. The replica then moves to a much higher term, so that new marks lie above the lost ones, and the shard replays the archive before it answers.
 
 The shard may have moved since, and serve elsewhere. So a vouch for a whole disk first searches every node's marks in every store, and waits for an answer from each other node that has held a later replica.
-It also waits for the directory, whose routes show [an earlier accepted loss](../../docs/archive.md#the-end-of-an-old-log). A vouch that names the shard waits for neither.
+It also waits for the directory, whose routes show an earlier accepted loss. A vouch that names the shard waits for neither.
 
 Marks only ever make a shard wait. An entry that has none yet is as safe as the steps above make it.
 
@@ -134,7 +134,7 @@ term and each change of members, up to the last 512. The side that forgot an ent
 2. A replica that has stopped for other members, or hears of a membership that its log never had, shows its lineage to those members.
 3. If they have changed members since the two histories parted, and could have a majority of their own, a replica goes on only if its history has the higher version *and* is provably the original:
    it committed entries in the last shared term, which the other went on without. So one side stops or both do, and an operator chooses.
-4. If an operator has accepted a loss on one side only, that side's terms are of a later [era](../../docs/archive.md#replaying-after-a-loss). The other side then always stops. An era's first entry raises the membership's version by 100,000, so that routes follow the later era, and it goes on.
+4. If an operator has accepted a loss on one side only, that side's terms are of a later era. The other side then always stops. An era's first entry raises the membership's version by 100,000, so that routes follow the later era, and it goes on.
 5. A replica that has only heard of another history's members, and met none since its start, goes on if an operator accepts the loss in that shard by name. The shard begins a new era, so routes follow it again.
 
 ### Missing marks
@@ -263,7 +263,7 @@ The archive also bears on who leads. A leader that cannot answer for want of a r
 While rounds fail, no leadership moves for speed or balance, since the successor answers only once it has heard from every voter. Only a leader whose slowness is over half a second still hands over.
 
 While the archive works, every answer waits for a round. One exchange with the archive serves all the leaders of a lane, which begins at most 100 a second unless they take under 2.5 ms.
-A round must pass in every store, or in any one if every voter has the marked entry. Otherwise two leaders could each use a store of their own. The entry that drops a voter always needs every store, and so does the first of an [era](../../docs/archive.md#replaying-after-a-loss).
+A round must pass in every store, or in any one if every voter has the marked entry. Otherwise two leaders could each use a store of their own. The entry that drops a voter always needs every store, and so does the first of an era.
 So does a term's first release, if a voter has had an entry overwritten that may have been released, since the store that answers [may have gone back in time](../fixed-bugs/only-store-goes-back.md). The same goes after a majority has rebooted.
 
 For example, A and B store entry 100 while C is down. A marks it before it answers. If both then come back on disks that end at entry 99, that mark keeps them from rejoining.
