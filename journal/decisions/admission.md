@@ -114,3 +114,41 @@ we blame the machine, but we did not show it.
 On 8 cores with IFMA the load process took over two of them, offered 2.7 to 2.9 times capacity, and less than 0.9 was accepted.
 And the surge's p99 was mostly over 100 ms. Our guess was that a node paces itself only by its own lanes, so quick nodes let in more than
 the slowest replica can apply promptly, and the validators' window acts only from 150 ms. [The first half was right](backpressure.md).
+
+## In detail: when a payment is refused
+
+A long queue is useful after a stall, because it will drain. It is useless if the stream keeps sending too much. The node cannot tell
+the two apart at first, so it is patient.
+
+1. A stream becomes a **flood** when its newest payment can expect to wait 600 ms. The estimate is the wait of its oldest, times the ratio of
+   what it has lately offered to what it was served.
+2. What it had queued by then is still served, even under backpressure. Its new payments are refused after waiting 50 ms, so the client soon hears of the trouble.
+3. It stops being a flood when nothing has been refused for 250 ms.
+4. No payment waits for more than a second.
+
+A stream that offers more than it is served also gets a smaller share of the turns, down to a quarter. Suppose that one stream needs 60%
+of a node, and another offers 250%. With equal turns the first would get 50%, and fall behind for ever. With this rule it gets all it needs.
+
+## In detail: clients that send everything again
+
+A refusal costs about a hundredth of a payment, but a client that answers each with a new copy can cause millions a second. So a stream
+[hears only seven refusals](../../crates/core/flow/src/refusal_pace.rs) for each payment that is served. The rest wait at the node, as a tag each, for up to 3 s. That covers three times
+the node's capacity, so up to that load a refusal takes about 50 ms.
+
+The stream is still read meanwhile, since a client that resends on a timer would otherwise fill its socket with copies that are stale by the time they are read.
+Only when it sends 64 times what it is served does the rest wait there, and [recovery can then take minutes](../../journal/open-bugs/stale-copies-pile-up.md). A batch that has been read is always passed on whole.
+
+## In detail: look-ups are refused last
+
+A client needs status queries most when its payments are in doubt. So a stream's look-ups have a queue of their own, which is served
+first and has no limit on waiting. They are charged first against the rate limit, some memory is kept for them, and neither backpressure nor a slow shard
+refuses them. A stream with 16,384 unanswered look-ups is not read until some are answered. Its look-ups also wait while all streams together have too many, and a client may have half of the 131,072 that others leave free. Nor does the deadline of 3 s refuse a status query while its
+shard is answering. The query waits for up to 30 s, and the intervals between its copies double. A query for a shard that is down waits 3 s for a follower's answer. Once one has
+waited in vain while 256 were waiting at its lane, a query is refused as soon as every member that is heard has said that it cannot tell. If no member is heard, only 256 may wait, and the rest are refused at once.
+So they do not hold up their streams.
+
+## In detail: backpressure between nodes
+
+Most of a lane's work comes from other nodes' clients, so floods at quick nodes could leave a slow node no time for its own. A lane in that
+state signals **backpressure** in the responses of the shards that it leads. For the next 20 ms, a node that hears it refuses payments for those
+shards, but only from floods that offer a third more than they are served. It never takes a stream below a quarter of an equal share.

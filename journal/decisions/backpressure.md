@@ -136,3 +136,24 @@ against 117,000 to 130,000). So we looked for a loss of capacity, and found none
 and 180. At 145,000 a second on the EPYC, p99 was 44, 46 and 50 ms against 57, 57 and 404. We cannot explain why those six
 searches came out lower. By the first three rows the gain is 3 to 14%, for about 10 ms of the background clients' p99, and it is
 less code. Batches of three quarters of the size gave results in between. Honouring backpressure for 8 ms instead of 20 changed nothing.
+
+## In detail: when a shard is slow or silent
+
+A validator writes each turn's requests for a shard into [one batch](../../crates/core/validator/src/shard_client/batches.rs), which has one record and one timer.
+A request gets its own only if it is parked or turned away, if a route changes, or after 200 ms. The validator judges a shard by all its recent responses, since the fate of one request says little.
+
+| the shard | what the validator does |
+| --- | --- |
+| is slow: for 600 ms, three writes in four take over 150 ms | It allows only about as many open requests as the shard answered in the last 200 ms, and tells further payments `overloaded`. That limit stays until it has not been used up for a second, since whatever was refused is about to come back. While no write is slow, it only grows. It resends a request only if the shard has answered a later write. Settle and Release are always sent. |
+| is silent for 200 ms | It asks the shard's members who leads. In a cluster of over 128 shards it waits up to a second longer. |
+| is silent for 500 ms, with the same allowance | A client's request that reaches its deadline of 3 s while waiting for this shard is told `no_majority`. A shard that is answering replies just before that deadline, so that the client hears the true reason. |
+| is silent for 1.2 s | If a follower still names the same leader, the fault lies between that leader and this node. Requests and responses then take a **detour** through the follower, until the direct path works again. |
+| is silent for 2 s | It tells new work for this shard `no_majority` at once, so that it cannot crowd out work for other shards. A status query is still put to the shard's members, for 3 s. |
+
+While a validator has no room for a shard, the node refuses payments for it [before it checks their signatures](../../crates/server/admission/src/backpressure.rs). A shard that comes back
+from silence is let in gradually, by the same limit.
+
+An [Offer](../../docs/architecture.md#offers) counts against its home only from when its claims are granted, so a slow input does not make the home look slow.
+
+A replica that turns a validator away, because it does not lead, tells it who does as soon as that is known. So after a handover the validator
+sends its requests again at once, and waits for none of these timeouts.

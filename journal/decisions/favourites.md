@@ -54,3 +54,44 @@ The longest contest at 400 ms stays at 9.4 s. That seed has an election of 4.6 s
 
 A follower now misses a steady leader after 450 ms. That made `a_holder_in_reach_makes_up_for_a_reverted_witness` fail with two histories, a fault beyond the model. A restarted replica stopped asking its partners once it had any leader, even one that never sealed, and so forgot their logs.
 It now asks until it has caught up.
+
+## In detail: when several payments want one coin
+
+Payments that hold some coins and wait for others could deadlock. Tollgate prevents that with a variant of **wait-die**. In the
+textbook rule, an older transaction waits for a younger holder, and a younger one aborts at once and retries with its old timestamp.
+Here too, only the older, or **senior**, payment may wait while it keeps its other claims. There are three differences.
+
+- **The junior payment waits with empty hands.** It aborts its ticket and releases its claims at once, and then waits for up to 200 ms in its dry run (see below),
+  by which time the holder is usually accepted. Of two first attempts, the one with the lower ID keeps its claims for 200 ms, so that only one gives way.
+  Any further first attempts keep theirs for that long too, so that a storm of losers logs no Aborts.
+- **Age counts from the first conflict.** A payment's seniority is the ticket under which its submission first met a rival. It lasts
+  for one submission, so among valid rivals somebody wins, but no particular one is sure to.
+- **Age is not enough to get a contested coin.** Wait-die assumes that every transaction finishes once it has its locks. But anybody
+  can send a payment that is *doomed*, because another of its inputs is spent or never appears. A queue of those could keep a coin
+  from its owner for ever. So a payment must first show that it can succeed.
+
+That last rule works as follows.
+
+1. A first attempt claims its inputs without any check, so an ordinary payment pays nothing for the rule.
+2. Once a payment has met a rival, each attempt begins with a **dry run**. The leaders screen its Claims and its Commit, and log
+   nothing. A payment with a spent, misstated or missing input waits or ends there, holding no coin. A dry run waits until a parent is applied, since one that is
+   only queued may yet be refused. It also waits for a queued Commit that would spend its coin.
+3. A coin is **contested** for 10 to 20 s after one payment finds it held by another, or a dry run names it. A contested coin is
+   granted only to an attempt that has passed a dry run.
+4. A new ticket cannot join a claim that a rival waits for, or that is being resolved. So resending cannot prolong a claim.
+   On a contested coin it must also be at least as senior as the holder, so copies of one payment cannot fill the log.
+5. A released coin goes to the most senior attempt that waits for it. The others all repeat their dry runs, since they may have lost
+   another input meanwhile.
+6. Junior copies of a payment never hold up a senior one, and a Commit never waits for its own payment's Claims.
+7. A dry run also reports whether the shard's log is slow. If one is, the attempt is given time to finish, or each would waste its turn. Its
+   claims are resolved only after 3 s, counted from its own grant, as long as its validator **renews** them every 100 ms. After 700 ms without a renewal, the
+   validator is taken for dead. That time also ends with its ticket, and a ticket that joins a claim which is already 3 s old gets none. At its deadline the client is told to retry, but the attempt goes on for up
+   to 3 s more. In return, a shard whose log has hung for 1.5 s refuses dry runs.
+8. On a slow log, an attempt that gives way also **withdraws** its Claims that are still waiting, since each would hold a coin for two writes. Its dry run then waits for
+   up to 2 s, and not 200 ms.
+9. On a slow log, the most senior attempt that has asked for a coin is its **favourite**, for as long as it renews. The others give way to it at once and stay in their dry runs,
+   and a holder that does not renew is resolved at once. So rivals meet in the leader's memory, and not in its log.
+
+So a valid spend waits for at most one doomed holder, whose claim is resolved after 700 ms. A Commit whose inputs are all free at
+home needs no dry run, since it takes coins only to spend them. This state is kept in the leader's memory. Losing it costs time, and
+cannot cause a wrong answer.

@@ -89,3 +89,27 @@ The log's thread now wakes once for a turn's jobs (4d2d891e). Its hold had hardl
 - **No wake-up for a leader's own sync.** It is about one wake-up in 25, and traces would show the sync as longer than it was.
 - **Thin LTO for ordinary builds.** CI has three minutes to spare, and links dozens of programs. We did not time it. Releases have fat LTO, and the allocator was already mimalloc.
 - **Several marks of a group under way at once.** An entry waits for the mark before it, which may be much of those 19 ms. It changes a rule of safety, so it needs the model first.
+
+## In detail: threads
+
+A node has threads for the public port, for signatures and for its lanes, and one that writes the log. Work passes between them in batches.
+
+Waking a thread costs as much as several payments, so [one thread](../../crates/server/node/src/lanes/threads.rs) runs all lanes and reads the links to nodes and witnesses.
+When a thread spends half of a core on turns, the links get their own and the lanes get twice as many, up to one each. For a single lane the limit is 70%. Half a second of low load undoes a step.
+
+A lane takes a turn for each [round of packets](../../docs/overload.md#packets-and-links). It takes all its input, decides, and makes one entry for each shard that it leads.
+The last lane to finish writes the packets of them all.
+
+Replication does not wait for the round. An entry, an acknowledgement, a finished sync or a quorum of witnesses gets an extra turn, ahead of other input, whose
+messages go at once. Such a turn makes no new entry, unless the rounds before and after it are both 4 ms away.
+A follower's reply to a heartbeat waits for up to 20 ms if an acknowledgement will follow, so that the two share a packet.
+
+[Responses](../../crates/server/node/src/lanes/responses.rs) from all lanes are gathered, and each client stream gets its own in one write. After writing to three streams, a node waits
+6 ms before it writes to any again. It never waits for more than 10 ms.
+
+A lane never waits for a socket or a sync. What a slow peer does not take stays in its outbox. If a turn has lasted 10 to 20 ms, the links and the other lanes
+go on without it on threads of their own. A round then waits 4 ms for it at most.
+
+The public port's threads carry no messages between replicas, and run at a lower priority. A connection is **anonymous** until it shows
+a token with the `pay` or `feed` scope. All anonymous connections together get about a quarter of a core, shared by address, and each is closed
+after a few requests. Metrics and readiness are gathered from the lanes at most 50 times a second, however often they are requested.

@@ -75,3 +75,18 @@ first sixth starts with no runs at all. That is 0.8 µs a payment over three rep
 - A forgotten range is hidden at once, but a run is rewritten only when a quarter of it is forgotten.
   Rewriting at every move would copy a node's whole history for each shard that leaves.
 - Damage to a block of rows is found when it is read or merged. Nothing scrubs old runs.
+
+## In detail: the history on disk
+
+A node keeps the rows of all its shards in sorted runs, each with a Bloom filter in memory: 48 bytes of disk and 2.25 of memory a row. A run holds IDs of one
+**group**, so a look-up consults only the runs of that group. Each 64 s of expiries belongs to one of 128 groups, in turn. With the usual
+lifetimes a group therefore holds a single 64 s, and expiries that lie hours or years apart make no more groups.
+
+A run is deleted when most of its rows are below the horizons of their shards, after any others have been copied to a new run. A group's
+runs of under 32,768 rows are merged whenever there are eight. So whatever expiries clients choose, a node has at most 896 small files,
+and one more for every 32,768 rows. The code is in [`history/`](../../crates/server/storage/src/history/mod.rs).
+
+The manifest names the checkpoints that were in place when rows were last freed. A node that starts with an older one reports damage, since replaying from there would miss rows.
+
+So a node keeps a payment for about its lifetime, plus 3 minutes, plus the time until the next checkpoint. Clients choose the
+lifetime, but cannot make it longer than `max_lifetime_s`, or an hour more [while a shard's clocks are in doubt](../../docs/architecture.md#expiry).

@@ -80,3 +80,11 @@ Each of these has a test that failed first.
   archive. The home's node now looks in the spools of the shards that the home was split from.
 - **A node kept the rows of ranges that had left for longer than before.** The test that forgets 7/8 of its rows had been changed to 15/16, to fit a threshold of one eighth. The test is back as it was, and the threshold is a quarter.
 - **The fault checker excused a false `spent_or_missing`** if the coin's parent expired at any later time. It now requires that the parent had expired when the answer came.
+
+## In detail: reading below the horizon
+
+A node reads the archive on a runtime of its own, 16 reads at a time and at most 2,000 a second. Clients take turns, and a request beyond that rate is delayed, past the usual deadline if need be. So a flood of old or invented
+IDs delays the same client's requests about old payments and its reading back of whole ones, but no payment and no other client. A stream with 16,384 unanswered look-ups is not read further.
+A request is told `archive_unavailable` if its read fails, or if no read has succeeded for 2.5 s, or if its client has as many waiting at one lane as are still free of 262,144 ([a known bug](../../journal/open-bugs/many-old-statuses-at-one-lane.md), since nothing has failed).
+Status queries on streams are [held back](../../docs/overload.md#admission) before that.
+A client's requests for one ID share a read, so a retry keeps the place of the attempt that was given up.

@@ -234,3 +234,26 @@ demanded that only after a split, and `crowded-crash` missed the bug in the nint
   Held for 10 s, five of six such rates had a p99 of 126 to 2,376 ms; the correction was 0 to 6%.
 - To find the hot shard's leader, a scenario asks again for up to 500 ms. That covers a hand-over, or the end of an election, but not a whole one.
 - `--keep` keeps the nodes' logs of a run that passes. Those of a run that fails are always kept.
+
+## In detail: the proposer: hot coins and early children
+
+A shard's leader screens every request against the state that it has applied and the entries that it has proposed. Screening only
+saves work: each write is judged again, by the same function, when it is applied.
+
+- A request whose answer can never change is answered without a log entry.
+- Of several rivals for a coin, one enters the log. The others are **parked** in memory, and answered together when it is decided.
+- An **early child** is a payment that arrives before its parent. It is parked for up to 2 s. It wakes when the parent is *proposed*,
+  and enters the log right behind it, so a chain of payments can advance by thousands of links in one round of Raft.
+- Few links of a chain need parking, because a validator holds a Commit back for up to about 100 ms while its parent is still claiming.
+- The leader replies `Parked`, so that the validator does not mistake the wait for a slow shard, and waits longer before resending.
+  If the write waits for a rival and the deadline passes, the client hears `input_held`.
+- A child with many parents resumes at the input that it waited for, and is judged as a whole only after the last parent has arrived.
+- A leader screens about 8,000 inputs for a shard in one turn of its lane. The rest waits in a backlog that is fair among clients, so
+  heartbeats and other clients' requests are not held up by one large batch. Within one client's writes, those of attempts that have passed a dry run go
+  first, so that a coin's holder does not wait behind its rivals.
+- Parking is bounded in bytes. When it is full, the client that uses the most loses its oldest requests.
+- Once a write has been queued for 500 ms, new payments are refused while the queue holds more than the log [drained in the last second](../../crates/core/ledger/src/proposer/drain.rs), and over 16 KiB.
+  On a slow node that second grows by three times its slowness. So the writes that end claims never wait long behind new work. A copy of a queued Abort is parked.
+- The queue for work that finishes a payment is four times as deep as the queue for work that starts one.
+- While any of a shard's nodes is near its memory limit, payments with more outputs than inputs are told `ledger_full`. Inputs on other
+  shards free no memory here, so the shard also stays within 4,096 coins of the fewest that it has held since it became full.

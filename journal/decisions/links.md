@@ -84,3 +84,27 @@ suspected the mesh, and each time the fault was in the test:
   the other. With a task for each, the test passed 80 of 80.
 - The dials that were meant to cross did not, when one side's host name look-up was slow.
 - A node that was meant to move was now and then given the port that it had just freed.
+
+## In detail: packets and links
+
+Two nodes that talk share one mutually authenticated TLS link for all their shards. Packets leave in **rounds**, one to each link that has
+messages. A node [sends at most](../../crates/server/mesh/src/pacer.rs) 3,000 packets a second (`mesh.packets_per_s`). After a round of 15 packets it waits 5 ms before the next, and it never
+waits for more than 10 ms. A round also costs 16 times its turn, up to 8 ms, and at least 4 ms if it makes entries. A quiet node has 10 ms of credit,
+and so sends at once, while a busy one makes larger batches. With packets to spare, a node sends replies as soon as their entry commits.
+
+While a link cannot take what is written to it, messages wait in a [fair queue](../../crates/core/flow/src/link_queue.rs), and the kernel holds only 32 KiB that it has not sent. New payments, Commits,
+look-ups, probes, the writes that end claims, and each shard's replication have queues of their own, which share the link equally. Payments and probes are dropped after 500 ms, since their senders repeat them.
+
+In a large cluster the nodes can be arranged in a **grid**. A request then goes through a relay that shares a row with one end and a
+column with the other, so a node has about 2√N busy links instead of N. Relays store nothing, since the protocol already tolerates lost,
+duplicated and reordered messages. There are two possible relays. A sender probes the path in use every 100 ms, and leaves it after 200 ms
+without an echo, or if its relay is [clearly the slower](../../docs/overload.md#slow-machines).
+
+Until its other end has proved a certificate, a connection stays on [a thread of its own](../../crates/server/mesh/src/port.rs), which carries no messages. The certificate
+must be signed by the authority itself, and any others that come with it are ignored. Nodes put a **pass** in their ClientHello: a secret that they all have in `node.key`.
+Connections without it get 50 handshakes a second in all, and cannot push out one with it. The pass proves nothing, and is not encrypted. Somebody who has overheard it
+can keep that one thread busy, and so delay new links, but not those that are up.
+
+Both ends of a link check that the other's certificate has the name that the directory recorded for its node ID. An ID that is newer
+than a node's view of the directory is trusted until the view includes it. Relayed messages carry no such proof, so the messages of Raft
+and of the directory are dropped unless they arrive directly.

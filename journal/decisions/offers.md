@@ -74,3 +74,40 @@ with two claims each at 9 GB. The tests therefore run those nine without Offers,
 
 On 63 two-core machines at 500,000 a second, taking Offers out of the whole raised the median from 63 to 65 ms, and the 90th percentile from 96 to 103 ms ([group A](fewer-turns.md#how-we-measured)). That is
 most of one hop, for the half of all payments that have a claim. Offers cost the lanes about 3% of a core. In a later run, 95.5% of 24.5 million Offers were committed by their grants, and 0.02% were missing at the home.
+
+## In detail: the rules for offers
+
+### Offers
+
+As drawn above, a payment with a claim makes four hops between nodes. A first attempt makes three, because the validator **offers** its
+Commit to the home at the same time as it sends the Claims. Nothing new is logged.
+
+```mermaid
+sequenceDiagram
+    participant V as Validator
+    participant S as Shard of another input
+    participant H as Home
+    V->>H: Offer(payment, ticket)
+    V->>S: Claim(coin, payment, ticket)
+    Note over S: logs the claim
+    S->>H: Grant(payment, ticket, coin, watermark)
+    S-->>V: granted
+    Note over H: has every grant, and logs the Commit
+    V-)H: CommitOffer(payment's ID, ticket), in case a grant was lost
+    H-->>V: accepted
+```
+
+1. **A grant is sent only when its Claim has been applied.** The home needs one for each input that the Offer names as claimed, under the
+   Offer's own ticket. It never goes by a count, or by its own range. The Commit is then screened and applied like any other.
+2. **Until then the Offer reserves nothing.** It lies in the leader's memory ([`offers.rs`](../../crates/core/ledger/src/offers.rs)) for at most
+   a second, and so does a grant that overtakes it. When 12 MiB are in use, the entries of the clients that use the most are dropped.
+3. **A loss costs hops, and no timeout.** When the validator has all the grants itself, it sends a short `CommitOffer`. That stands in for a
+   lost grant. If the home lacks the Offer, it says so, and only then is the payment sent a second time.
+4. **An offered Commit may land at any time,** as rule 4 above assumes. A validator that is refused one input aborts before it releases
+   the others, unless the refusal names another spender. If it has heard no grant it has nothing to release, so a storm's losers need no Abort.
+5. **A late grant is resolved, and never released.** That grant may have committed the payment. The home's `accepted` can overtake a grant with
+   no fault at all, and then settles every input that was asked for.
+
+Three kinds of attempt make no Offer: a later ticket, one with more than 16 claims, and a link of a chain whose parent is still claiming at the same
+validator. A chain's Commits are sent in order, so that its one shard judges each of them once. `tollgate_shard_offers_total` counts how Offers
+became Commits. [The exhaustive check](../../crates/testing/sim/tests/claims/model/mod.rs) runs these rules through every interleaving of a few payments.

@@ -44,3 +44,22 @@ when its followers are merely slow. Such a shard is not healthy under either lea
 `oldest_claim_s` also counts the wait for a coin that keeps changing hands. With syncs of 250 or 400 ms everywhere, it grows for as long as the fault lasts, while the claims themselves are young:
 when it read 14.3 s, that node's oldest overdue claim was 0.8 s old. We take these to be live rivals that get the coin in turn and do not finish. The guarantees promise them a decision only on healthy shards.
 But the alert on that figure fires, and the schedule, which judges by it, **still fails.** We have not eased it. And 9.0 s is little margin, so slower disks will break the limit itself.
+
+## In detail: elections with a starved member
+
+A node that is starved of processor time takes a turn only now and then, and a turn is one tick of its timers. [Four rules](../../crates/core/multiraft/src/replica/slow_members.rs) keep a leader in a shard whose majority needs such a node.
+
+- A follower makes up three missed ticks in each turn, so it misses a dead leader after four turns and not fourteen. One with no leader does the same, so a failed election is soon tried again. A candidate does not, since a voter may be slower still.
+- A follower misses its leader after three times that leader's longest recent silence, but after 450 ms at least and 700 ms at most.
+- A follower that is asked for a pre-vote goes by the clock. If its leader has been silent for 700 ms, it answers at once.
+- If a member has been silent for up to 3 s and then spoken again, a leader or candidate waits three times that long for answers, but at most 2.8 s. It remembers that for 10 s.
+
+## In detail: a disk that hangs
+
+A handover needs a quick follower and no pending split or move, so [other rules](../../crates/core/multiraft/src/replica/hung_disk.rs) cover a log whose sync does not return.
+
+- A leader steps down if a follower has synced an entry that its own disk still lacks 1.5 s later. On slow disks it allows as much more as the quickest follower's slowness, up to 2 s.
+  If it is elected again, or wins although its own vote took 1.5 s to sync, its shard needs it. It then stays until its followers are a majority without it.
+- A voter whose disk is slow to store its vote says that the vote will follow, and the candidate keeps its term meanwhile.
+- A learner stops answering heartbeats after 2 s, so that its move is undone.
+- The node exits after 30 s. It then counts as down, and its replicas are repaired.

@@ -107,3 +107,27 @@ With no machine slowed on purpose, switching the handovers off changed p99 from 
 
 Probes remain, but only to notice a dead path, which a node's own figure cannot show. The spare path is no longer probed, and probes are not timed.
 Every packet ends with its sender's slowness, which costs 18 bytes.
+
+## In detail: slow machines
+
+A payment depends on about seven machines, so a few slow ones would set the p99 of the whole cluster. Each node therefore measures its
+[**slowness**](../../crates/server/node/src/slowness.rs) four times a second, and exports it as `tollgate_slowness_seconds`. It adds up how late a thread wakes from a sleep,
+how long the busy threads wait for a processor, and how long the log takes to sync. A sync that has not ended counts with its age.
+
+It takes the median of the last five, so that a single stall changes nothing. The figure rises at once and halves in about six seconds,
+because a slow node looks well as soon as its work has gone elsewhere. A node is **clearly slower** than another if its
+slowness is over 1.5 times the other's, plus 1.5 ms. So nothing moves when all are slow.
+
+| who uses it | how it travels | what they do |
+| --- | --- | --- |
+| clients | in each batch of answers | They count it in when they choose an endpoint. |
+| senders | in each packet between nodes | They take the second of the two relays if the first is clearly slower. |
+| leaders | in each message between replicas | A leader that has been clearly slower than a follower for half a second hands over to it (a gain under 50 ms must last up to 16 s: 8 s if it is twice as slow), unless that follower is itself slower than 150 ms. |
+
+Two rules bound the handovers (`multiraft/src/replica/slow_leader.rs`), which `tollgate_slow_handovers_total` counts.
+
+1. For 20 s after a node has led a shard, it counts there as no quicker than it was as the leader. After that the planner evens out the leaders again.
+2. If every voter was slow as the leader and quick as a follower, the cause is the shard's own load. The shard then stays where it is, unless that node
+   becomes clearly slower still.
+
+The directory, and a shard that is being moved, lose some progress with their leader. They change it only for a difference of 50 ms.

@@ -85,3 +85,26 @@ The last two are planted in the simulator's stand-in for the store, so they test
 
 - Nodes do not reread old segments, so an archive that loses some raises no alarm until they are read.
 - The planner does not count spools. A move during an outage copies the whole backlog, to a disk that it has not checked.
+
+## In detail: keeping every payment
+
+A Commit carries the whole signed payment, and a leader logs it only if its bytes still hash to its ID. When apply accepts it, each replica appends it, with its timestamp, to the shard's
+**spool**. The log cannot serve this purpose, since it also holds Commits that were refused, and second copies of accepted ones.
+Two copies of one payment may carry different valid signatures. The copy that is kept is the one whose Commit was accepted, so
+replicas agree.
+
+1. Every 10 s, or at 8 MiB, the leader logs `CutSpool`, which fixes where the next segment ends. It then hands those records to another
+   thread, which stores them in the [archive](../../docs/archive.md). An idle shard stores only its watermark. No lane waits for this.
+2. The leader asks the shard's other voters to find the new file, each by its own path to the archive. Once a majority has seen it, the
+   leader logs `TrimSpool` with the end of the segment, and every replica drops the records before it.
+3. A deposed leader's upload may race its successor's. Both follow the same cut, so they write the same file under the same name, and it
+   does not matter which one wins. A leader that finds other records under that name trims nothing and raises an alarm.
+4. A split is a record in the source shard's spool, which keeps all earlier payments. The new shard starts an empty one.
+
+The spool lies in pages of 560 KiB, whose ends are the same on every replica. A page stays in memory until a checkpoint begins, or until the
+shard has 24 MiB of them. It is then written once, as a file that checkpoints refer to and do not copy. So what is archived
+promptly never reaches a node's disk outside the log, and a long outage costs disk in proportion to its length, but no more memory
+and no rewriting.
+
+If a replica's disk is below its reserve, whatever has filled it, or more than 32 MiB of pages wait for that disk, the shard answers new Claims and Commits with `ledger_full`. It goes on with
+Abort, Settle, Release and reads, so claims still end.
