@@ -80,3 +80,38 @@ In lasting overload, a few payments wait far longer than the rest. We suspect th
   link at all, and waits longer each time. The median in the same test was then 0.17 s.
 - **One window can serve payments and look-ups.** Once nodes served look-ups first, their quick answers would have widened the window and made queued payments count as overtaken.
   We saw this by reading, and gave each kind its own window in 35d541d.
+
+## In detail: rules for clients
+
+A client that stays with a slow node, or sends its whole backlog again after every refusal, turns a brief stall into a long one. Every SDK should
+follow these rules. No answer depends on them, so a client that sends a few payments a second needs only the last two. The numbers are the Rust
+SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.rs).
+
+1. **Use a few endpoints.** Draw three at random from your list, from different zones if you know them. Both SDKs read a zone from the end of a
+   URL, as in `https://pay.example.com:7400#east`. Every 10 s, set the slowest aside for 30 s if it is twice as slow as the quickest. One time in six, do so anyway,
+   in case all three are slow.
+2. **Give each batch to the endpoint with the least latency times open requests.** Average the latency over the last 100 ms of final answers, and add four times
+   the node's `slowness_us`. Forget it over a few seconds, so that an endpoint that was slow is tried again. A refusal is quick, so never count it as
+   latency. After a refusal with `elsewhere`, make that endpoint the last choice for half a second.
+3. **Keep a window for each endpoint,** and hold the other requests yourself, in order. Look-ups have a window of their own, and never wait behind payments.
+   - It starts at 1,024 open requests. While it is half full or more, each final answer adds a place, unless it took 150 ms longer than the quickest.
+     After the first cut, a place takes 16 answers.
+   - `rate_limited`, `not_validating`, `shutting_down`, or `overloaded` with `elsewhere`, cuts it by a fifth, or by up to half if it was not full. Cut at most once in 100 ms, and leave the places of
+     refused requests empty for that long.
+   - No other code cuts it. `overloaded` without `elsewhere` concerns one shard, and the other shards can still take payments.
+   - A request that waits for a silent shard must not fill it. Stop counting a request when one that was sent 200 ms later has its answer, and let 16 requests pass a
+     window that has been shut for 200 ms.
+4. **Keep retries a small share of what you send.** Each retry is paid for from a budget of at most 2,048. A final answer adds a fifth of a retry, or two if it answers
+   a retry, and each second adds 100. Send the retries that have failed least often first.
+5. **Gather requests when you are busy.** After a batch, wait for an eighth of your usual latency, and 4 ms at most, before the next. A packet costs a small node more than a payment does.
+6. **Wait before you retry.** Wait for the delay that you were given, or for a pause that doubles from 5 to 500 ms if that is longer, and add up to half at random.
+   With `elsewhere`, the delay does not apply to an endpoint that has not refused you lately. If a request has failed at as many endpoints as you use, and not for overload,
+   set the last one aside for 5 s, but no more than two endpoints a second, since the fault may lie with a shard. Do that at once after `not_validating` or `shutting_down`.
+7. **Leave a dead endpoint quickly.** A machine that loses power resets no connection. When a node owes answers and has been silent for 100 ms, send it `GetLedger`
+   or `GET /v1/ledger`, which a live node answers at once. If that takes more than 150 ms and two round trips, send its open requests elsewhere and set it aside for 5 s,
+   unless it is your last endpoint. Do the same after a broken connection, or when a request has had no answer for four seconds.
+
+Balancing can bring a child to the cluster before its parent. That is safe, but a long [chain](../../docs/protocol.md#chains) is quickest in order on one stream, as `sweep` sends it.
+
+The Python SDK makes one HTTP call for each request or batch, and counts those, of both kinds together. Its windows start at 64, and its budget holds 64 and gains 20 a second. A call stops counting after half a
+second. HTTP has no `slowness_us`, and `submit_all` takes the place of gathering. It does not route.

@@ -115,3 +115,11 @@ A mint's ID must be the same when an import is repeated, and differ between two 
 Row numbers alone would silently drop a coin in the second case, and the file's name would mint twice after a
 rename. So each mint carries a fingerprint of all the rows. The price is that a file with one row changed is a new
 set; to make that rare, every row is checked before anything is minted.
+
+## In detail: the generator's links
+
+- **The generator's clients are the SDK's,** and follow the [rules for clients](../../docs/protocol.md#rules-for-clients) with the same code. Each
+  thread is one client, which [routes](../../docs/protocol.md#routing) if it is busy enough. A node answers each link in packets of its own, so the threads of all load
+  machines divide the endpoints evenly, and give each node about three links. With 63 nodes and 16 threads in all, each thread has 11 links. So give every load machine all the nodes' `api_address`es, the same `--seed` and `--threads`, and no more threads than it needs.
+  `--links` sets another number. In `gateways`, each gateway is a client with three links that it draws at random.
+  On fewer than eight nodes it has fewer, since a node allows one token 256 streams.

@@ -45,3 +45,13 @@ These are rough, from one run on a busy machine with its data in memory: three n
 | `witness replace` | 1.0 s |
 | from the new witness's start until the old one is removed | 6.1 s, of which 3 s is a wait for late orders |
 | the slowest payment of the run | 133 ms, against 39 to 99 ms in its other seconds |
+
+## In detail: abandoned witnesses
+
+`tollgate witness abandon` [states](../../crates/core/witness-rules/src/abandonment.rs) that some witnesses have stopped for good, and that the others' disks have never gone back in time. It goes straight to the nodes, and names
+the incarnations that run. A majority of those on the named disks is then a quorum, and so are all of a roster's other witnesses. A node forgets the statement when it restarts, or when an abandoned witness answers.
+No shard may be able to confirm a token then, so a secure cluster wants [a signature](../../crates/server/pki/src/proof.rs) by `ca.key`, over the statement and a challenge from the node. So does `node rebuild`.
+
+If those that are left have no majority of the roster's disks, they may have missed a chosen mark. Leaders then step down, and a new one first [musters](../../crates/core/multiraft/src/witnessing/muster.rs) **every** voter.
+Each must follow it, and show a log that the leader contains or has committed beyond. So the group withstands one replica that forgets, and no longer any number. If two voters each hold uncommitted entries that the other lacks,
+either may have been acknowledged, and only a restore helps.

@@ -34,3 +34,16 @@ The first case led to the second. The leader stepped down from term 2 into term 
 
 Only the leader's own answer corrects a map, since a follower's may itself come from a map. So a validator that has such a route and also cannot reach
 the leader takes no detour until the next election. The directory's view keeps the wrong name until then too, and validators correct it for themselves.
+
+## In detail: what a replica does when logs disagree
+
+| a replica meets | it |
+| --- | --- |
+| An append or a snapshot with another hash at one of its uncommitted entries | Drops its log from there on. |
+| Such an append, while its log ends in that leader's term | Keeps the entry and forces an election. The leader may have committed it, and been reverted since. |
+| An acknowledgement of an entry that it lacks | Does not count it. If the entry is of its own term, it steps down. |
+| A heartbeat whose committed entry it lacks | Forces an election, since it has forgotten its own acknowledgement. |
+| For 1.5 s, only messages that its leader's clock dates before an earlier one | Forces an election. That leader has been reverted, or is the term's second. |
+| A committed position in a vote | Ignores it. |
+| A committed position in a membership or in a partner's answer | Commits it only if a later reading of the witnesses shows that its log has all that is committed. It then takes their highest term. |
+| A committed entry that contradicts one of its own | Stops, keeps its data and raises an alarm. This takes faults beyond the guarantees. |

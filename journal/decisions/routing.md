@@ -72,3 +72,20 @@ We stopped nodes for 4 s with their connections open, among 18 processes at 30,0
 
 In the two runs that were traced, the slowest percent spent 14 and 27 ms at the client, and 391 and 178 on hops between nodes. We first blamed the election. But the p99 of the worst second
 stayed near 1.04 s in most runs when that became quicker, which points to the validator's resending after a second. We changed nothing in the client.
+
+## In detail: routing
+
+A request's **home** is the shard of its payment ID. The node that takes a request passes it to the home's leader, and in a large cluster does so
+through a relay, unless the two share a row or a column of the [grid](../../docs/overload.md#packets-and-links). A busy client can save those hops. This is
+optional, and a wrong or stale choice only costs the hops again. The Rust SDK [does it](../../crates/tools/client/src/dispatch/router.rs) unless it is made with `Client::in_order`.
+
+1. **Route only while you make 1,500 requests a second for each link,** and stop at half of that. Routing divides each batch among your links, and a
+   packet for one or two requests costs a node more than it saves.
+2. **Call `GetLeaders` once a second.** It gives each range's leader, and every node's URL in the order of the grid. Use only the URLs that are in your own
+   list, so that your token goes nowhere else. A client that knows the nodes by other names than their `api_address` cannot route.
+3. **Keep a link to every node if there are at most nine.** Otherwise keep one to each column, along a diagonal that you draw at random, so that you
+   have most rows too.
+4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 above. Multiply that by 4 for a node that only shares a row or column with the leader, and by 16 for one
+   that shares neither. So a node that is slow, or leads a hot shard, still gets less.
+
+The first two bytes of the ID are enough to find the home. Under `follow` they are bytes 20 and 21 of the body.

@@ -76,3 +76,12 @@ so each has an attack.
 - **Each rule was tested against the case that had prompted it.** The next failure took a review or about 200,000 seeds to find, and we fixed that instance too, without asking why
   the pin kept coming up.
 - **No test counted the writes that a payment costs when a log is slow.** The extra ones changed no answer.
+
+## In detail: slow and restarted nodes in a split
+
+| a node | so |
+| --- | --- |
+| Gets a message of the new shard before it has applied `Split` | It creates an **uninitialized** replica, which the split initializes. Failing that, it fetches a snapshot. |
+| Is offered a snapshot that names an open split | It first applies `Split`, if it has stored that. |
+| Crashes before the new shard has a checkpoint | It rebuilds that from the source's log. So until then the source is **pinned**: it keeps its checkpoint and its log. |
+| Has restarted since `Split` named its start | It asks its partners in the new shard first. The named start takes part at once. |

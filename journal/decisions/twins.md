@@ -92,3 +92,8 @@ gives no such order, and a leader now ignores one.
 - A stand-in that is *vouched for* has not registered with the silent voter, who would still accept the first process. The vouch rule forbids
   vouching for a copied disk for that reason too.
 - A process that hung while it was still rejoining some groups can supersede its stand-in in those, so that both exit.
+
+## In detail: ordering starts
+
+Where that misses, the group [orders the starts](../../crates/core/multiraft/src/replica/supersede.rs) of each member. A start takes a **generation** above any that its partners report, and they refuse lower ones.
+A process that later hears of a higher one exits with status 3. But it outranks a start that it [knows to be earlier](../../crates/core/multiraft/src/witnessing/earlier_starts.rs). While some voter has yet to answer it, it also outranks any other once, since that one may have ended long ago.

@@ -120,3 +120,37 @@ Three tests of claims-on-a-slow-archive have slow machines too, and witnesses do
 | One follower stands still for up to 1.5 s | 11.0 s | 1 |
 | Every node stands still for up to 0.8 s | 11.8 s | 2 |
 | Every sync takes 700 ms | 19.6 s | 3 |
+
+## In detail: the parts of a mark
+
+| part of a [mark](../../crates/core/witness-rules/src/mark.rs) | meaning |
+| --- | --- |
+| Number | The roster, and a count within it. |
+| Entry | A **position**, which is a term and an index, and the hash of the log up to there. |
+| Leader | The sender's term, and its log's hash at that term's first entry. |
+| Rank | The sender's term once its first seal is chosen. Until then, the highest rank that it has read in the roster. |
+| Successor, range and bounds | For a restore: the next roster if the entry begins one, the group's range, and upper bounds on serial, time and expiry that count unapplied entries. |
+
+## In detail: the leader's rules
+
+A leader has one mark under way at a time. At the end of each turn, a lane sends its groups' marks to each witness in one request. The rules are in [`marker.rs`](../../crates/core/multiraft/src/witnessing/marker.rs).
+
+1. A witness's mark **counts** if it is the leader's own or of a lower term, and if the leader's log contains it or the leader has read a higher rank.
+   A leader steps down if other marks keep it from a quorum.
+2. The leader adopts the number and the rank of a mark that counts. Its own marks cover all that has counted in the highest rank.
+3. It goes on to the next number only once a quorum's marks count under the present one.
+4. A mark is **chosen** when a quorum returns exactly it.
+5. In each roster, a leader's first two chosen marks are **seals**, which add nothing. The first shuts out lower terms. The second buries any mark that they left on a minority.
+   Until then it sends no entries.
+6. Each later mark adds what a majority has synced, and commits it.
+7. A mark stops at an entry that changes the roster, the members or the range, until that entry is applied.
+
+Two quorums share a witness that has forgotten nothing, and it takes one mark for each number. So a leader that lacks a committed entry cannot seal, whatever the replicas have forgotten.
+In the example, C wins its election, meets A's mark and steps down. If C seals before A's mark arrives, it is A that steps down, and the payment was never acknowledged.
+
+**A read** that needs the leader waits for a majority of the voters to confirm it, and for a mark to be chosen again. Both begin after the read arrives, and neither needs a sync.
+
+## In detail: which witnesses a replica reads
+
+A replica that reaches no quorum of witnesses does not campaign, but votes and follows as in Raft. So does one that waits for a snapshot. Replicas also read the witnesses of an uncommitted
+`Witnesses` entry, since a crash can lose a commit index after the old ones are gone. And they read any that a partner or a mark names, since their own logs may have missed a change.
