@@ -1,7 +1,7 @@
 # An independent review of the fault tests that were removed or changed
 
 - **Decision:** The successors stand, with the strictness that was restored below. Some are weaker, and are listed as such.
-- **Status:** It covers 064f1c65 to 6d530b7a, but not `crates/server/storage`.
+- **Status:** It covers 064f1c65 to 6d530b7a, but not `crates/server/storage`. The last section covers the changes from 8dd51726 on.
 - **Key figure:** Of 528 names of tests that are gone, 25 were the storage's and 9 were in neither table. Every named successor exists.
 - **What lost:** Taking [the simulator's table](successors-in-the-simulator.md) and [that of real processes](successors-on-real-processes.md) on trust.
 
@@ -40,7 +40,7 @@ The old design took a shortcut past slow rounds, and nothing passes slow witness
 - **The tests of old and empty witnesses, and of tied marks,** demanded recovery and were expected to fail. They now demand a refusal, and recovery after `witness abandon`. That is as strict for answers, and weaker for progress.
 - **Fates does not demand recovery from a tie,** in 82 of 4,000 cases. One script does.
 - **`rivals` and `rivals-amid-handovers` pass only with marks that take no time.** Starved voters may serve late. Both have tests that are expected to fail.
-- **Seven planted bugs are no longer caught,** so no test guards their rules, such as `reuse-read` and `keep-twins-vote`. Each should get a script or be deleted with its rule.
+- **Seven planted bugs are no longer caught,** so no test guards their rules, such as `reuse-read` and `keep-twins-vote`. Each has since got a script, in `witnessed/second_guards.rs`.
 - **A copy that is contradicted beyond the fault model can be overwritten,** where lineages kept it.
 - **A revoked token gets metrics from voters on old disks,** which is expected to fail.
 - **`meet_another_view` with a forged newer view** (25dada07) no longer demands the word `credential_revoked` before a shard is back. It tries more calls than it did, on both nodes.
@@ -73,3 +73,19 @@ Another reader, who wrote neither, checked these.
 
 - `a_first_start_refuses_...` (6fce4192) took one missing store for a reason to exit, which the outside checker had found to break P13. It now has both stores missing, and gains a mirror of another ledger. The dropped case has its own test, which demands an alarm.
 - `even_all_nodes_together_drop_nothing_into_old_copies_of_both_stores` (31420cfe) failed in 6 of 19 runs, when a shard had sealed IDs into the copies. It now takes the runbook's new step of moving those back. Its assertions are the same, and no segment is moved.
+
+## From 8dd51726 on
+
+A third reader, who wrote none of them, read every line that was removed or changed in `crates/testing` and in the crates' folders of tests. No limit was raised, and no seed was dropped.
+
+| change | verdict |
+| --- | --- |
+| `one_token_cannot_fill_the_ledger_with_small_coins` is no longer expected to fail | **It had become weaker, and is restored.** It would have passed if the token never came near the limit. It now demands that the token is told `ledger_full`. |
+| `TestCluster::admin` signs with `ca.key` when asked to | **Weaker, as the system is.** If the directory's voters restart while no shard answers, a token alone gets no metrics or status. Revoked tokens are still tried without the key, and `viewers` covers an outage without restarts. |
+| `a_right_clock_that_falls_silent_...` became `a_right_zone_...` | **Weaker, as the rule is.** It takes two right clocks of six to hold back the others, where it took one of three. The known bugs say so. |
+| Two tests of clocks that were expected to fail are gone from `shard/time.rs` | Stricter. The simulator plays both faults on three nodes, and they must pass. It sets the witnesses' clocks right, and they had none before. |
+| `clock-jump` has a lifetime of 14 s, and not 30 | As strict: the payment must still expire early and stay so. The allowed lead fell from over 80 s to 13. |
+| Four tests of slow machines, one of elections and one of a revoked token are no longer expected to fail | Stricter, with the same faults, seeds and limits. |
+| `narrow_links` judges claims at the end, and seeks its open bug in 200 seeds and not 50 | As strict. |
+| `rolling-upgrade` | Stricter. It also raises the format, and demands that the earlier build refuses to run. |
+| The undecodable entry, the handshakes, the fuzz target of payments, and the simulator's events and requests | As strict. They follow new layouts and types. |

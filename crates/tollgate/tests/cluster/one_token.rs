@@ -229,7 +229,8 @@ async fn one_token_cannot_fill_the_ledger_with_small_coins() {
     let source = mint(1 << 40);
     cluster.via(0).submit(&source).await.unwrap();
 
-    let (mut coin, began) = (source.payment().spend(0), Instant::now());
+    let is_full = |answer| matches!(answer, Ok(ClientResponse::Submit(Verdict::Retry(it))) if it.reason == RetryReason::LedgerFull);
+    let (mut coin, mut was_stopped, began) = (source.payment().spend(0), false, Instant::now());
     while began.elapsed() < 2 * PATIENCE {
         let mut outputs = vec![to(&cluster.alice, 1); 2048];
         outputs[0] = to(&cluster.alice, coin.amount.get() - 2047);
@@ -239,8 +240,9 @@ async fn one_token_cannot_fill_the_ledger_with_small_coins() {
             coin = dust.payment().spend(0);
             continue;
         }
+        was_stopped |= is_full(answer);
         let answer = cluster.via(0).ask_once(ClientRequest::Submit(mint(1).bytes().clone())).await;
-        let is_full = matches!(answer, Ok(ClientResponse::Submit(Verdict::Retry(it))) if it.reason == RetryReason::LedgerFull);
-        assert!(!is_full, "another client is told that the ledger is full");
+        assert!(!is_full(answer), "another client is told that the ledger is full");
     }
+    assert!(was_stopped, "the token has not come near the limit");
 }
