@@ -89,3 +89,7 @@ A third reader, who wrote none of them, read every line that was removed or chan
 | `narrow_links` judges claims at the end, and seeks its open bug in 200 seeds and not 50 | As strict. |
 | `rolling-upgrade` | Stricter. It also raises the format, and demands that the earlier build refuses to run. |
 | The undecodable entry, the handshakes, the fuzz target of payments, and the simulator's events and requests | As strict. They follow new layouts and types. |
+| The planted bug `early-answer` is sought with the attack `scrambled`, and not with random seeds | It must still be caught. But that search had stopped at seed 1332, which fails without the bug too. See below. |
+
+In seed 1332, damage destroys all three replicas of a shard before any witness has a mark of it. The shard waits, as the fault model says, but the excuse for a lost entry needed a mark.
+A group without marks is now excused if faults have struck every voter's disk and no replica has any state. The reviewer wrote this change, so it has had no second reader.

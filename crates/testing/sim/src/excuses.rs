@@ -12,7 +12,8 @@ pub const TIE: &str = "excused: rival marks tie, and a witness that could decide
 
 impl World {
     pub fn excuse_of(&self, group: GroupId) -> Option<&'static str> {
-        let newest = self.witnesses.iter().filter_map(|it| it.mark(group)).max_by_key(|it| it.number())?;
+        let newest = self.witnesses.iter().filter_map(|it| it.mark(group)).max_by_key(|it| it.number());
+        let Some(newest) = newest else { return self.has_lost_every_replica(group).then_some(LOST_ENTRY) };
         let roster = &newest.roster;
         let seated = roster.ids().filter_map(|id| Some(&self.witnesses[self.witness_of(id)?]));
         let held =
@@ -42,6 +43,13 @@ impl World {
             _ if marks().any(|it| self.raft_checker.was_lost_in_turn(group, it.position)) => Some(LOST_ENTRY),
             _ => self.raft_checker.has_overstepped(group).then_some(LOST_ENTRY),
         }
+    }
+
+    /// Whether faults have struck the disks of all voters, and left no replica with any state.
+    fn has_lost_every_replica(&self, group: GroupId) -> bool {
+        let record = &self.raft_checker.groups[&group];
+        record.membership.voters().all(|voter| record.stale.contains_key(&voter))
+            && self.replicas().all(|(_, it)| it.status.group != group || it.status.route.is_none())
     }
 
     /// Whether some replica tells the operator that the group has lost an entry. A replica with no state has no roster
