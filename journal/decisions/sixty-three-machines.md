@@ -1,18 +1,70 @@
 # Witnesses, routing and batches on 63 small machines
 
-- **Decision:** None yet.
-- **Status:** The question is written, and the run is to come.
-- **Key figure:** None yet.
-- **What lost:** Nothing yet.
+- **Decision:** The defaults stay. The next work is on waits for rounds and on handovers, and not on CPU.
+- **Status:** The target is **missed**. Two clusters were borrowed, for 11 and 21 minutes.
+- **Key figure:** 500,000 a second for ten minutes, with a p50 of 53 ms and a p99 of 136. No answer was wrong.
+- **What lost:** Real-time priority for lanes. Routing by column has shown no gain in p99.
 
-## The question
+## The questions
 
-Do 63 two-core machines, nine of them witnesses, hold 500,000 payments a second with p99 within 100 ms? If not, at which stage is the time spent?
+We wrote each down before borrowing its cluster.
 
-One machine cannot say. Its six nodes use no relays, so routing by column never runs there. A packet on loopback costs a tenth of one between these machines, and 63 processes at that rate need four times its cores.
-The smallest cluster that answers is the target's own, since the number of packets and the tail both grow with the grid. It needs four load machines besides.
+1. Do 63 two-core machines, nine of them witnesses, hold 500,000 payments a second with p99 within 100 ms? If not, at which stage is the time spent?
+2. The first cluster showed a handover of leadership every few seconds, and long waits for rounds. Do the changes to both bring p99 down, does it hold for ten minutes, and what does routing gain by itself?
+   How long does the slowest payment take when a machine, a witness or a zone falls silent at that load?
 
-## The second question
+One machine cannot say. Its six nodes use no relays, so routing by column never runs there. A packet on loopback is far cheaper than one between these machines, and 63 processes at that rate need several times its cores.
+The smallest cluster that answers is the target's own, since the number of packets and the tail both grow with the grid.
 
-The first cluster showed a handover of leadership every second, and long waits for rounds. Do the changes to both bring p99 down, does it hold for ten minutes, and what does routing gain by itself?
-How long does the slowest payment take when a machine, a witness or a zone falls silent at that load?
+## The runs
+
+[The page on performance](../../docs/performance.md#63-small-machines) gives the set-up. The rows of each cluster ran in this order on one ledger, once each, so they did not take turns. **The hosts were noisy.**
+In one sample of the first cluster, seven nodes and five witnesses had half a core or more stolen. In the second, a node's median sample lost 0.03 of a core, a tenth lost over 0.35, and the worst a whole one.
+
+| build | run | p50 | p99 | slowest, ms | CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 87147f8c | 500,000 a second for 30 s, just after the import | 69 | 209 | 1,458 | 79 |
+| | again | 64 | 161 | 688 | 77 |
+| | 80 s, during which we tried three kinds of scheduling | 64 | 166 | 2,589 | 79 |
+| | restarted with `mesh.packets_per_s = 1500` | 60 | 144 | 721 | 76 |
+| | the same, 100,000 a second for 15 s | 60 | 112 | 473 | 225 |
+| | the same, 800,000 a second | 84 | 297 | 1,974 | 59 |
+| 2c0fa0cd | 500,000 a second for 20 s, just after the import | 58 | 145 | 528 | 77 |
+| | the same, unrouted | 60 | 116 | 619 | 69 |
+| | **routed, for ten minutes** | **53** | **136** | 893 | 73 |
+| | a million offered for 15 s: about 890,000 accepted | 205 to 1,827 | over 10,000 | 20,840 | |
+| | `gateways` at 500,000, just after that overload | 89 to 101 | 231 to 262 | 1,352 | |
+
+The last two rows give the range of the four load machines, whose windows began 5 s apart by our mistake. In the long run three of them had a p99 of 117 to 119 ms. The fourth had 172, and a generator fell 272 ms behind its plan.
+
+| ms in the long run's last minute | median | slowest hundredth |
+| --- | --- | --- |
+| client and API | 10.1 | 13.7 |
+| admission, signatures and validator | 2.8 | 5.3 |
+| the claim's hop | 7.8 | 32.1 |
+| the claim's queue, sync, replication and marks | 6.2 | 32.5 |
+| the commit's hop and its reply | 11.1 | 21.3 |
+| the commit's queue, sync, replication and marks | 12.8 | 29.0 |
+
+## Silent machines
+
+At 500,000 a second, we cut machines off from all others for 8 to 12 s, with their connections left open. The slowest payment of a calm second took 0.4 to 0.7 s in this run, which hides anything smaller.
+
+| cut off | slowest payment, s | on its return | aim |
+| --- | --- | --- | --- |
+| a witness | 0.6 at once, and 1.4 during the next seconds | 0.5, but 2.9 five seconds later | 0.3 |
+| a node | 1.6 | 1.0 | 1 |
+| a zone | **8.2** | 2.2 | 2 |
+| nothing | **8.6** | | |
+
+In the last row, before any cut, the three leaderships of one team changed six times in eight seconds, and two of its nodes' traffic fell. We suspect stolen time, but did not sample it then.
+With 18 processes on one machine a silent zone costs 1.5 s, so the 8.2 s is new and untraced.
+
+## What we learned
+
+- **The median does not depend on the load.** It was 60 ms at 100,000 and at 500,000 a second. About half is spent between machines, where a round trip takes 2 ms. So most of that is waiting for a round.
+- **We guessed that lanes' waits for a core set the tail.** A lane runs for 0.38 of a core and waits for 0.40, on a machine that is a quarter idle. `SCHED_FIFO` for lanes and the log took the wait to 0.01, and p99 stayed within its noise,
+  at 120 to 176 ms for ten seconds. `SCHED_BATCH` for the others, and a normal priority for the API, did nothing clear either.
+- **Routing shortens the commit's hop by 10 ms, and the median by 2 to 7.** The claim's hop and the commit's replication each grew by 2 to 4 ms in the short pair. The unrouted probe had the best p99 of all, but it is one run of 20 s.
+- **Handovers do not settle.** There were about 40 a minute under load at first. Making a leader wait longer for a small gain (a2c92098) left 343 in the second cluster, or about 20 a minute.
+- A commit takes 13 to 19 ms against a floor near 7. A group has only one mark in flight, which is the first suspect.
