@@ -10,6 +10,8 @@ It has four folders, each with a full index: [decisions](decisions/README.md), [
 If you are new, start with [fabric-x.md](decisions/fabric-x.md), [claim-protocol.md](decisions/claim-protocol.md) and [witnesses.md](decisions/witnesses.md). Then read
 [twins.md](decisions/twins.md) and [damaged-logs.md](decisions/damaged-logs.md), on the two double spends that our tests missed.
 
+Sections headed "In detail" give the exact rules of a mechanism that the manual only outlines.
+
 A figure holds only for the commit and the machine that are named beside it. Entries use today's names, so an old commit may call a thing
 something else. Raw results that have left the tree are in commit 4451aa9. A few words recur:
 

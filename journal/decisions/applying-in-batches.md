@@ -106,3 +106,13 @@ No other line has more than 0.3. Raft and its envelopes take a further 3.4 µs, 
 
 The claims model applies each write through a real entry, and passes. So did 140 seeds of the simulator, on three of these builds. It catches all 25 bugs that can be planted in the ledger.
 A shard now stops if it is given another's entry while it leads, since its table of busy coins would miss those claims. Two tests had used a leader as their follower.
+
+## In detail: inside a shard
+
+A shard's work is mostly waiting for memory, so every stage takes up to 64 writes at once and fetches what they need together.
+
+1. **Screening.** The leader makes the tags of a turn's writes, and judges each against its state and its queue. That only keeps hopeless writes out of the log.
+2. **The entry.** A write that passes is packed at once, and the leader keeps only who waits for it. The log names a claimed coin by its tag.
+   Validators name it by its ID, so the leader keeps a [table from one to the other](../../crates/core/ledger/src/proposer/busy.rs).
+3. **Apply.** Every replica, the leader included, unpacks the entry into a reused [batch](../../crates/core/ledger/src/entry/batch.rs) and judges each write again, by the same function.
+   A Claim moves its coin from the table of free coins to that of claims. A Settle deletes it there, and a Release moves it back.

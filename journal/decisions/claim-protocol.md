@@ -52,3 +52,16 @@ is what removes the coordinator. With `follow` placement half of retail payments
 - **History keeps the number of outputs**, so that a made-up output index is `no_such_output`, not `spent_or_missing`.
 - **Most commits skip the history.** An input that is present and not claimed by this payment proves that the payment
   is not accepted. Only mints, payments with no input at home and refusals look the ID up.
+
+## In detail: look-ups
+
+Spent coins are deleted, but every accepted payment is recorded: by its home until the [horizon](../../docs/horizon.md) passes it, and by the archive for good. So a coin that is absent while its parent is recorded has
+been spent, or has another owner than was stated. For each coin a shard keeps only a keyed hash (its *tag*) of the ID and the
+owner, so one answer, `spent_or_missing`, covers both. Unless the coin's shard remembers another spender, the validator asks the
+home before it rejects a payment, since the spender may be that same payment. Only the home's record shows that a payment is accepted.
+
+"Accepted" and "spent" never change, so a leader answers them from its own state. "Not found", "unspent" and "parent unseen" can change, so the
+leader first has a majority and its witnesses confirm that it still leads, as in Raft's ReadIndex. Such reads are batched, and use no leases.
+
+A status query that the leader has not answered in 200 ms is [also put to every member](../../crates/core/validator/src/shard_client/recall.rs) of the shard. Any that has caught up since it
+started may say "accepted", or that only the archive knows. It says nothing else. So an acked payment is reported during an election too.

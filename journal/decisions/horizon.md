@@ -88,3 +88,15 @@ IDs delays the same client's requests about old payments and its reading back of
 A request is told `archive_unavailable` if its read fails, or if no read has succeeded for 2.5 s, or if its client has as many waiting at one lane as are still free of 262,144 ([a known bug](../../journal/open-bugs/many-old-statuses-at-one-lane.md), since nothing has failed).
 Status queries on streams are [held back](../../docs/overload.md#admission) before that.
 A client's requests for one ID share a read, so a retry keeps the place of the attempt that was given up.
+
+## In detail: how the horizon moves
+
+1. Each shard's leader reports to the directory the expiry below which it has **finished** with every payment. That is the lowest of its ledger
+   time, the expiries of the payments that hold claims on it, and the expiries in its spool. A shard refuses expired Claims and Commits, so such a report stays true for good.
+2. The directory takes the lowest of all shards, subtracts `horizon_grace_s` (120 s, set with `tollgate configure`), and rounds down to a step of 64 s, or of 4 s if the grace is shorter
+   than 64 s. It sends this target with every answer to a report, and logs nothing.
+3. A leader reads the IDs between its horizon and the target from its history, and **seals** them into the archive, at most about 262,000 to a file.
+   A step is divided by the first eight bytes of the IDs, since a client could give millions of payments the same first four.
+4. When its whole range is sealed, and a majority of the shard's voters have seen each file, it logs the new horizon.
+5. Once a replica has a checkpoint with that horizon, its node deletes the history below it. Until then a restart would replay entries that need those rows.
+   A shard too quiet to need a checkpoint takes one when its horizon has moved by an hour.

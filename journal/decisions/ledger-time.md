@@ -95,3 +95,10 @@ library of thirty lines. Linux's time namespaces cannot shift the wall clock, an
 
 Clocks that are all wrong for over half a minute push ledger time more than five minutes ahead. Payments with the default lifetime then expire at once, until
 true time catches up. An alarm rises after about three seconds, but nothing stops the time by itself.
+
+## In detail: how far ahead an expiry may be
+
+An expiry may be at most an hour ahead (`max_lifetime_s`), since nodes must keep the ID until then. The leader checks that against
+its voters' clocks, before it proposes. The answer is the retry `expiry_too_far`, and the validator aborts before it releases,
+because a delayed copy of the Commit may be admitted later. With one voter silent and the other two clocks apart, the leader goes by the later
+clock, but by no more than an hour past the earlier one, the ledger time, or what most clocks have reached, counting the witnesses'.

@@ -77,9 +77,7 @@ most of one hop, for the half of all payments that have a claim. Offers cost the
 
 ## In detail: the rules for offers
 
-### Offers
-
-As drawn above, a payment with a claim makes four hops between nodes. A first attempt makes three, because the validator **offers** its
+In [the plain claim protocol](../../docs/architecture.md#the-claim-protocol), a payment with a claim makes four hops between nodes. A first attempt makes three, because the validator **offers** its
 Commit to the home at the same time as it sends the Claims. Nothing new is logged.
 
 ```mermaid
@@ -103,7 +101,7 @@ sequenceDiagram
    a second, and so does a grant that overtakes it. When 12 MiB are in use, the entries of the clients that use the most are dropped.
 3. **A loss costs hops, and no timeout.** When the validator has all the grants itself, it sends a short `CommitOffer`. That stands in for a
    lost grant. If the home lacks the Offer, it says so, and only then is the payment sent a second time.
-4. **An offered Commit may land at any time,** as rule 4 above assumes. A validator that is refused one input aborts before it releases
+4. **An offered Commit may land at any time,** as rule 4 of the claim protocol assumes. A validator that is refused one input aborts before it releases
    the others, unless the refusal names another spender. If it has heard no grant it has nothing to release, so a storm's losers need no Abort.
 5. **A late grant is resolved, and never released.** That grant may have committed the payment. The home's `accepted` can overtake a grant with
    no fault at all, and then settles every input that was asked for.

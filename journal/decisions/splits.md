@@ -85,3 +85,7 @@ so each has an attack.
 | Is offered a snapshot that names an open split | It first applies `Split`, if it has stored that. |
 | Crashes before the new shard has a checkpoint | It rebuilds that from the source's log. So until then the source is **pinned**: it keeps its checkpoint and its log. |
 | Has restarted since `Split` named its start | It asks its partners in the new shard first. The named start takes part at once. |
+
+## In detail: a map with a later term
+
+If a map names a later term than the leader's, as after old disks, the leader moves beyond it.

@@ -154,3 +154,7 @@ In the example, C wins its election, meets A's mark and steps down. If C seals b
 
 A replica that reaches no quorum of witnesses does not campaign, but votes and follows as in Raft. So does one that waits for a snapshot. Replicas also read the witnesses of an uncommitted
 `Witnesses` entry, since a crash can lose a commit index after the old ones are gone. And they read any that a partner or a mark names, since their own logs may have missed a change.
+
+## In detail: incarnations that no roster names
+
+An incarnation that is not named counts only if it has read its copies in the archive, and if the leader had heard of it before it asked. Otherwise witnesses that forget one after another could add up to a quorum.
