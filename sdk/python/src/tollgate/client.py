@@ -114,7 +114,8 @@ class Client:
         def read(reply: Json) -> Ledger:
             match reply:
                 case {"id": str(ledger_id), "issuer": str(issuer)}:
-                    return Ledger(ledger_id, issuer, reply.get("current_issuer"))
+                    current = reply.get("current_issuer")
+                    return Ledger(ledger_id, issuer, None if current == issuer else current)
             raise unexpected(reply)
 
         return self._look_up("/v1/ledger", read)

@@ -22,7 +22,7 @@ class Ledger:
     issuer: str
     """The founding issuer. Like the ID, it never changes."""
     current_issuer: str | None = field(default=None, compare=False)
-    """Who signs mints and redemptions, if a rotation may have replaced the founding issuer."""
+    """Who signs mints and redemptions, if a rotation has replaced the founding issuer."""
 
     def signed_message(self, digest: bytes) -> bytes:
         namespace = _DOMAIN + bytes.fromhex(self.id)
