@@ -93,3 +93,5 @@ A third reader, who wrote none of them, read every line that was removed or chan
 
 In seed 1332, damage destroys all three replicas of a shard before any witness has a mark of it. The shard waits, as the fault model says, but the excuse for a lost entry needed a mark.
 A group without marks is now excused if faults have struck every voter's disk and no replica has any state. The reviewer wrote this change, so it has had no second reader.
+
+A second reader checked the excuse of b1f7aed4. It needs no mark to exist, faults on every voter's disk, and no replica with any state. It excuses only a wait, so it stands.
