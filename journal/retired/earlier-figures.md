@@ -225,3 +225,33 @@ jobs, and the last column matters as much as the others.
 
 OpenCBDC's authors report 1.7 million a second on many machines, and a fork of Fabric-X is reported at 499,000 on 19 machines of 64 cores. We
 reproduced neither. The most that we measured on that version was 900,000, on 128 cores.
+
+# The first builds with witnesses
+
+The machine is a virtual AMD EPYC with 32 cores and no AVX-512 IFMA, on a shared host. One unbatched signature takes about 50 µs there.
+Six nodes, three witnesses, both stores and the load share it and its one disk. No run had a wrong answer.
+
+```sh
+cargo run --release -- bench --nodes 6 --coins 20000000 --rate 150000 --seconds 60
+```
+
+Each cell has three runs of `retail` at 38b9b87b, which took turns with the last release.
+
+| load | build | p50, ms | p99, ms | servers' CPU a payment, µs |
+| --- | --- | --- | --- | --- |
+| 150,000 a second, 20 million coins, 60 s | **this** | 34, 39, 34 | **58, 379, 61** | 102, 97, 103 |
+| | this, with `--store-latency-ms 40` | 34, 35, 34 | 59, 64, 57 | 103, 105, 102 |
+| | 657d967a | 116, 89, 95 | 1,004, 289, 242 | 123, 122, 123 |
+| 5,000 a second, a million coins, 15 s | **this** | 14, 14, 14 | 25, 46, 26 | 931, 1,157, 1,005 |
+| | 657d967a | 39, 36, 37 | 122, 99, 199 | 1,943, 1,870, 1,861 |
+
+At 150,000 a second, nodes write 2.7 kB a payment besides the archive, and a replica takes 73 to 78 bytes of memory for each coin, buffers included. We have not traced the run of 379 ms.
+
+These are single runs at a42f279b. During the last three, the host took up to one core away on average.
+
+| load | result |
+| --- | --- |
+| `pairs` at 100,000 a second, 4 million coins, 15 s | p99 is 74 ms, at 134 µs a payment. |
+| `retail` at 220,000 a second, 20 million coins, 60 s | Not held: 197,000 a second were accepted. |
+| `retail` at 150,000 a second, with both stores in a MinIO on the same cores and disk | Not held: 105,000 a second were accepted. |
+| The same, with 40 ms before each call to MinIO | Not held: 122,000 a second. |
