@@ -102,6 +102,7 @@ something else. Raw results that have left the tree are in commit 4451aa9. A few
 - [simulator.md](decisions/simulator.md): the shipping code under repeatable faults, and what that can and cannot catch.
 - [checker.md](decisions/checker.md): judging what the clients of real processes saw.
 - [checking-witnesses.md](decisions/checking-witnesses.md): its verdicts on witnesses and the restore.
+- [checking-the-batched-paths.md](decisions/checking-the-batched-paths.md): its verdicts after the rewrite for speed.
 - [fuzzing.md](decisions/fuzzing.md): four coverage-guided targets, what they reach and what they found.
 - [bugs.md](fixed-bugs/before-f27bd9e.md): every bug that the fault tests found, and the tests that were themselves wrong.
 - [documents-audit.md](decisions/documents-audit.md): checking the documents against the code before a release.
