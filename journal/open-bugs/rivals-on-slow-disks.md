@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share`, which is expected to fail. The three other `rivals_find_a_winner` tests now pass.
 - **Cost:** None.
-- **Still open:** If a write takes over a second, as with syncs of 700 ms, or of 300 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Still open:** If a write takes over a second, as with syncs of 700 ms, or of 250 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 
