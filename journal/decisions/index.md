@@ -1,8 +1,8 @@
 # The index
 
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
-- **Status:** Built. Its speed has been measured only on a machine that was overloaded three to twelve times.
-- **Key figure:** A `retail` payment costs 82 µs of PostgreSQL's CPU, over eight partitions, and 27 µs of the index's.
+- **Status:** Built. It meets its aims for throughput, though SQLite needs several files. It misses those for a balance's p99, and for webhooks with SQLite.
+- **Key figure:** One PostgreSQL server takes 36,000 `retail` payments a second among 10 million owners. Each costs it 118 µs of CPU, and the index 23.
 - **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens. These lost on paper, and were not built.
 
 ## The problem
@@ -52,6 +52,23 @@ All are from the `quick` profile on 32 cores with a load average of 100 to 390, 
 - SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
   At 114 µs, nearly all on one thread, it would take about 9,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine, d0819d28 fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s. With the larger transactions, and offered 2,000, which was also more than it took there, those were 21 ms and 18 s.
 - Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB. One tree for an owner's coins and entries should halve the pages, and has not been tried.
+
+## At full size
+
+Each row is one run of `tollgate-index-bench` with 10 million owners. Everything shared a virtual machine with 32 cores and no IFMA, which ran nothing else. The two commits ran on different machines.
+
+| database | commit | payments a second | aim | then under | balance p50 / p99, ms | the merchant's p99 | webhook p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One PostgreSQL | 8dd51726 | 42,364 | 25,000 | 21,182 | 3.2 / 13.1 | 12.9 | 240 |
+| Two PostgreSQL | 8dd51726 | 137,199 | 1.7 times one | 68,599 | 4.8 / 21.2 | not kept | 410 |
+| One SQLite file | 8dd51726 | did not finish in 330 s | 10,000 | | | | |
+| One PostgreSQL | 59751efa | 35,787 | 25,000 | 25,000 | 2.1 / 10.3 | 10.2 | 244 |
+| Four SQLite files | 59751efa | 19,881 | 10,000 | 9,940 | 1.2 / 5.5 | 5.6 | 2,158 |
+
+- Between the commits, b98e3e40 made a balance one statement instead of five, and gave balances their own runtime. We did not time the two changes apart. The p99 is still twice the aim of 5 ms, and we have not traced it.
+- Single runs on different machines cannot tell whether the fall from 42,364 to 35,787 is noise. Nor do we know why two servers took 3.2 times what one did.
+- One SQLite file wrote over 13 kB a payment in a run on another machine. With a cache and a log of 1 GiB it did not finish either, though on a noisier host. We did not keep that change.
+- Four files cost the index 101 µs a payment. Their webhooks have a median of 361 ms, and miss the aim of 1 s at p99.
 
 ## Wrong guesses
 
