@@ -16,7 +16,8 @@ use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
 use tollgate_client::{Client, ConnectionError, Endpoint, Present, Timeouts};
 use tollgate_payment::{
-    ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, SignedPayment, Verdict,
+    ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, RetryReason, SignedPayment,
+    Verdict,
 };
 
 use crate::once::{ListVersion, MintService};
@@ -77,6 +78,12 @@ pub struct Minter {
     progress: ProgressBar,
 }
 
+async fn ensure_is_current(issuer: &Issuer, client: &Client) -> Result<()> {
+    let current = client.issuer_expecting(issuer.owner()).await?;
+    ensure!(issuer.owner() == current, "this key is not the issuer's, which is {current}");
+    Ok(())
+}
+
 impl Minter {
     /// `progress` counts the coins of accepted mints.
     pub async fn connect(
@@ -86,8 +93,7 @@ impl Minter {
         progress: &ProgressBar,
     ) -> Result<Self> {
         let (issuer, client) = (issuer.into(), Client::new(endpoints.to_vec())?.with_deadline(GIVE_UP_AFTER));
-        let current = client.issuer_expecting(issuer.owner()).await?;
-        ensure!(issuer.owner() == current, "this key is not the issuer's, which is {current}");
+        ensure_is_current(&issuer, &client).await?;
         let policy = Policy::balanced(endpoints, LINKS);
         Ok(Self {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
@@ -142,8 +148,8 @@ impl Minter {
         chunks: Receiver<RequestChunk>,
         mut hear: impl FnMut(MintRequest, ClientResponse) -> Result<()>,
     ) -> Result<()> {
-        let Self { dispatcher, recent, most_open, .. } = self;
-        let (mut last_answer, mut open) = (Instant::now(), 0);
+        let Self { dispatcher, recent, most_open, issuer, client, .. } = self;
+        let (mut last_answer, mut open, mut refusals) = (Instant::now(), 0, None);
         loop {
             for reply in dispatcher.collect() {
                 let weight = weight(reply.purpose.coins);
@@ -155,6 +161,11 @@ impl Minter {
             while recent.pop_front_if(|at| now - *at > WINDOW).is_some() {}
             if let Some(denial @ ConnectionError::Denied(_)) = &dispatcher.setbacks.last_failure {
                 bail!("{denial}. It is safe to import again");
+            }
+            // The issuer may have been replaced meanwhile, or just before the first check.
+            let refused = dispatcher.setbacks.retries.get(&RetryReason::NotIssuer).copied();
+            if std::mem::replace(&mut refusals, refused) != refused {
+                ensure_is_current(issuer, client).await?;
             }
             if last_answer.elapsed() > GIVE_UP_AFTER {
                 let commonest = dispatcher.setbacks.retries.iter().max_by_key(|(_, count)| **count);
