@@ -95,3 +95,10 @@ In seed 1332, damage destroys all three replicas of a shard before any witness h
 A group without marks is now excused if faults have struck every voter's disk and no replica has any state. The reviewer wrote this change, so it has had no second reader.
 
 A second reader checked the excuse of b1f7aed4. It needs no mark to exist, faults on every voter's disk, and no replica with any state. It excuses only a wait, so it stands.
+
+## Two set-ups that raced
+
+Each test failed once in a full run, and keeps its fault and assertions. The causes are inferred, and nobody else has read the changes. Each then passed 16 times.
+
+- `without_witnesses_a_disk_gives_what_it_knows_to_be_committed` relied on 16 random mints to write again to each of six shards. It now mints on each.
+- `one_endpoint_tells_a_viewer_all_that_is_down_without_the_directory` killed processes within about a second of their start. It now waits until every node knows the token and has held a lease.

@@ -60,6 +60,12 @@ async fn a_viewer_changes_nothing_and_the_log_names_the_admin_who_does() {
 async fn one_endpoint_tells_a_viewer_all_that_is_down_without_the_directory() {
     let mut cluster = secure_cluster().await;
     let (token, _) = issue(&cluster, "wall", Scope::View).await;
+    // Each node must have heard of the token, and have held a lease, which the list of credentials needs.
+    for (node, endpoint) in cluster.endpoints.iter().enumerate() {
+        let viewer = Admin::new(endpoint.clone().with_token(&token).unwrap()).unwrap();
+        eventually("the token to spread", async || viewer.status().await.ok()).await;
+        eventually("a lease", async || cluster.admin(node).credentials().await.ok()).await;
+    }
     let leader = eventually("a leader", async || cluster.admin(0).status().await.ok()?.directory.leader)
         .await
         .0 as usize;

@@ -152,6 +152,10 @@ async fn without_witnesses_a_disk_gives_what_it_knows_to_be_committed() {
     old.local.node_mut(0).restart().unwrap();
     old.local.wait_until_ready().await.unwrap();
     old.audit().await;
+    // A disk learns what is committed with its shard's next write, and random mints may miss a shard.
+    for shard in old.shards().await {
+        old.coin_on(&shard, &old.alice).await;
+    }
     old.coins(16).await;
     old.local.cut_power();
     try_salvage(old.local.dir(), &old.local.node(0).data_dir(), "--without-witnesses").unwrap();
