@@ -152,3 +152,9 @@ So they do not hold up their streams.
 Most of a lane's work comes from other nodes' clients, so floods at quick nodes could leave a slow node no time for its own. A lane in that
 state signals **backpressure** in the responses of the shards that it leads. For the next 20 ms, a node that hears it refuses payments for those
 shards, but only from floods that offer a third more than they are served. It never takes a stream below a quarter of an equal share.
+
+## In detail: memory, and the choice of a lane
+
+Every unanswered request counts as memory. A stream may hold as much as is still free, and a client four times that.
+
+A payment goes to the lane of its home, so at the home's leader a Commit changes no thread. A slot that gets 16 payments in a row, as from a chain, is validated on the next lane, so that two lanes share its work.

@@ -41,3 +41,12 @@ These are single runs of `bench --nodes 6 --coins 3000000 --rate 150000 --second
 | Two directories | 150,043 | 41 | 113 | 59 |
 | MinIO on the same cores and disk | 149,841 | 40 | 120 | 61 |
 | The same, behind 40 ms | 149,919 | 39 | 122 | 61 |
+
+## In detail: the pace of the checks
+
+| a node that leads four shards | in directories | if any store is a bucket |
+| --- | --- | --- |
+| Pages of listings that it compares | 5 a second | 2 a minute |
+| Files that its walk checks | 5 a second | 3 a minute |
+| The least that it reads back from each store | 1.25 MiB a second | 4 KiB a second |
+| Requests at S3's list prices, up to 8,000 payments a second | | $24 a month for two buckets |

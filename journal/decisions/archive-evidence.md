@@ -76,3 +76,23 @@ Both cluster tests failed once, on a machine whose load had gone past 2,000, and
   They now read eight at a time, and have 20 s. And a node counted as fit to lead again whenever the panel did not answer.
 - The test of the old copy waited for that node to lead, which it now refuses to do. So the test has two forms. In one the node raises its alarm, and the others archive. In the other the copy shares the true
   archive's probes, so the node leads as before, and only the witnesses prevent the loss.
+
+## In detail: how nodes write the archive
+
+| step | rule |
+| --- | --- |
+| Spool | A shard keeps its records in its replicated state until they are archived. |
+| Upload | A segment is due every 10 s, or at about 8 MiB, and shards take turns. The leader first fixes the segment's end through the log, so every leader writes the same file. The spool is trimmed only to the end of a stored segment. An idle shard replaces `watermark` instead. |
+| Seal | Once ledger time has passed whole periods, and their payments are archived, the leader writes their IDs. Only then may the [horizon](../../docs/architecture.md#the-horizon) drop them. |
+| Confirm | A write counts once a majority of the shard's voters have found it in every store, with a **receipt** that names its writer. So a node that has mounted a copy trims nothing. In a bucket the receipt is usually the file's own `writer` metadata. |
+| Verify | Each replica checks its shard's files in order, from a random place. |
+| Scrub | Each leader reads its streams whole from every store, and the first shard's also the sealed files. A pass is paced to take a third of `archive_read_back_s`. |
+| Answer | A look-up that is unknown or fails is `unavailable`, and never `not_found`. |
+
+## In detail: several stores
+
+1. **A store is used only while it is confirmed.** Other nodes must have seen this node's probe in it, and a directory must still hold that file after each call. A store that has been replaced may be a fork, so it is not read until it proves to have no file that a known store lacks.
+2. **Write to all.** While one is down, the spools keep the records.
+3. **No gaps.** Before a write, some store must have the segment that ends at the spool's front, and the sealed file just below the horizon. So old copies are refused even if every node has mounted them. [The runbook](../../docs/runbook.md#archive_damaged) covers a file that is really lost.
+4. **Read from any.** A read asks the store that answered last, and the next as well if that fails, lacks the file or takes 250 ms.
+5. **Repair.** A file that is absent or damaged in one store is copied from another, after every checksum and hash has been checked.

@@ -43,7 +43,7 @@ The second form passed 150 disks of 12 lives with both fixes, and the third 200 
 | `Tagger` differs between processors | All of them run one function of integers, and its test runs each that the machine has. The `unsafe` is compiled only for x86-64. We had no ARM target to build for. | Reading |
 | A damaged Commit passes the leader's check | The ID covers the body. It does not cover the signatures, so a bit that flips in one after its check is still archived. That is a fault of memory, and moves no coin. | Reading |
 
-The old release can still pass the upgrade's fence while every store is down, on machines that never got the new build. [Upgrading](../../docs/upgrading.md#the-fence) says so.
+The old release can still pass the upgrade's fence while every store is down, on machines that never got the new build. [Upgrading](upgrade.md#in-detail-the-fence) says so.
 
 ## Limits that stay
 

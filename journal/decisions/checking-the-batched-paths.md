@@ -31,7 +31,7 @@ The open bug on rivals names syncs of 300 ms on nodes and witnesses, but `slow-2
 
 Two controls ran, and failed as they must: `lying-disks` broke P7, P12 and P13, and `restore-unsalvaged` P22.
 
-These [scenarios](../../docs/fault-tests.md) ran once each, at full size with seed 1, on ten cores that they shared with other runs. So their times are no measure of speed, and a missed aim was not repeated on quiet cores. `upgrade` started from 657d967a.
+These [scenarios](../../crates/testing/README.md) ran once each, at full size with seed 1, on ten cores that they shared with other runs. So their times are no measure of speed, and a missed aim was not repeated on quiet cores. `upgrade` started from 657d967a.
 
 | scenario | accepted | longest claim, s | violations | missed aims |
 | --- | --- | --- | --- | --- |

@@ -55,7 +55,7 @@ is what removes the coordinator. With `follow` placement half of retail payments
 
 ## In detail: look-ups
 
-Spent coins are deleted, but every accepted payment is recorded: by its home until the [horizon](../../docs/horizon.md) passes it, and by the archive for good. So a coin that is absent while its parent is recorded has
+Spent coins are deleted, but every accepted payment is recorded: by its home until the [horizon](../../docs/architecture.md#the-horizon) passes it, and by the archive for good. So a coin that is absent while its parent is recorded has
 been spent, or has another owner than was stated. For each coin a shard keeps only a keyed hash (its *tag*) of the ID and the
 owner, so one answer, `spent_or_missing`, covers both. Unless the coin's shard remembers another spender, the validator asks the
 home before it rejects a payment, since the spender may be that same payment. Only the home's record shows that a payment is accepted.

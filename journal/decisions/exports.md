@@ -67,3 +67,17 @@ On MinIO with two buckets, two workers were killed 25 times while three nodes to
 The price is that a coin which all replicas of a shard have lost shows only in a quiet audit, and the output says so.
 A load must not excuse what the old audit would have caught. So the command still waits for quiet first, uses the archive only if the ledger is seen to change, and fails if any look has proved a fault.
 It also waits for the watermark to pass its own start, or a dead archive would pass for ever.
+
+## In detail: stages and workers
+
+| stage | when | what it does |
+| --- | --- | --- |
+| Changes | The lowest watermark has passed a whole minute (`--every`). | It checks the new segments, makes a row of each input and output, and sorts 256 MiB at a time into a **run**. |
+| Export | The changes have as many rows as the last export, or there are 1,024 runs. | It merges them with that export. Each spend must cancel exactly one coin, with the same owner and amount, and the rest must add up. Otherwise it exits with an error. |
+
+Both follow splits, and cross into a new epoch at its cut. Each stage is a **job**, divided into shares by stream or by range of IDs. Worker 0 publishes the job, and writes its **manifest** when all shares are done.
+It does the shares of a worker that is 15 s late, or later than its own shares took. Without worker 0, nothing is exported.
+Any worker may be killed at any moment, and loses only its unfinished shares. Two workers with one number waste work, and do no harm.
+
+The last two exports are kept, with the last 32 manifests since the earlier one and the changes that they name. Nodes neither compare, scrub nor repair `exports/`.
+The exporter goes on while any store answers, and later gives the others what they lack. Files are checked only when they are read.

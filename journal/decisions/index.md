@@ -82,3 +82,11 @@ Each row is one run of `tollgate-index-bench` with 10 million owners. Everything
 - Entries are never pruned, and the number of databases cannot change in place.
 - A database that comes back holds up the others while it catches up, since they share a reader.
 - Webhooks' settings are in one database each, and only its backups protect them.
+
+## In detail: readers and the inbox
+
+Each reader appends to an **inbox** in every database, together with its cursor and the webhooks to send. Once all readers have passed a time, the inbox is **settled** up to it:
+sorted, rid of duplicates, and turned into coins, and into entries that each carry the owner's running balance.
+
+A load from an export that is cut short starts again, and `--from-export` does nothing once the databases have their tables.
+The webhooks of a process that is killed while it sends them wait for up to 20 s.

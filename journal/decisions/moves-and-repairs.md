@@ -75,3 +75,29 @@ entry was applied. The planner no longer gives that order. Its real counterpart 
   known limit, with a guessed cause, and did not read the runs.
 - **The planner's tests demanded the early drop.** They counted the drops of a repair, because we had chosen them on purpose.
 - **Nothing looked at history** but the answers, and stray rows give no wrong answer.
+
+## In detail: a move
+
+A **move** replaces one voter in three entries, by Raft's **joint consensus**. Whichever replica leads takes the next step.
+
+1. The leader adds a learner, which fetches a snapshot and catches up. Until the next step the move can be undone.
+2. `Promote` enters the joint configuration. A decision now needs a majority of the old voters and one of the new.
+3. `Remove` leaves it, without the old voter.
+
+A **repair** is a move away from a silent voter, which keeps its vote and its data until its successor has caught up. A move that is
+under way can be turned into a repair. A voter is dropped without a successor only if an operator has removed its node. A replica is deleted when it hears of a later membership without it.
+
+## In detail: giving up a disk
+
+**Nothing is deleted, revoked or replaced until every shard that it held has a serving majority without it, by [evidence newer than
+the request](../../crates/core/directory/src/giving_up.rs).** That is a report from a leader and from a majority that follows it, each caught up and with a log that does not hang.
+A command waits up to 5 s for such reports.
+
+| what gives the disk up | while some shard needs it |
+| --- | --- |
+| `tollgate node remove` | It is refused, and names the shards. |
+| A node finds its data at another path or machine. | It keeps the data, and waits to join. |
+| Another ID runs under the node's name or address, as after a start on an empty disk. | The silent ID keeps its votes, since its disk may only be unmounted. A newer ID gets no replicas meanwhile. |
+
+No node joins under the name or address of one that is up. A certificate is revoked only once every ID of its name is removed. In
+`drain`, a name means the ID that is running.

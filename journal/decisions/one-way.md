@@ -19,7 +19,7 @@ The two ways also cost the new one. A roster was an `Option` in the genesis, the
 | --- | --- |
 | Keep both, and warn at `init` | A setting would still lead to a coin spent twice. |
 | Give a running cluster witnesses | The first mark has to be right, and only the old mechanisms could vouch for it. They would have stayed for ever. |
-| **Refuse, and move old clusters through the restore** | One way in. It costs a stop, which [the upgrade](../../docs/upgrading.md) takes. |
+| **Refuse, and move old clusters through the restore** | One way in. It costs a stop, which [the upgrade](../../docs/upgrade-and-restore.md#upgrading) takes. |
 
 ## What went
 

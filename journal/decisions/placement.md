@@ -101,3 +101,17 @@ are left out. An earlier run found three faults, which are in [bugs.md](../fixed
 At 1,000 nodes and 1,800 shards the model's directory used under 4% of a core, and its longest tick took 50 to 68 ms;
 at 14,400 shards (f1d7bd2), 15% and 86 ms. Both are wall time on the same overloaded machine. With 900 shards, while
 it was quieter, the longest tick took 5 to 7 ms.
+
+## In detail: the directory and its planner
+
+The directory only starts splits, moves and repairs, with orders that become void once the shard has changed. Payments go on while it is down.
+It has one history, so a node takes any view with a higher version, from the directory or from a peer.
+
+The planner groups nodes into **teams** of one node from each zone, and gives whole shards to teams, so that each node replicates with
+few others. It gives each team an equal weight of shards, and then evens out leaders over nodes and lanes. A shard's weight is the
+width of its range, corrected by load that has lasted for about a minute. In a cluster of 16 or more, a node or two that form no whole
+team stay empty, as spares. No shard is split while one of its nodes has 2,048 replicas.
+
+A node that is silent for the grace period (60 s) has its replicas rebuilt elsewhere, unless most of its zone or a third of the
+cluster is silent too. Leaders on [slow nodes](../../docs/overload.md#slow-machines) hand over by themselves. The planner
+gives such nodes no leadership, and does not split their teams' shards for being busier than the others.

@@ -25,3 +25,9 @@ Smaller row groups cost each payment 1.5 bytes a store, and raised its encoding 
 
 A record is a status, a second question to the home, a read, and a check that the directory is still the same one. Each wakes threads, and before the last row that was the largest part of the profile.
 Reaching 200 µs would take a status that brings the serial with it, and one check of the directory for many reads.
+
+## In detail: reading a payment back
+
+The home sends a whole payment from its spool, at up to 250 a second for each node. Otherwise it gives the payment's serial, by which the node finds it in the archive. Below the horizon, the sealed file has the serial.
+
+A payment accepted just before a split stays in the source shard's spool. If the two shards have already moved apart, reading it back waits for the next upload, normally 10 s at most.

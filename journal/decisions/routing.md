@@ -85,7 +85,7 @@ optional, and a wrong or stale choice only costs the hops again. The Rust SDK [d
    list, so that your token goes nowhere else. A client that knows the nodes by other names than their `api_address` cannot route.
 3. **Keep a link to every node if there are at most nine.** Otherwise keep one to each column, along a diagonal that you draw at random, so that you
    have most rows too.
-4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 above. Multiply that by 4 for a node that only shares a row or column with the leader, and by 16 for one
+4. **Choose for each request.** Among the endpoints whose windows have room, take the least cost by rule 2 of [the rules for clients](balancing-clients.md#in-detail-rules-for-clients). Multiply that by 4 for a node that only shares a row or column with the leader, and by 16 for one
    that shares neither. So a node that is slow, or leads a hot shard, still gets less.
 
 The first two bytes of the ID are enough to find the home. Under `follow` they are bytes 20 and 21 of the body.

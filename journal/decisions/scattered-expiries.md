@@ -2,7 +2,7 @@
 
 - **Decision:** History has 128 groups, which spans of 64 s take in turn. A fast clock admits expiries one hour further at most. A step of the
   horizon is divided by eight bytes of ID.
-- **Status:** In use since b47de3d. [docs/horizon.md](../../docs/horizon.md#the-history-on-disk) describes it.
+- **Status:** In use since b47de3d. [history-store.md](history-store.md#in-detail-the-history-on-disk) describes it.
 - **Key figure:** 70,000 payments with expiries from a whole week left a node with 510 to 770 files of history. Before, every node died of more than 16,384.
 - **What lost:** Runs that span many groups, joining neighbouring groups, and a cache of open files. They were rejected by argument, and not built.
 

@@ -89,3 +89,8 @@ so each has an attack.
 ## In detail: a map with a later term
 
 If a map names a later term than the leader's, as after old disks, the leader moves beyond it.
+
+## In detail: the two entries of a split
+
+1. **`Split`** hands over the upper range, with its coins and claims. The new shard takes the roster that is in force there, and its first seal creates its marks. Its replica on the leader's node stands for election at once.
+2. **`CloseSplit`** follows once the new shard has committed an entry, which proves that a majority holds its state. Any replica that sees this tells the leader.

@@ -93,3 +93,19 @@ One more loss was found [in review](breaking-the-log-and-rebuild.md): if the las
 At 38b9b87b the main job had a p99 of 58, 379 and 61 ms, and of 59, 64 and 57 with a store 40 ms away. We did not record the disk during the bad run.
 With both stores in a MinIO on the same machine, it was not held at all. We did not separate MinIO's CPU from its disk.
 A restore of 150 million coins was tried on a disk with 41 GB free, where it needs about 68, and ended with an error. That size is still not timed.
+
+## In detail: damaged disks
+
+Damage to a checkpoint, a page, an entry or a block of history costs only the replicas that it belongs to. A node that meets it exits, and its next start
+[**drops** those replicas](../../crates/server/storage/src/salvage.rs): it sets their files and entries aside, and they wait for a snapshot. A dropped replica keeps its term and its vote.
+Small files, such as the node's identity and its view, hold their contents twice, and each has a [spare file](../../crates/server/storage/src/small_file.rs).
+
+All of a node's replicas share one log, and a round costs it one write and one sync. Each sector has the **stamp** of its write, and each write has an **outline** of
+the log, with every replica's vote. The outline is also copied to a file of its own. [A start decides](../../crates/server/storage/src/log/recovery.rs) by those:
+
+- A last write that has an older stamp inside it was torn by a crash. It was never acknowledged, and costs nothing.
+- An entry that is damaged or missing costs the replica that it belongs to.
+- If the end of the log is damaged, the node goes back to an earlier write, and warns. Its disk is then an old one, which its witnesses and partners notice.
+
+A node whose disk is empty does not take its old place, nor does one that has lost a small file with its spare, or every outline. It joins the cluster under a new
+node ID, and its replicas are rebuilt. A read that fails is not damage: the node exits, says why, and changes nothing.

@@ -26,4 +26,4 @@ Side by side, on eight cores each, 3d41e86 then failed and 7c8fdda passed.
 
 The run in the table's third row failed for another reason. The machine's load was over 140, and the cluster accepted about 18,000 of the 20,000 payments that were offered each second. They expire after 6 s, and 19,185
 were never accepted. The run also reported two rejections without a cause. In both, the generator had sent a child whose parent was never accepted, and the answer was `spent_or_missing`. That is
-[the right answer](../../docs/horizon.md#what-is-answered-below-it) once such a parent is below the horizon, but the generator and the checker allow it only after they have been told that the parent expired. [Both have since been corrected](../fixed-bugs/before-f27bd9e.md#from-3d41e86-on).
+[the right answer](../../docs/architecture.md#the-horizon) once such a parent is below the horizon, but the generator and the checker allow it only after they have been told that the parent expired. [Both have since been corrected](../fixed-bugs/before-f27bd9e.md#from-3d41e86-on).

@@ -57,3 +57,18 @@ Requests wait for the [packet budget](flush-policy.md) and may take a relay, so 
 - Times are those of a lane's turns, so the work within a turn is counted in the stage that follows it.
 - A sync includes the wait for the log's thread, and for the lane to hear of it.
 - Status queries, Settles and submissions that are refused before a lane has them leave no spans.
+
+## In detail: the stages that `bench` prints
+
+| stage | what it holds |
+| --- | --- |
+| `client` | The generator's batching and lag, the public API in both directions, retries, and waiting for a parent's ack. |
+| `admission`, `signatures`, `validator` | The queues and work of the node that took the payment. |
+| `claim_hop`, `commit_hop` | The trip to the shard's leader and back, including the time until a packet leaves and until the receiving lane handles it. Of several claims, the slowest counts. For an offered payment `claim_hop` is a single hop, since the grant goes straight to the home. |
+| `claim_queue`, `commit_queue` | At the leader, until the write is in a log entry. |
+| `claim_sync`, `commit_sync` | The slower of the leader's sync and the quickest follower's. |
+| `claim_replication`, `commit_replication` | The rest of the time until the leader replies: the trip to a follower and back, waiting behind earlier entries, and the witnesses' round trip and sync. |
+| `contention`, `unexplained` | `contention` is time in dry runs and Aborts. `unexplained` is time in calls for which the leader's spans were not found. |
+
+No figure compares two machines' clocks. A payment with every input at home counts as zero in the claim stages, and one that was never
+accepted is left out. `merge` pools each part's median and slowest payments.

@@ -66,3 +66,10 @@ The wire, the storage, the data directory and a witness's disk had a version eac
 - **The golden bytes are recorded, and not written by hand:** one message from the simulator for each variant, and the folders of a crashed cluster. A schema derived from the types would also cover rare variants, but not the bytes inside entries and files.
   Calls between nodes outside their links have no golden bytes.
 - **The commit is known only to the program.** In a library it would rebuild every crate at each commit.
+
+## In detail: the fence
+
+A shard of that release answers only after reading its members' marks in the archive, and stops if it lacks an entry that one names. The fence is a mark that no log has. It holds across restarts.
+The proof follows it: no shard serves, most voters of each have applied their whole log, no spool has a record, and the archive has the coins that the audit counts. So a client that was not stopped can make the upgrade refuse, but cannot lose a payment by it.
+
+Until a node has started with this build, two things still let that release pass the fence: an outage of every store, and `vouch --accept-loss`. So do step 4 on every machine, or wipe its disk.

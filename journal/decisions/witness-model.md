@@ -158,3 +158,17 @@ A replica that reaches no quorum of witnesses does not campaign, but votes and f
 ## In detail: incarnations that no roster names
 
 An incarnation that is not named counts only if it has read its copies in the archive, and if the leader had heard of it before it asked. Otherwise witnesses that forget one after another could add up to a quorum.
+
+## In detail: starting and electing
+
+1. **It shuts out the earlier start.** Every message between replicas names the incarnations of both nodes, which they learn by a fresh challenge. A leader forgets what an earlier start acknowledged.
+2. **It [asks the other voters](../../crates/core/multiraft/src/witnessing/startup.rs),** and waits up to a second for them. It casts no vote in their highest term. Until it has caught up, it helps to elect no log
+   that is behind that of a voter who still answers. So a holder that is in reach protects an entry even if a witness has forgotten it too.
+3. **It [reads the witnesses](../../crates/core/multiraft/src/witnessing/fence.rs),** as any replica does while it has no leader. If it could not seal, the lowest mark that would let it is its **fence**.
+   It then does not campaign, and compares candidates with the fence *instead of* its own log, which may be of a history that has lost.
+4. **It has caught up** once it has applied all that the first leader it heard had. It then logs `this replica is current`, and only then answers from its own state.
+
+## In detail: changing the roster
+
+A `Witnesses` entry in the group's log begins the next roster. When the directory orders other witnesses, the group logs them once each has answered.
+A group seats a [spare](../../crates/core/multiraft/src/witnessing/seating.rs) by itself, and one from another zone only while every voter answers. The directory orders the silent witness back once it answers.

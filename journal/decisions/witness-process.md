@@ -1,7 +1,7 @@
 # The witness process, and the nodes' client of it
 
 - **Decision:** One thread reads every request, makes one synced write in place, and replies. Lanes write their own requests, and wake only for the reply that completes a quorum.
-- **Status:** In use since 55168447. [The manual](../../docs/witness.md) describes it.
+- **Status:** In use since 55168447. [The last sections](#in-detail-its-folder-and-ports) describe it.
 - **Key figure:** A mark's round trip took 510 to 710 µs at the median, where a bare TCP echo around one synced write took 330 to 520.
 - **What lost:** Appending to a log, `O_DIRECT`, and waking the lane for every reply.
 
@@ -69,3 +69,60 @@ A first start has no copy anywhere. We first thought to excuse a disk with no ma
 
 The first channel reused the mesh's keepalive, and never told it of what it had read. So every channel closed after 2 s. No test lasted that long without repeating its requests, and the example above found it by hanging.
 `a_channel_stays_open_for_just_as_long_as_its_questions_are_answered` now covers it.
+
+## In detail: its folder and ports
+
+The folder is like a node's, and runs with `tollgate node --config node.toml`. A `[witness]` section names the `ledger` and the archive's `epoch`. Of a node's other keys it uses those for
+addresses, certificates, the data directory, the archive and logging, and `secure`.
+
+| port | serves | to whom |
+| --- | --- | --- |
+| `peer_listen` | Marks, and its status | Nodes of that ledger and epoch, over mutual TLS |
+| | All its marks, and retirement | Only a holder of `ca.key`, such as `tollgate restore` |
+| `api_listen` | `/livez`, `/readyz`, and `/metrics` with the prefix `tollgate_witness_` | Anybody, over TLS if `secure` is set |
+
+The metrics show how busy the ledger is, and nothing of any payment. A witness does not learn of revoked certificates, so close its peer port to a node that you have removed.
+
+A witness's certificate can neither dial anybody nor answer as a node. A node checks the name in it against the cluster's view, so one process never fills two seats.
+
+## In detail: a mark's path
+
+1. At the end of its turn, a lane writes one request to each witness, on its own thread and outside the packet pacer.
+2. One thread of the witness reads all requests that have arrived, makes one synced write, and replies. It writes nothing if no mark has changed.
+3. The [thread that serves the node's links](../../docs/overload.md#threads) reads the replies. The one that completes a quorum gives the lane a turn.
+
+A node dials a witness when it first needs it, and then at most 160 ms after each failure. It replaces a connection that is silent for 2 s, and doubles that time, up to 16 s, while new ones fare no better.
+At most 32 requests wait for a dial, and 1 MiB waits for a witness that does not read. The rest are dropped, and the lanes repeat them.
+
+## In detail: its disk
+
+`data/marks` takes 516 KiB, and grows only when there are more than about 300 groups. It is overwritten in place, so a sync changes no metadata. [`synced_file.rs`](../../crates/server/witness/src/synced_file.rs) gives the layout. Its header names the cluster's [format](../../docs/upgrade-and-restore.md#upgrading).
+
+| what happens | what the witness does |
+| --- | --- |
+| The last write was torn | Drops that write, which it never answered. |
+| The file is damaged, even in its last write | Renames it to `marks.damaged`, and begins a disk with a new ID. |
+| The file is missing | Begins a disk with a new ID. |
+| The file is another witness's or another epoch's, has a later format, or is in use | Refuses to start. |
+| A write or a sync fails | Exits without answering. |
+
+## In detail: its copies in the archive
+
+Each store has `epochs/EPOCH/witnesses/NAME.marks`, which readers of the archive ignore. Every second, the witness reads that object, takes any higher marks from it, and replaces it if it is behind.
+That is two reads and one write for each store, and no payment waits for them. In a versioned bucket, let old versions under that prefix expire.
+
+A new start counts in rosters that do not name it only once some store has shown it its copy. So **after a power cut of a whole trio, payments wait for one store**, and old disks on all three are noticed.
+
+If no store has its copy, the witness writes one only if no roster has named that disk, or once a roster names the new start. So if the copies are lost and the whole trio restarts, it waits until they are put back,
+or for a [restore](../../docs/upgrade-and-restore.md). A witness with no `archive` keeps no copy and makes no such check.
+
+The copies may be as old as the disks. So once most of a shard's witnesses have restarted, its leader also asks the archive for the record after its last. It answers `no_majority` until one store has replied, and goes on refusing, with `archive_mismatch`, if any has that record.
+
+## In detail: a lost disk
+
+A witness on an empty disk counts once a roster names it, which takes moments while the other two keep running. If one of those restarts first, its disk could be an old one, and a mark could be on neither.
+So the groups refuse, and `awaiting_witnesses` names the lost disk. `tollgate witness abandon --yes`, with no names, states that no running witness's disk has gone back, and they go on.
+
+## In detail: retirement
+
+A retired witness takes no mark and counts nowhere, for good. It retires when a restore tells it to, or when it finds the next epoch in any store. That outlasts a restart.

@@ -16,7 +16,7 @@ The directory counted a partner that was up, although it had not rejoined, and o
 
 ## The fix
 
-The join obeys [the rule for giving up a disk](../../docs/replication.md#giving-up-a-disk), each time that it is sent. A partner that restarts just after the
+The join obeys [the rule for giving up a disk](../decisions/moves-and-repairs.md#in-detail-giving-up-a-disk), each time that it is sent. A partner that restarts just after the
 join needs a vouch or the data that was set aside, which is kept and still has its vote.
 
 ## Changed tests

@@ -14,7 +14,7 @@ The directory took a join under the same name for proof that the earlier disk no
 
 ## The fix
 
-The first alarm says to put the disk back. The second advises a removal only if [the rule](../../docs/replication.md#giving-up-a-disk) allows it, and names the ID if the
+The first alarm says to put the disk back. The second advises a removal only if [the rule](../decisions/moves-and-repairs.md#in-detail-giving-up-a-disk) allows it, and names the ID if the
 name has several. The runbook's remedies now say to keep a disk until its replicas are rebuilt.
 
 ## Review

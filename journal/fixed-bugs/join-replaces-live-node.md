@@ -18,7 +18,7 @@ A join replaced whoever had the address that the newcomer stated, at once, and n
 ## The fix
 
 A join is refused until the old node is down, and replaces nobody itself. The directory replaces a silent ID once another runs in its place and
-[the rule](../../docs/replication.md#giving-up-a-disk) allows it. A replaced node is dialled for as long as it has replicas. The data directory is locked before the join.
+[the rule](../decisions/moves-and-repairs.md#in-detail-giving-up-a-disk) allows it. A replaced node is dialled for as long as it has replicas. The data directory is locked before the join.
 
 ## Attempts that failed
 

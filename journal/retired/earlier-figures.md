@@ -255,3 +255,7 @@ These are single runs at a42f279b. During the last three, the host took up to on
 | `retail` at 220,000 a second, 20 million coins, 60 s | Not held: 197,000 a second were accepted. |
 | `retail` at 150,000 a second, with both stores in a MinIO on the same cores and disk | Not held: 105,000 a second were accepted. |
 | The same, with 40 ms before each call to MinIO | Not held: 122,000 a second. |
+
+## Costs before witnesses
+
+The manual's table of capacity was worked out from 69 µs of CPU a payment on 15 two-core machines, 93 µs on 63 and 127 µs on 99. Those builds wrote 2.1 to 3.3 kB a payment.

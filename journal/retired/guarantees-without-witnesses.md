@@ -77,7 +77,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 - **A long outage, a silent node and a slow clock in one shard can together refuse payments.** Two clocks cannot show which is wrong. If the shard has been off
   for about two hours or more, and comes back with one voter missing, one clock as slow and no majority of right clocks among the nodes that the directory hears, it answers `expiry_too_far` until either fault is repaired.
 - **The archive is about 10 s behind,** and further during an outage. If every replica of a shard is lost, so are the payments that it had not uploaded. [A restore](../../docs/deployment.md) brings back all the others, but needs a backup of the nodes to start from.
-- **Old payments are only as available, and as safe, as the archive.** Below the [horizon](../../docs/horizon.md), a status, a resubmission or a look-up is answered from it, 2,000 times a second at each node, and the rest wait their turn.
+- **Old payments are only as available, and as safe, as the archive.** Below the [horizon](../../docs/architecture.md#the-horizon), a status, a resubmission or a look-up is answered from it, 2,000 times a second at each node, and the rest wait their turn.
   If a sealed file is lost or damaged in every store, those answers are `archive_unavailable`, and never `expired`.
 - **One stalled shard, or the directory, stops every horizon.** History then grows on all nodes until it is back, and a shard whose disk reaches its reserve refuses payments.
 - **One of the archive's stores must keep each file.** Every file is in two stores, and nodes restore one from the other. They find a lost or truncated file by comparing listings, about 5,000 names
