@@ -69,6 +69,8 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
 
         stated = fade(stated).max(lateness.median() + syncs.median());
         let slowness = Slowness::from(stated);
+        let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
+        tracing::debug!(late_us, sync_us, stated_us = slowness.0, "measured a window");
         meters.slowness_us.store(slowness.0, Relaxed);
         mesh.set_slowness(slowness);
         lanes.set_slowness(slowness);

@@ -39,6 +39,9 @@ pub(crate) enum GroupEntry {
     Witnesses(Vec<Seat>),
 }
 
+/// A leader's debug log has the times of one entry in this many.
+const LOG_ONE_IN: u64 = 8;
+
 impl GroupEntry {
     pub fn of(entry: &Entry) -> Option<Self> {
         Some(Stamp::strip(entry)).filter(|bytes| !bytes.is_empty()).map(decode)
@@ -65,7 +68,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             let state = self.lifecycle.state_mut().expect("an uninitialized replica commits nothing");
             state.advance_to(entry);
             io.recent_log_bytes += entry.data.len() as f64;
-            state.machine.note_sync(self.sync_times.apply(entry.index));
+            let sync = self.sync_times.apply(entry.index);
+            if let Some(sync) = sync.as_ref().filter(|_| is_ours && entry.index.is_multiple_of(LOG_ONE_IN)) {
+                let [sync_us, commit_us] = [sync.end, io.now].map(|end| (end - sync.start).as_micros());
+                tracing::debug!(group = %self.group, sync_us, commit_us, "committed an entry");
+            }
+            state.machine.note_sync(sync);
             match change {
                 Some(GroupEntry::Split { at, starts }) => self.split(io, at, &starts),
                 Some(GroupEntry::CloseSplit) => state.open_split = None,

@@ -49,7 +49,7 @@ enum Contents {
 }
 
 /// Where a request lies. It is valid until its batch is sent, and then for as long as it is [held](Batches::hold).
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) struct Spot {
     batch: u32,
     offset: u32,

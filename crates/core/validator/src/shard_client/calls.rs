@@ -48,7 +48,7 @@ pub(super) struct BatchedCall {
     pub kind: RequestKind,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum RequestKind {
     /// A read or a dry run, which does not go through the log.
     Unlogged,

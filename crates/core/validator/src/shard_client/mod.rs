@@ -412,8 +412,23 @@ impl<T: Copy> ShardClient<T> {
         if ticked {
             self.watch_shards(now, &owed);
             self.recall(now);
+            self.log_oldest_call(now);
             self.calls.shrink();
             self.batches.shrink();
+        }
+    }
+
+    fn log_oldest_call(&self, now: Now) {
+        let owed = self.calls.singles.iter().map(|(_, call)| call).filter(|call| call.owed_since.is_some());
+        if tracing::enabled!(tracing::Level::DEBUG)
+            && let Some(call) = owed.min_by_key(|call| call.began)
+            && now >= call.began + PASSED_OVER_BY
+        {
+            let &SingleCall { began, sent, parked, ref request, .. } = call;
+            let (group, kind) = (self.map.route(request.op.prefix()).group, RequestKind::of(&request.op));
+            let (age_ms, copy_age_ms) = ((now - began).as_millis(), (now - sent).as_millis());
+            let late = self.calls.singles.len();
+            tracing::debug!(%group, ?kind, age_ms, copy_age_ms, parked, late, "the oldest open call");
         }
     }
 
@@ -447,6 +462,7 @@ impl<T: Copy> ShardClient<T> {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
             if let Some((calls_left, reason)) = health.tick(now, owed[position], spare) {
+                tracing::debug!(%group, calls_left, owed = owed[position], "limiting a shard's new work");
                 self.limits.push(ShardLimit { range: route.range, calls_left, reason });
             }
             if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
