@@ -204,7 +204,7 @@ async fn read<T: BorshDeserialize>(stream: &mut TlsStream<TcpStream>, max_bytes:
     let (ours, length) = (offered_formats(), stream.read_u32_le().await?);
     if !ours.overlaps(theirs) {
         return Err(invalid(format!(
-            "the peer speaks {theirs}, and this process {ours}. See docs/upgrading.md"
+            "the peer speaks {theirs}, and this process {ours}. See docs/upgrade-and-restore.md"
         )));
     }
     if length > max_bytes {

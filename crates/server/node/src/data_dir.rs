@@ -230,7 +230,7 @@ fn decode<T: BorshDeserialize>(loaded: Result<Option<Vec<u8>>, Failure>) -> Resu
     let bytes = loaded.map_err(|mut failure| {
         if failure.kind == FailureKind::Version {
             failure.message +=
-                ". Nothing was changed. docs/upgrading.md says how to move a cluster to this build";
+                ". Nothing was changed. docs/upgrade-and-restore.md says how to move a cluster to this build";
         }
         failure
     })?;

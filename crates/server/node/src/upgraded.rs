@@ -78,7 +78,7 @@ async fn await_genesis(config: &NodeConfig, ledger: LedgerId) -> Result<Genesis>
     }
     bail!(
         "{data} is from the release 657d967a, and has not been changed. Start every node once more with that release, \
-         stop the clients, and run `tollgate upgrade` of this build. docs/upgrading.md has the steps"
+         stop the clients, and run `tollgate upgrade` of this build. docs/upgrade-and-restore.md has the steps"
     )
 }
 

@@ -1,4 +1,4 @@
-//! `tollgate-index-bench`: times a real index on a real cluster. `docs/index.md` gives the method.
+//! `tollgate-index-bench`: times a real index on a real cluster. `docs/balances.md` gives the method.
 
 use std::collections::HashMap;
 use std::path::PathBuf;

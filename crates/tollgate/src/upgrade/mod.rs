@@ -1,5 +1,5 @@
 //! `tollgate upgrade`: raises a cluster's [format](raise), or moves one of the release 657d967a to this build.
-//! `docs/upgrading.md` is its manual.
+//! `docs/upgrade-and-restore.md` is its manual.
 //!
 //! That release's logs hold entries that no witness has marked, so they cannot be used. The ledger instead goes through the
 //! archive, as in a restore. Each step leaves a note there, so the command may be killed and repeated, from any machine.
@@ -35,7 +35,7 @@ const EXAMPLES: &str = "Examples:
   tollgate upgrade --admin-dir tollgate-cluster/admin --view view \\
     --witness x.example.com/east --witness y.example.com/west --witness z.example.com/north
 
-docs/upgrading.md has every step.";
+docs/upgrade-and-restore.md has every step.";
 
 /// Raise a running cluster's format, or move a cluster of the release 657d967a to this build
 ///

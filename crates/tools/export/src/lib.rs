@@ -1,4 +1,4 @@
-//! The ledger's unspent coins, computed from the archive alone. `docs/exports.md` gives the files.
+//! The ledger's unspent coins, computed from the archive alone. The archive's `FORMAT.md` gives the files.
 //!
 //! Each payment becomes a row for every coin that it makes or spends. Rows are sorted by coin into *runs*. Merging
 //! all runs brings each spend next to its coin, and what is left over is an *export*.

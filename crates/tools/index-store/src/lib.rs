@@ -1,4 +1,4 @@
-//! The index's tables, in SQLite or PostgreSQL. `docs/index.md` describes the whole.
+//! The index's tables, in SQLite or PostgreSQL. `docs/balances.md` describes the whole.
 //!
 //! Payments come in no order, and some come twice. So a reader only [appends](Database::append) their [`Posting`]s to an
 //! inbox. Once every reader has passed a time, the inbox is [settled](Database::settle) up to that time: sorted, rid of

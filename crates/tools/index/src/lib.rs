@@ -1,7 +1,7 @@
 //! `tollgate index`: a reader of the feed that keeps every owner's money, serves it over HTTP, and sends webhooks.
 //!
 //! All its state is in the databases, whose rules are in `tollgate-index-store`. So any number of processes may run, and
-//! any may be killed. `docs/balances.md` describes the API, and `docs/index.md` how to run it.
+//! any may be killed. `docs/balances.md` describes the API, and how to run it.
 
 mod api;
 mod opening;
