@@ -4,12 +4,13 @@ import asyncio
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 from conftest import Cluster
 from test_outcomes import MINTS, gateway
 
-from tollgate import AsyncClient, Denied, Output, Payment, Rejected, SecretKey, SignedPayment, Status
+from tollgate import AsyncClient, Denied, InDoubt, Output, Payment, Rejected, SecretKey, SignedPayment, Status
 
 ALICE = SecretKey.generate()
 BUSY = {"code": "busy", "message": "", "retry": True, "retry_after_ms": 1}
@@ -41,6 +42,30 @@ def test_a_payment_that_must_be_retried_holds_up_no_other() -> None:
         with pytest.raises(Denied):
             held.result(60)
     assert max(sizes) > 1
+
+
+@pytest.mark.parametrize("fault", [RuntimeError, KeyboardInterrupt])
+def test_a_thread_that_does_not_start_strands_no_payment(fault: Any) -> None:
+    def respond(request: Any) -> tuple[int, Any]:
+        return 200, {"id": SignedPayment.decode(bytes.fromhex(request["encoded"])).id, "status": "accepted"}
+
+    def start() -> None:
+        joined.append(client.submit_later(MINTS[1]))
+        raise fault
+
+    joined: list[Any] = []
+    with gateway(respond) as client:
+        with patch("tollgate._gatherer.Thread") as thread, pytest.raises(fault):
+            thread.return_value.start = start
+            client.submit_later(MINTS[0])
+        assert isinstance(joined[0].exception(0), InDoubt)
+        assert client.submit_later(MINTS[2]).exception(60) is None
+
+
+def test_a_retry_is_never_final() -> None:
+    answers: Any = iter([{"status": "retry", "error": BUSY | {"retry": False}}, {"status": "accepted"}])
+    with gateway(lambda _: (200, {"outcomes": [{"id": MINTS[0].id} | next(answers)]})) as client:
+        assert client.submit_all(MINTS[:1]) == [None]
 
 
 def rivals(cluster: Cluster) -> list[SignedPayment]:

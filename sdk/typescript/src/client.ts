@@ -77,9 +77,10 @@ export class Client {
       ["accepted", "expired"],
       options,
     );
-    return status === "accepted"
-      ? { status, signed: SignedPayment.decode(encoded), timestampUs: BigInt(timestamp_us) }
-      : { status };
+    if (status !== "accepted") return { status };
+    const signed = SignedPayment.decode(encoded);
+    if (signed.id !== id.toLowerCase()) throw misfit();
+    return { status, signed, timestampUs: BigInt(timestamp_us) };
   }
 
   #lookUp<Status extends string>(route: string, id: string, suffix: string, expected: Status[], options: CallOptions) {

@@ -77,6 +77,12 @@ test("a status must be of the payment that was asked for", async (t) => {
   assert.equal(await client.status(id), "lost_for_good");
 });
 
+test("a record must be of the payment that was asked for", async (t) => {
+  const { id } = mint();
+  const { client } = await scripted(t, [200, { id, status: "accepted", encoded: mint().encoded, timestamp_us: "1" }]);
+  await assert.rejects(client.record(id), /does not fit/);
+});
+
 test("calls that are aborted give their places back", async (t) => {
   const [{ id }, aborter] = [mint(), new AbortController()];
   const { client } = await scripted(t, [200, { id, status: "accepted" }]);

@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from dataclasses import dataclass, field
 from threading import Condition, Thread
 
+from .errors import InDoubt
 from .payment import SignedPayment
 
 BATCH_PAYMENTS = 500
@@ -31,6 +32,7 @@ class _Batch:
     payments: list[SignedPayment] = field(default_factory=list)
     outcomes: list[Future[None]] = field(default_factory=list)
     size: int = 0
+    is_closed: bool = False
 
     def add(self, payment: SignedPayment, size: int) -> Future[None]:
         outcome: Future[None] = Future()
@@ -51,6 +53,10 @@ class _Batch:
             outcome.set_exception(error)
         else:
             outcome.set_result(None)
+
+    def fail(self, error: Exception) -> None:
+        for position in range(len(self.payments)):
+            self.settle(position, error)
 
 
 class Gatherer:
@@ -80,8 +86,25 @@ class Gatherer:
             self._send(batch, submit)
         else:
             # Starting a thread lets others run. With the lock held, they would all queue for it.
-            Thread(target=self._gather, args=(batch, submit), daemon=True).start()
+            self._start(batch, submit)
         return outcome
+
+    def _start(self, batch: _Batch, submit: Submit) -> None:
+        try:
+            Thread(target=self._gather, args=(batch, submit), daemon=True).start()
+        except BaseException as error:
+            # Other callers may have joined the batch, and would wait for ever.
+            if self._close(batch):
+                batch.fail(InDoubt(f"no thread could send the payment: {error!r}"))
+            raise
+
+    def _close(self, batch: _Batch) -> bool:
+        """Only one caller gets true, and must settle the batch."""
+        with self._changed:
+            if self._open is batch:
+                self._open = None
+            was_closed, batch.is_closed = batch.is_closed, True
+            return not was_closed
 
     def _has_room(self) -> bool:
         return self._calls < (_CROWDED_CALLS_AT_ONCE if self._is_crowded else _CALLS_AT_ONCE)
@@ -89,8 +112,8 @@ class Gatherer:
     def _gather(self, batch: _Batch, submit: Submit) -> None:
         with self._changed:
             self._changed.wait_for(self._has_room, _LONGEST_WAIT_S)
-            if self._open is batch:
-                self._open = None
+            if not self._close(batch):
+                return
             self._is_crowded = len(batch.payments) > 1
             self._calls += 1
         self._send(batch, submit)
@@ -99,8 +122,7 @@ class Gatherer:
         try:
             submit(batch.payments, batch.settle)
         except Exception as error:  # noqa: BLE001 - Raised by those who wait.
-            for position in range(len(batch.payments)):
-                batch.settle(position, error)
+            batch.fail(error)
         finally:
             with self._changed:
                 self._calls -= 1

@@ -342,7 +342,9 @@ def _read_outcome(outcome: Any, payment: SignedPayment) -> Rejected | TryError |
         case {"status": "accepted", "id": about} if about == payment.id:
             return None
         # A payment that the node cannot decode has no ID.
-        case {"status": "rejected" | "retry", "error": error} if outcome.get("id", payment.id) == payment.id:
+        case {"status": "rejected", "error": error} if outcome.get("id", payment.id) == payment.id:
+            return failure(error)
+        case {"status": "retry", "error": {"retry": True} as error}:
             return failure(error)
     return unexpected(outcome)
 
