@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -118,7 +119,7 @@ type finding struct {
 func (c *Client) lookUp(ctx context.Context, route string, id fmt.Stringer, suffix string, expected ...Status) (result finding, err error) {
 	err = c.lookUps.persist(ctx, func(send sender) error {
 		var found finding
-		if err := send(route+id.String()+suffix, nil, &found); err != nil {
+		if err := send(http.MethodGet, route+id.String()+suffix, nil, &found); err != nil {
 			return err
 		}
 		if found.ID != id.String() || !slices.Contains(append(expected, NotFound, MaybeLost), found.Status) {

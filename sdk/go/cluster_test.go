@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strconv"
@@ -93,6 +94,23 @@ func TestTheIndexRoundsNothing(t *testing.T) {
 	c.mint(1, 2)
 	if balance := must(index.Balance(c.ctx, alice)); balance.String() != "18446744073709551617" {
 		t.Error(balance)
+	}
+}
+
+func TestWebhooksAreSetListedAndDeleted(t *testing.T) {
+	c, receiver := connect(t), httptest.NewServer(nil)
+	defer receiver.Close()
+	index, alice := must(tollgate.NewIndex(c.config)), c.alice.Owner()
+	kept := must(index.SetWebhook(c.ctx, alice, receiver.URL+"/kept", ""))
+	gone := must(index.SetWebhook(c.ctx, alice, receiver.URL+"/gone", kept.Secret))
+	if gone.Secret != kept.Secret || index.DeleteWebhook(c.ctx, alice, gone.URL) == nil {
+		t.Error(kept, gone)
+	}
+	for range 2 {
+		must(0, index.DeleteWebhook(c.ctx, alice, gone.ID))
+	}
+	if left := must(index.Webhooks(c.ctx, alice)); !slices.Equal(left, []tollgate.Webhook{{ID: kept.ID, URL: kept.URL}}) {
+		t.Error(left)
 	}
 }
 

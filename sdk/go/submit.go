@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"sync"
 )
 
@@ -83,7 +84,7 @@ func submitOnce(send sender, batch []openPayment) (open []openPayment, err error
 			}
 		}
 	}
-	if err := send("/v1/batches", map[string]any{"payments": submissions}, &reply); err != nil {
+	if err := send(http.MethodPost, "/v1/batches", map[string]any{"payments": submissions}, &reply); err != nil {
 		return batch, err
 	}
 	if len(reply.Outcomes) != len(batch) {

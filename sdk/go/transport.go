@@ -37,8 +37,8 @@ type transport struct {
 	places chan struct{}
 }
 
-// sender makes one HTTP request to one endpoint, and decodes a reply of status 200.
-type sender func(path string, body, reply any) error
+// sender makes one HTTP request to one endpoint, and decodes a reply of status 200. Without reply, it expects 204.
+type sender func(method, path string, body, reply any) error
 
 func newTransport(config Config, tryFor time.Duration) (*transport, error) {
 	urls, err := config.URLs()
@@ -60,7 +60,7 @@ func newTransport(config Config, tryFor time.Duration) (*transport, error) {
 }
 
 func (t *transport) get(ctx context.Context, path string, reply any) error {
-	return t.persist(ctx, func(send sender) error { return send(path, nil, reply) })
+	return t.persist(ctx, func(send sender) error { return send(http.MethodGet, path, nil, reply) })
 }
 
 // persist repeats try until it succeeds, is refused for good, or runs out of time.
@@ -80,7 +80,9 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 	for pause := firstPause; ; pause = min(2*pause, maxPause) {
 		turn := t.current.Load()
 		endpoint := t.urls[turn%uint32(len(t.urls))]
-		err := try(func(path string, body, reply any) error { return t.send(ctx, endpoint.String()+path, body, reply) })
+		err := try(func(method, path string, body, reply any) error {
+			return t.send(ctx, method, endpoint.String()+path, body, reply)
+		})
 		refusal, isRefusal := errors.AsType[*APIError](err)
 		if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted || errors.Is(err, http.ErrSchemeMismatch) {
 			unusable[endpoint] = true
@@ -103,10 +105,9 @@ func (t *transport) persist(ctx context.Context, try func(sender) error) error {
 	}
 }
 
-func (t *transport) send(ctx context.Context, target string, body, reply any) (err error) {
-	method, sent := http.MethodGet, []byte(nil)
+func (t *transport) send(ctx context.Context, method, target string, body, reply any) (err error) {
+	var sent []byte
 	if body != nil {
-		method = http.MethodPost
 		if sent, err = json.Marshal(body); err != nil {
 			return err
 		}
@@ -114,6 +115,9 @@ func (t *transport) send(ctx context.Context, target string, body, reply any) (e
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(sent))
 	if err != nil {
 		return err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
 	}
 	if t.token != "" {
 		request.Header.Set("Authorization", "Bearer "+t.token)
@@ -126,6 +130,9 @@ func (t *transport) send(ctx context.Context, target string, body, reply any) (e
 	received, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err != nil {
 		return err
+	}
+	if reply == nil && response.StatusCode == http.StatusNoContent {
+		return nil
 	}
 	if response.StatusCode == http.StatusOK {
 		return json.Unmarshal(received, reply)

@@ -137,6 +137,20 @@ def test_a_webhook_is_believed_only_as_it_was_signed(cluster: Cluster, index: In
             verify_webhook(secret, forged_headers, forged_body)
 
 
+def test_webhooks_are_listed_and_deleted(cluster: Cluster, index: Index) -> None:
+    # The owner is never paid, so nothing is sent there.
+    address, urls = SecretKey.generate().address, [f"{cluster.index_url}/{name}" for name in ("gone", "kept")]
+    for url in urls:
+        index.set_webhook(address, url)
+    gone, kept = sorted(index.webhooks(address), key=lambda it: it.url)
+    assert [gone.url, kept.url] == urls
+    with pytest.raises(ValueError, match="webhook's ID"):
+        index.delete_webhook(address, gone.url)
+    for _ in range(2):
+        index.delete_webhook(address, gone.id)
+    assert index.webhooks(address) == [kept]
+
+
 def test_the_wallet_waits_lists_and_refunds(cluster: Cluster, index: Index, tmp_path: Path) -> None:
     def wallet(*words: str, folder: str = "shop", succeeds: bool = True) -> str:
         flags = ["--endpoints", cluster.endpoints[0], "--index", cluster.index_url, "--deadline", "60"]

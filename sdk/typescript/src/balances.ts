@@ -1,8 +1,8 @@
 // Calls to `tollgate index`. docs/balances.md describes its API.
 
 import type { Coin, Kind } from "./encoding.js";
-import { InsufficientFundsError } from "./errors.js";
-import { formatAddress, toOwner } from "./owners.js";
+import { ApiError, InsufficientFundsError } from "./errors.js";
+import { formatAddress, fromHex, toOwner } from "./owners.js";
 import type { PaymentRequest } from "./request.js";
 import { type CallOptions, INDEX, resolve, type Settings } from "./settings.js";
 import { ANSWER_WITHIN_MS, misfit, Transport } from "./transport.js";
@@ -22,6 +22,14 @@ export interface Entry {
   reference: Uint8Array;
   /** The addresses of the first four payers or payees. */
   counterparties: string[];
+}
+
+/** A URL that is told of an owner's payments. Its calls need a token that was issued for the owner, or an admin's. */
+export interface Webhook {
+  id: string;
+  url: string;
+  /** Why the latest deliveries have failed, if they have. */
+  trouble: string | null;
 }
 
 type Query = Record<string, string>;
@@ -87,6 +95,45 @@ export class Index {
       }
     }
   }
+
+  /** Has the owner's later payments sent to `url`. The secret that signs them is new, unless you give it. */
+  setWebhook(
+    address: string,
+    url: string,
+    options: CallOptions & { secret?: string } = {},
+  ): Promise<Webhook & { secret: string }> {
+    const path = pathOf(address, "webhooks");
+    return this.#questions.persist(options, async (send) => {
+      const hook = (await send(path, { url, secret: options.secret })) as Webhook & { secret: string };
+      if (!hook.secret) throw misfit();
+      return hook;
+    });
+  }
+
+  webhooks(address: string, options: CallOptions = {}): Promise<Webhook[]> {
+    const path = pathOf(address, "webhooks");
+    return this.#questions.persist(options, async (send) => {
+      const { webhooks } = (await send(path)) as { webhooks?: Webhook[] };
+      if (!webhooks) throw misfit();
+      return webhooks;
+    });
+  }
+
+  /** Removes a webhook, with all that it has yet to be sent. It succeeds if the webhook is gone already. */
+  async deleteWebhook(address: string, id: string, options: CallOptions = {}): Promise<void> {
+    const path = pathOf(address, `webhooks/${fromHex(id, 16, "a webhook's ID").toString("hex")}`);
+    try {
+      await this.#questions.persist(options, async (send) => {
+        if (await send(path, undefined, "DELETE")) throw misfit();
+      });
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "no_such_webhook")) throw error;
+    }
+  }
+}
+
+function pathOf(address: string, route: string) {
+  return `/v1/owners/${formatAddress(toOwner(address))}/${route}`;
 }
 
 async function* pages(transport: Transport, address: string, first: Query, options: CallOptions) {
@@ -108,7 +155,7 @@ async function* pages(transport: Transport, address: string, first: Query, optio
 }
 
 function ask<Reply>(transport: Transport, address: string, route: string, query: Query, options: CallOptions) {
-  const path = `/v1/owners/${formatAddress(toOwner(address))}/${route}?${new URLSearchParams(query).toString()}`;
+  const path = `${pathOf(address, route)}?${new URLSearchParams(query).toString()}`;
   return transport.persist(options, async (send) => {
     const reply = (await send(path)) as Reply & { complete_until_us: string };
     if (!reply.complete_until_us) throw misfit();

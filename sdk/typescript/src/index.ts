@@ -1,4 +1,4 @@
-export { type Entry, Index } from "./balances.js";
+export { type Entry, Index, type Webhook } from "./balances.js";
 export { Client, type CoinStatus, type PaymentRecord, type PaymentStatus } from "./client.js";
 export {
   type Coin,

@@ -15,8 +15,8 @@ const REUSE_WITHIN_MS = 5000;
 /** Node's codes for a certificate that it does not trust, and for TLS at a port that has none. */
 const LASTING_FAULT = /CERT|UNABLE_TO_VERIFY|EPROTO/;
 
-/** Makes one request to one endpoint, and gives the JSON of a reply with status 200. */
-export type Send = (path: string, body?: unknown) => Promise<unknown>;
+/** Makes one request to one endpoint, and gives the JSON of a reply with status 200. By default, it posts if there is a body. */
+export type Send = (path: string, body?: unknown, method?: "DELETE") => Promise<unknown>;
 
 export interface ErrorJson {
   code: string;
@@ -87,7 +87,9 @@ export class Transport {
       const turn = this.#turn;
       const url = urls[turn % urls.length]!;
       try {
-        return await attempt((path, body) => this.#send(new URL(path, url), body, signal));
+        return await attempt((path, body, method) =>
+          this.#send(method ?? (body ? "POST" : "GET"), new URL(path, url), body, signal),
+        );
       } catch (error) {
         if (error instanceof ApiError && !error.retry) throw error;
         if (LASTING_FAULT.test(String((error as NodeJS.ErrnoException).code))) unusable.add(url);
@@ -102,11 +104,11 @@ export class Transport {
     throw new UnavailableError(`no endpoint has answered: ${String(cause)}`, { cause });
   }
 
-  async #send(url: URL, body: unknown, signal: AbortSignal): Promise<unknown> {
+  async #send(method: string, url: URL, body: unknown, signal: AbortSignal): Promise<unknown> {
     const [library, agent] = url.protocol === "https:" ? [https, this.#agents.https] : [http, this.#agents.http];
     const request = library.request(url, {
-      method: body ? "POST" : "GET",
-      headers: this.#settings.headers,
+      method,
+      headers: { ...this.#settings.headers, ...(body ? { "content-type": "application/json" } : {}) },
       agent,
       signal,
     });
@@ -115,7 +117,8 @@ export class Transport {
       const response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject).end(JSON.stringify(body));
       });
-      return read(response.statusCode, await text(response));
+      const reply = await text(response);
+      return method === "DELETE" && response.statusCode === 204 ? undefined : read(response.statusCode, reply);
     } finally {
       clearTimeout(late);
     }

@@ -35,6 +35,18 @@ test("the index rounds nothing", PATIENT, async () => {
   assert.equal(await index.balance(alice.address), 2n ** 64n + 1n);
 });
 
+test("webhooks are set, listed and deleted", PATIENT, async () => {
+  // The owner is never paid, so nothing is sent there.
+  const [{ address }, index, url] = [SecretKey.generate(), new Index(), process.env.TOLLGATE_INDEX!];
+  const { secret, ...kept } = await index.setWebhook(address, `${url}/kept`);
+  const gone = await index.setWebhook(address, `${url}/gone`, { secret });
+  assert.equal(gone.secret, secret);
+  await assert.rejects(index.deleteWebhook(address, gone.url), /a webhook's ID/);
+  await index.deleteWebhook(address, gone.id);
+  await index.deleteWebhook(address, gone.id);
+  assert.deepEqual(await index.webhooks(address), [kept]);
+});
+
 test("wrong settings fail without waiting", PATIENT, async () => {
   const never = { signal: new AbortController().signal };
   await assert.rejects(new Client({ token: "" }).ledger(never), { code: "credential_missing" });

@@ -26,7 +26,7 @@ from .keys import Ledger, SecretKey
 from .payment import Coin, CoinId, Kind, Output, Payment, Placement, SignedPayment
 from .policy import Policy, p256_signer
 from .request import PaymentRequest
-from .webhooks import Event, verify_webhook
+from .webhooks import Event, Webhook, verify_webhook
 
 __all__ = [
     "Absent",
@@ -62,6 +62,7 @@ __all__ = [
     "SweepExpired",
     "TollgateError",
     "Unavailable",
+    "Webhook",
     "choose_coins",
     "format_address",
     "p256_signer",

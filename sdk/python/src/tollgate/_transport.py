@@ -13,7 +13,7 @@ from concurrent.futures import Future, wait
 from dataclasses import dataclass
 from functools import partial
 from threading import Lock, Thread
-from typing import Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import httpx
 
@@ -24,8 +24,6 @@ from .errors import Denied, Expired, InDoubt, MaybeLost, Rejected, RequestError,
 
 T = TypeVar("T")
 Json = dict[str, Any]
-Send = Callable[[str, Json | None], Json]
-"""Makes one request to a path: a POST if there is a body, and otherwise a GET."""
 
 _REJECTIONS: dict[str, type[Rejected]] = {"expired": Expired, "maybe_lost": MaybeLost}
 _FIRST_PAUSE_S = 0.005
@@ -34,6 +32,11 @@ _LONGEST_PAUSE_S = 0.5
 _DOUBT_AFTER_S = 0.1
 # That request may take this long, plus the endpoint's usual latency. It may need a new connection.
 _SIGN_OF_LIFE_WITHIN_S = 0.25
+
+
+class Send(Protocol):
+    def __call__(self, path: str, body: Json | None, method: str | None = None) -> Json:
+        """Makes one request. By default it is a POST if there is a body, and otherwise a GET."""
 
 
 @dataclass
@@ -167,8 +170,8 @@ class Transport:
         return pause_s * random.uniform(1, 1.5)
 
     def _sender(self, peer: Peer, timeout_s: float) -> Send:
-        def send(path: str, body: Json | None) -> Json:
-            method = "GET" if body is None else "POST"
+        def send(path: str, body: Json | None, method: str | None = None) -> Json:
+            method = method or ("GET" if body is None else "POST")
             try:
                 return _read(
                     self._connections.http.request(method, peer.url + path, json=body, timeout=timeout_s)
@@ -176,13 +179,13 @@ class Transport:
             except httpx.RequestError as error:
                 raise TryError(str(error) or type(error).__name__) from error
 
-        def send_and_watch(path: str, body: Json | None) -> Json:
+        def send_and_watch(path: str, body: Json | None, method: str | None = None) -> Json:
             """A machine that has lost power resets no connection, so this thread stays free to notice it."""
             reply: Future[Json] = Future()
 
             def run() -> None:
                 try:
-                    reply.set_result(send(path, body))
+                    reply.set_result(send(path, body, method))
                 except Exception as error:  # noqa: BLE001 - Raised by the thread that waits.
                     reply.set_exception(error)
 
@@ -221,6 +224,9 @@ def _read(response: httpx.Response) -> Json:
     match response.status_code, reply:
         case 200, dict(answer):
             return answer
+        # A deletion that is repeated finds nothing.
+        case (204, "") | (404, {"code": "no_such_webhook"}) if response.request.method == "DELETE":
+            return {}
         case (422, {"retry": False}) | (408 | 429 | 503, {"retry": True}):
             raise failure(reply)
         case 401 | 403, {"retry": False, "message": str(message)}:

@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import time
 from collections.abc import Iterator, Sequence
 from functools import cached_property
@@ -17,6 +18,7 @@ from .entries import Entry, read_coins
 from .errors import InsufficientFunds, RequestError, Unavailable
 from .payment import Coin, Output, Payment
 from .request import PaymentRequest
+from .webhooks import Webhook
 
 LOCAL_INDEX = "http://127.0.0.1:11400"
 
@@ -145,6 +147,17 @@ class Index:
     def set_webhook(self, address: str, url: str, *, secret: str | None = None) -> str:
         """Has the owner's later payments sent to `url`. Returns the secret, which is new unless you give it."""
         return str(self._ask(_path(address, "webhooks"), {"url": url, "secret": secret})["secret"])
+
+    def webhooks(self, address: str) -> list[Webhook]:
+        found = self._ask(_path(address, "webhooks"))["webhooks"]
+        return [Webhook(it["id"], it["url"], it["trouble"]) for it in found]
+
+    def delete_webhook(self, address: str, webhook_id: str) -> None:
+        """Removes one of `webhooks`, with all that it has yet to be sent. It succeeds if that is gone already."""
+        if not re.fullmatch("[0-9a-f]{32}", webhook_id):
+            raise ValueError("a webhook's ID has 32 hexadecimal digits")
+        path = _path(address, f"webhooks/{webhook_id}")
+        self._transport.persist(lambda send: send(path, None, "DELETE"), Unavailable)
 
     def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
         query = query | {"limit": _PAGE}

@@ -1,9 +1,9 @@
-"""Checking what a webhook delivers."""
+"""Webhooks, and checking what they deliver."""
 
 from dataclasses import dataclass
 from typing import Any, Protocol
 
-from standardwebhooks.webhooks import Webhook, WebhookVerificationError
+from standardwebhooks import webhooks as standard
 
 from .entries import Entry
 from .errors import BadWebhook
@@ -13,6 +13,16 @@ class Headers(Protocol):
     """A dict, or the headers of any web framework."""
 
     def items(self) -> Any: ...
+
+
+@dataclass(frozen=True)
+class Webhook:
+    """A URL that is told of an owner's payments."""
+
+    id: str
+    url: str
+    trouble: str | None
+    """Why the latest deliveries have failed, if they have."""
 
 
 @dataclass(frozen=True)
@@ -30,8 +40,8 @@ class Event:
 def verify_webhook(secret: str, headers: Headers, body: bytes) -> Event:
     """Pass the body exactly as it came. Raises `BadWebhook` if it is forged, or was signed over five minutes ago."""
     try:
-        event = Webhook(secret).verify(body, dict(headers.items()))
-    except WebhookVerificationError as error:
+        event = standard.Webhook(secret).verify(body, dict(headers.items()))
+    except standard.WebhookVerificationError as error:
         raise BadWebhook(str(error)) from error
     data = event["data"]
     payment = Entry.from_json(data["owner"], data["payment"]) if "payment" in data else None
