@@ -3,12 +3,15 @@
 - **Outcome:** Open.
 - **Test:** `a_start_without_a_rival_does_not_exit`, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If several nodes come back on old disks within seconds, and one of them has hung and been replaced, a process may exit as superseded although no twin is running. It must be started again.
+- **Still open:** If a node comes back on an old disk during a move, and only the learner had heard of its last start, it may exit as superseded although no twin is running. It must be started again.
 
 ## How it showed
 
-In one of the storms from 1300 to 1700, seed 1448. A node hangs and is replaced from a backup, and two others are rolled back within 2.3 s. Five seconds after the first of these, a process exits. No answer was wrong until then.
+In one of the storms from 1300 to 1700, seed 1448 at 821c5b59. A node hangs and is replaced from a backup, and two others are rolled back within 2.3 s. Five seconds after the first of these, a process exits. No answer was wrong until then.
 
 ## The cause
 
-It has not been traced, and we do not know whether it is new. Our guess is that every voter had forgotten some start that has ended, so that its successor thought itself known to all, and only then heard of it.
+A start that every voter has answered takes any higher one for a later one. But a learner may know of an earlier start that ranks higher, and it tells the leader once they meet. In the seed the voters had forgotten
+that start. In the test, which is now a script that needs no seed, they never heard of it.
+
+Asking the learners too would mend this case. A message that was sent before its sender was rolled back could still have the same effect.

@@ -138,12 +138,3 @@ fn a_seed_replays_exactly() {
     }
     assert_ne!(Scenario::Storm.run(0).fingerprint, Scenario::Storm.run(1).fingerprint);
 }
-
-/// Any change of timing can make this seed miss the bug. Seek another then.
-#[test]
-fn a_start_without_a_rival_does_not_exit() {
-    tollgate_known_bug::known_bug("lone-start-exits", "a lone start was superseded", || {
-        let failures = Scenario::Storm.run(1448).failures;
-        assert!(failures.is_empty(), "{}", failures[0].what);
-    });
-}
