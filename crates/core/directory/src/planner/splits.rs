@@ -17,7 +17,12 @@ const TOLERANCE_PERCENT: u64 = 115;
 /// Splits the shards that hold too many coins: between slots while they have several, and then inside one.
 pub(super) fn for_size(round: &mut PlanningRound) {
     let cluster = round.cluster;
-    for group in cluster.groups.iter().filter(|group| group.coins() > cluster.settings.split_coins) {
+    let limit = cluster.settings.split_coins;
+    for group in cluster.groups.iter().filter(|group| group.coins() > limit) {
+        // The other voters have extra work just now, and the missing one would come back to need a snapshot.
+        if !round.is_healthy(group) && group.coins() - limit <= limit / 8 {
+            continue;
+        }
         let range = group.route.range;
         let at = group.report.and_then(|report| report.split_by_coins).unwrap_or(middle(range));
         let inside = || (range.first < range.last).then(|| at.clamp(range.first + 1, range.last));
