@@ -15,8 +15,11 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 /// A period is slow if three writes in four took longer than this.
 const STANDING_DELAY: Duration = Duration::from_millis(150);
 const PERIOD: Duration = Duration::from_millis(200);
+/// A count of replies keeps this share from one period to the next, and so spans about 600 ms. A congested shard may have that much
+/// work outstanding. It must be well over what a write takes with no queue, or the limit lowers the count, and the count the limit.
+const KEPT_PERCENT: usize = 66;
 /// Two routes to a shard seldom differ by this much.
-pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(250);
+pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(150);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
 const SLOW_PERIODS: u32 = 3;
 /// A queue would have given some reply within this many periods. Otherwise all that the shard owes may have been lost.
@@ -28,7 +31,7 @@ const LIMIT_LINGERS: Duration = Duration::from_secs(1);
 /// A member counts as heard for this long after it has replied to a status query.
 const MEMBER_HEARD_FOR: Duration = Duration::from_secs(1);
 
-/// A congested shard may have as many calls outstanding as it answered in the last period, plus this many. Every
+/// A congested shard may have as many calls outstanding as it has lately answered, plus this many. Every
 /// validator adds its own to the shard's queue, and a cluster has about as many validators as shards.
 pub(crate) fn spare_calls(shards: usize) -> usize {
     (1024 / shards).clamp(2, 32)
@@ -60,7 +63,9 @@ pub(crate) struct ShardHealth {
     slow_periods: u32,
     /// How many periods in a row have had no reply.
     empty_periods: u32,
-    /// How many calls the shard is known to finish in a period, if it is congested.
+    /// The replies of the last period, and a [share](KEPT_PERCENT) of the earlier ones.
+    recent_replies: usize,
+    /// How many calls may be outstanding, if the shard is congested.
     congested: Option<usize>,
     /// How many calls the last tick allowed.
     allowed: usize,
@@ -179,13 +184,14 @@ impl ShardHealth {
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
             self.empty_periods = if ended.replies == 0 { self.empty_periods.saturating_add(1) } else { 0 };
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
+            self.recent_replies = ended.replies + self.recent_replies * KEPT_PERCENT / 100;
             let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
             // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
             // would be used up by the next burst, or by payments that fail elsewhere, and so would never end.
             let has_kept_up = !is_slow && ended.slow_writes == 0 && self.silence(now) < STANDING_DELAY;
             let taken = ended.admitted.saturating_sub(owed.unwrap_or(0));
             let at_least = self.congested.filter(|_| has_kept_up).map_or(0, |before| before.max(taken));
-            self.congested = is_congested.then_some(ended.replies.max(at_least));
+            self.congested = is_congested.then_some(self.recent_replies.max(at_least));
         }
         let limit = match self.is_down(now) {
             true => Some((0, RetryReason::NoMajority)),
@@ -210,8 +216,9 @@ impl ShardHealth {
 
     /// Whether a request that was sent at this time is probably lost, as with a relay that died: the shard has no queue,
     /// and has answered a write that was sent much later. TCP's fast retransmission reasons in the same way.
-    pub fn has_passed_over(&self, sent: Now) -> bool {
-        self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY
+    /// The margin doubles with each copy that has seemed lost, since the request may only be waiting.
+    pub fn has_passed_over(&self, sent: Now, losses: u32) -> bool {
+        self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY * 2_u32.saturating_pow(losses)
     }
 
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {

@@ -64,6 +64,12 @@ impl NetworkConditions {
         Self { latency: Duration::from_millis(3), jitter: Duration::from_millis(18), ..Self::steady() }
     }
 
+    /// A large cluster whose requests go through relays, and wait for a round at each hop.
+    #[cfg(test)]
+    pub fn grid() -> Self {
+        Self { jitter: Duration::from_millis(5), relayed: true, ..Self::steady() }
+    }
+
     /// The delay of each copy of a message that arrives.
     pub fn draw_arrivals(&self, rng: &mut SimRng) -> Vec<Duration> {
         if rng.chance(self.lost_share) { Vec::new() } else { self.draw_delays(rng, Duration::MAX).collect() }

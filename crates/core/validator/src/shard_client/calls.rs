@@ -75,8 +75,8 @@ pub(super) struct SingleCall<T> {
     pub owed_since: Option<Now>,
     /// True if the call was sent more than once, so that a reply may be to an earlier copy.
     pub copied: bool,
-    /// True if its last copy replaced one that seemed lost. Any other copy, such as one for a new leader, is repeated as soon as it is passed over.
-    pub hurried: bool,
+    /// How many copies in a row have seemed lost. One that is sent for another reason, such as a new leader, begins the count again.
+    pub losses: u32,
     /// True if the leader has parked the call, so that its delay says nothing about the shard's health.
     pub parked: bool,
 }
@@ -117,7 +117,7 @@ impl<T> SingleCall<T> {
             sent,
             owed_since: (RequestKind::of(&request.op) != RequestKind::Offer).then_some(sent),
             copied: false,
-            hurried: false,
+            losses: 0,
             parked: false,
             request,
         }

@@ -29,9 +29,11 @@ const FULL_MESSAGE_BYTES: usize = 1 << 20;
 /// leader and to pass through the log.
 const LATE_GRANT_WITHIN: Duration = PARK_LIMIT.saturating_mul(3);
 /// The calls of a batch that is this old are singled out. None of their timers can be due before.
-const BATCH_LIFE: Duration = SUSPECT_AFTER;
-const _: () = assert!(BATCH_LIFE.as_millis() <= PASSED_OVER_BY.as_millis());
+const BATCH_LIFE: Duration = PASSED_OVER_BY;
+const _: () = assert!(BATCH_LIFE.as_millis() <= SUSPECT_AFTER.as_millis());
 const _: () = assert!(BATCH_LIFE.as_millis() <= RESEND_AFTER.as_millis());
+/// More parked calls than this are a flood, which copies must not add to.
+const MOST_PARKED_TO_REPEAT: usize = 256;
 
 /// Something to send to a node.
 #[derive(Debug)]
@@ -192,7 +194,7 @@ impl<T: Copy> ShardClient<T> {
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
-        call.hurried = false;
+        call.losses = 0;
     }
 
     #[inline]
@@ -375,7 +377,7 @@ impl<T: Copy> ShardClient<T> {
         if let Some(time) = if has_news { Some(Now::MAX) } else { now.checked_sub(BATCH_LIFE) } {
             self.calls.single_out_sent_by(time, &mut self.batches);
         }
-        let mut due = Vec::new();
+        let (mut due, mut parked, mut latest_losses) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut owed = vec![None; self.map.routes().len()];
         for (group, calls) in self.batches.owed() {
             *owed[self.map.position(group.first())].get_or_insert(0) += calls;
@@ -390,21 +392,38 @@ impl<T: Copy> ShardClient<T> {
             // Do not resend a request that is probably still queued at the shard, since a copy would only lengthen the
             // queue.
             let is_overdue = || call.owed_since.is_some_and(|since| !is(&|it| it.has_queued(since)));
-            let is_passed_over = || call.owed_since.is_some_and(|since| is(&|it| it.has_passed_over(since)));
+            let is_passed_over = !call.parked
+                && call.owed_since.is_some_and(|since| is(&|it| it.has_passed_over(since, call.losses)));
             let lost = match now >= call.resend_at {
                 true => is_overdue() || !wanted(&call.purpose),
-                false => !call.hurried && !call.parked && is_passed_over(),
+                false => is_passed_over,
             };
+            if is_passed_over {
+                let latest = latest_losses.entry(position).or_insert(call.sent);
+                *latest = call.sent.max(*latest);
+            }
             if lost || (call.sent_to != self.batches.destination(position) && !is(&|it| it.leaderless)) {
                 due.push((call.began, call.request.call, place, lost));
+            } else if call.parked && call.owed_since.is_some() {
+                parked.push((position, place));
+            }
+        }
+        // Nothing passes a parked call over. But its reply may have been lost on the same path as a later call's.
+        if parked.len() <= MOST_PARKED_TO_REPEAT {
+            for (position, place) in parked {
+                let call = &self.calls.singles[place];
+                if latest_losses.get(&position).is_some_and(|&lost| call.sent <= lost) {
+                    due.push((call.began, call.request.call, place, true));
+                }
             }
         }
         // Resend in the original order, so that in a chain of payments each parent arrives before its child.
         due.sort_unstable();
         for (.., place, lost) in due {
             if wanted(&self.calls.singles[place].purpose) {
+                let losses = if lost { self.calls.singles[place].losses + 1 } else { 0 };
                 self.resend(now, place);
-                self.calls.singles[place].hurried = lost;
+                self.calls.singles[place].losses = losses;
             } else {
                 self.abandon(now, place);
             }
@@ -491,5 +510,7 @@ pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
     }
 }
 
+#[cfg(test)]
+mod backlog_tests;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use tollgate_topology::Membership;
 
 use super::*;
 
-fn to_one_shard() -> (ShardClient<()>, GroupId) {
+pub(super) fn to_one_shard() -> (ShardClient<()>, GroupId) {
     let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
     let membership = Membership::founding([leader]);
     let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
@@ -195,7 +195,7 @@ fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
     }
 }
 
-fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
+pub(super) fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
     shard_client.ask(Duration::from_millis(at_ms), &call(Op::Write(write)));
     calls_sent(shard_client)[0]
