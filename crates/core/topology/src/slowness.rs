@@ -20,6 +20,27 @@ impl Slowness {
     }
 }
 
+/// What a node knows of itself.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct OwnSlowness {
+    /// That of the last second or so.
+    pub present: Slowness,
+    /// What it tells others. It rises at once and fades slowly.
+    pub stated: Slowness,
+}
+
+impl OwnSlowness {
+    pub const fn steady(slowness: Slowness) -> Self {
+        Self { present: slowness, stated: slowness }
+    }
+}
+
+impl From<Duration> for OwnSlowness {
+    fn from(time: Duration) -> Self {
+        Self::steady(time.into())
+    }
+}
+
 impl From<Duration> for Slowness {
     fn from(time: Duration) -> Self {
         time.as_micros().try_into().map_or(Self::WORST, Self)

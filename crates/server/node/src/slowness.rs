@@ -19,7 +19,7 @@ use tollgate_admission::Meters;
 use tollgate_mesh::Mesh;
 use tollgate_process::die;
 use tollgate_storage::{Storage, StorageStats};
-use tollgate_topology::Slowness;
+use tollgate_topology::{OwnSlowness, Slowness};
 
 use crate::{config::NETWORK_THREAD, lanes::Lanes};
 
@@ -67,13 +67,14 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
             continue;
         }
 
-        stated = fade(stated).max(lateness.median() + syncs.median());
+        let present = lateness.median() + syncs.median();
+        stated = fade(stated).max(present);
         let slowness = Slowness::from(stated);
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, "measured a window");
         meters.slowness_us.store(slowness.0, Relaxed);
         mesh.set_slowness(slowness);
-        lanes.set_slowness(slowness);
+        lanes.set_slowness(OwnSlowness { present: present.into(), stated: slowness });
     }
 }
 

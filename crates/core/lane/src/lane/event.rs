@@ -8,7 +8,7 @@ use tollgate_ledger::{Op, UploadOutcome};
 use tollgate_multiraft::disk::{Disk, DiskDone, History};
 use tollgate_payment::PaymentId;
 use tollgate_probe::{Bug, planted};
-use tollgate_topology::{ClientId, GroupChange, GroupId, NodeId, Now, Slowness};
+use tollgate_topology::{ClientId, GroupChange, GroupId, NodeId, Now, OwnSlowness};
 use tollgate_validator::ArchiveAnswer;
 use tollgate_witness_rules::{LastResort, MarkReply};
 
@@ -53,7 +53,7 @@ pub enum LaneEvent {
         snapshot_room: Option<u64>,
     },
     /// Leaders hand over to followers on nodes that are clearly quicker.
-    Slowness(Slowness),
+    Slowness(OwnSlowness),
     /// While this is set, the node's replicas count as slower than any others, and so lead only if no other can.
     UnfitToLead(bool),
     /// The directory gives a group new witnesses only once its nodes have saved their addresses.

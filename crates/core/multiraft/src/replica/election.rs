@@ -2,6 +2,8 @@
 //!
 //! All of this changes only timing, on which Raft's safety does not depend. [`super::slow_members`] has the numbered rules.
 
+use std::cmp::Ordering;
+
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
@@ -69,13 +71,14 @@ impl Election {
         }
     }
 
-    /// Returns whether to give Raft the message.
+    /// Returns whether to give Raft the message. `speed` compares this node's with the sender's.
     pub fn hear<D: Disk>(
         &mut self,
         io: &HostContext<D>,
         (raft, members): Voter<D>,
         message: &Message,
         may_campaign: bool,
+        speed: Ordering,
     ) -> bool {
         self.silences.hear(io.now, message);
         match (message.msg_type, raft.role()) {
@@ -89,7 +92,7 @@ impl Election {
                 raft.forget_leader()
             }
             (MessageType::MsgRequestPreVote, StateRole::PreCandidate) => {
-                return !self.break_pre_vote_tie((raft, members), message);
+                return !self.break_pre_vote_tie((raft, members), message, speed);
             }
             (MessageType::MsgRequestPreVote, StateRole::Follower) => {
                 self.miss_a_silent_leader(io, raft, message, may_campaign)
@@ -100,15 +103,20 @@ impl Election {
     }
 
     /// Decides between two pre-candidates. If both go on they split the vote, and one that asked too early was ignored;
-    /// either costs a second timeout. So the one with the lesser log, or else ID, withdraws, and the other asks again
+    /// either costs a second timeout. So the one with the lesser log, speed or ID withdraws, and the other asks again
     /// at once. Returns true if the rival's request must go unanswered: `raft` would grant it for an equal log, and the
     /// rival would stand on that grant before it came to withdraw.
-    fn break_pre_vote_tie<D: Disk>(&self, (raft, members): Voter<D>, rival: &Message) -> bool {
+    fn break_pre_vote_tie<D: Disk>(
+        &self,
+        (raft, members): Voter<D>,
+        rival: &Message,
+        speed: Ordering,
+    ) -> bool {
         if rival.term <= raft.term() {
             return false;
         }
         let (own, its) = (raft.last_position(), Position { term: rival.log_term, index: rival.index });
-        if (own, self.id.to_raft()) < (its, rival.from) {
+        if own.cmp(&its).then(speed).then(self.id.to_raft().cmp(&rival.from)).is_lt() {
             reached("election: withdrew for a rival");
             raft.step_down(raft.term());
             return false;
@@ -199,7 +207,7 @@ impl Election {
         let timeout = if raft.leader().is_some() {
             self.timed_out = 0;
             // A leader that has been steady is missed sooner. That deposes it only if a majority misses it.
-            let wait = self.silences.patience_ticks(&io.tuning).max(io.tuning.election_ticks * 2 / 3);
+            let wait = self.silences.patience_ticks(&io.tuning).max(io.tuning.election_ticks) * 2 / 3;
             if raft.role() == StateRole::Follower && raft.is_voter() && raft.election_elapsed() + 1 >= wait {
                 return raft.campaign();
             }

@@ -52,7 +52,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         let members = self.lifecycle.state().map(|state| &state.membership);
         self.starts.count(ReplicaId::from_raft(message.from), sender, members);
         let may_campaign = self.may_campaign(io);
-        if !self.election.hear(io, (&mut self.raft, members), &message, may_campaign) {
+        let speed =
+            self.slowness.compare_speed(self.stated_slowness(io), ReplicaId::from_raft(message.from).node);
+        if !self.election.hear(io, (&mut self.raft, members), &message, may_campaign, speed) {
             return;
         }
         match message.msg_type {

@@ -12,7 +12,7 @@
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
 //! planner evens out the leaderships again.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
 
 use rand::seq::IndexedRandom;
 use tollgate_probe::reached;
@@ -29,14 +29,14 @@ const GRAVE: Duration = Duration::from_millis(50);
 /// pause the shard for seconds, and a few of those would keep claims beyond their limit.
 const TOO_SLOW_TO_TAKE_OVER: Duration = Duration::from_millis(150);
 
-/// A leader that is twice as slow as a follower hands over after this long.
-const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(8);
+/// A leader that is twice as slow as a follower hands over after this long. One that is five times as slow takes a second.
+const TWICE_AS_SLOW_FOR: Duration = Duration::from_secs(16);
 
 /// On busy hosts, every node is now and then twice as slow as its partners. A handover costs more than such a spell does.
 fn time_to_be_sure(own: Duration, successors: Duration) -> Duration {
     let gain = own - successors;
     let doubt = if gain < GRAVE { successors.div_duration_f32(gain) } else { 0.0 };
-    HAND_OVER_AFTER.max(TWICE_AS_SLOW_FOR.mul_f32(doubt))
+    HAND_OVER_AFTER.max(TWICE_AS_SLOW_FOR.mul_f32(doubt.min(1.0).powi(2)))
 }
 
 /// What a replica knows of the other members' slowness.
@@ -71,6 +71,12 @@ impl MemberSlowness {
     /// The least that any other member has lately stated.
     pub fn quickest(&self) -> Option<Slowness> {
         self.current.values().map(|&(slowness, _)| slowness).min()
+    }
+
+    /// `Greater` if this node is clearly the quicker. Both go by what they have stated, and so agree.
+    pub fn compare_speed(&self, own: Option<Slowness>, other: NodeId) -> Ordering {
+        let Some((own, &(its, _))) = own.zip(self.current.get(&other)) else { return Ordering::Equal };
+        its.is_clearly_above(own).cmp(&own.is_clearly_above(its))
     }
 
     /// Forgets what is out of date. `own` is this node's slowness, if it leads.
@@ -112,6 +118,8 @@ impl MemberSlowness {
     ) -> Option<ReplicaId> {
         let leader = leader.zip(io.slowness);
         self.expire(io.now, leader.as_ref().map(|&(_, own)| own));
+        // A spell that is over is no reason to leave, though it is still one to be given nothing.
+        let leader = leader.map(|(leader, stated)| (leader, io.present_slowness.unwrap_or(stated)));
         let successors =
             leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
         let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {

@@ -15,7 +15,7 @@ use tollgate_lane::{
 };
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
-use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Route, Slowness};
+use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, OwnSlowness, Route};
 use tollgate_witness_rules::{LastResort, MarkReply};
 
 use super::{input::LaneInput, mailbox::Mailbox};
@@ -87,7 +87,7 @@ impl Lanes {
         self.tell_all(|| LaneEvent::DiskSpace { is_full, snapshot_room });
     }
 
-    pub fn set_slowness(&self, slowness: Slowness) {
+    pub fn set_slowness(&self, slowness: OwnSlowness) {
         self.tell_all(|| LaneEvent::Slowness(slowness));
     }
 

@@ -8,10 +8,12 @@ mod full_disks;
 mod hung_disks;
 mod narrow_links;
 mod sick_minority;
+mod silent_machines;
 mod slow_machines;
 mod snapshots;
 mod splits;
 mod statuses;
+mod uneven_machines;
 
 use std::collections::BTreeMap;
 use std::{iter::repeat_with, time::Duration};

@@ -1,0 +1,59 @@
+//! Who leads when some machines are slower than others.
+
+use std::time::Duration;
+
+use tollgate_topology::{NodeId, OwnSlowness, Slowness};
+
+use super::{leader, run};
+use crate::attacks::script::{AttackScript, SHARD};
+use crate::server::SimInput;
+
+const USUAL_US: u32 = 2_000;
+
+fn set_slowness(script: &mut AttackScript, node: NodeId, present_us: u32, stated_us: u32) {
+    let slowness = OwnSlowness { present: Slowness(present_us), stated: Slowness(stated_us) };
+    script.world.feed_all(script.server(node), || SimInput::Slowness(slowness));
+}
+
+/// Gives `play` the shard's members, which are equally quick. The first leads.
+fn with_members(play: impl Fn(&mut AttackScript, [NodeId; 3])) {
+    for seed in 0..8 {
+        run(seed, |script| {
+            let members = script.members();
+            members.into_iter().for_each(|node| set_slowness(script, node, USUAL_US, USUAL_US));
+            play(script, members);
+        });
+    }
+}
+
+#[test]
+fn a_leader_stays_once_its_slow_spell_is_over() {
+    with_members(|script, [first, ..]| {
+        let term = script.term_on(first);
+        set_slowness(script, first, 4 * USUAL_US, 4 * USUAL_US);
+        script.wait(Duration::from_secs(1));
+        set_slowness(script, first, USUAL_US, 4 * USUAL_US);
+        script.wait(Duration::from_secs(5));
+        assert_eq!(script.term_on(first), term, "the leadership moved");
+    });
+}
+
+#[test]
+fn a_leader_that_is_six_times_as_slow_leaves_within_a_second() {
+    with_members(|script, [first, ..]| {
+        set_slowness(script, first, 6 * USUAL_US, 6 * USUAL_US);
+        script.expect_within(Duration::from_secs(1), "the handover", |script| !script.leads(first));
+    });
+}
+
+#[test]
+fn the_quicker_follower_succeeds_a_silent_leader() {
+    for (slow, quick) in [(1, 2), (2, 1)] {
+        with_members(|script, members| {
+            set_slowness(script, members[slow], USUAL_US, 4 * USUAL_US);
+            script.crash(members[0]);
+            script.expect_within(Duration::from_secs(1), "the election", |script| script.has_leader(SHARD));
+            assert_eq!(leader(script, SHARD), Some(members[quick]));
+        });
+    }
+}
