@@ -121,6 +121,7 @@
 - [Small files and power cuts](small-files.md)
 - [A split that waits only for the local disk](splits.md)
 - [Holding payments until they are archived](spool.md)
+- [Two stalls of eight seconds had one cause](stalls-at-the-peak.md)
 - [Writing the log once](stamped-log.md)
 - [Keeping doomed payments from starving a valid one](starvation.md)
 - [A retry that was refused for a minute](starved-retries.md)

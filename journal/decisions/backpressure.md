@@ -140,11 +140,11 @@ less code. Batches of three quarters of the size gave results in between. Honour
 ## In detail: when a shard is slow or silent
 
 A validator writes each turn's requests for a shard into [one batch](../../crates/core/validator/src/shard_client/batches.rs), which has one record and one timer.
-A request gets its own only if it is parked or turned away, if a route changes, or after 200 ms. The validator judges a shard by all its recent responses, since the fate of one request says little.
+A request gets its own only if it is parked or turned away, if a route changes, or after 150 ms. The validator judges a shard by all its recent responses, since the fate of one request says little.
 
 | the shard | what the validator does |
 | --- | --- |
-| is slow: for 600 ms, three writes in four take over 150 ms | It allows only about as many open requests as the shard answered in the last 200 ms, and tells further payments `overloaded`. That limit stays until it has not been used up for a second, since whatever was refused is about to come back. While no write is slow, it only grows. It resends a request only if the shard has answered a later write. Settle and Release are always sent. |
+| is slow: for 600 ms, three writes in four take over 150 ms | It allows only about as many open requests as the shard answered in [the last 600 ms](stalls-at-the-peak.md), and tells further payments `overloaded`. That limit stays until it has not been used up for a second, since whatever was refused is about to come back. While no write is slow, it only grows. It resends a request only if the shard has answered a later write. Settle and Release are always sent. |
 | is silent for 200 ms | It asks the shard's members who leads. In a cluster of over 128 shards it waits up to a second longer. |
 | is silent for 500 ms, with the same allowance | A client's request that reaches its deadline of 3 s while waiting for this shard is told `no_majority`. A shard that is answering replies just before that deadline, so that the client hears the true reason. |
 | is silent for 1.2 s | If a follower still names the same leader, the fault lies between that leader and this node. Requests and responses then take a **detour** through the follower, until the direct path works again. |
