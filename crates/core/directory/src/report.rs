@@ -54,6 +54,19 @@ impl MemoryUsage {
     pub(crate) fn is_nearly_full(&self) -> bool {
         !self.allows(self.used_bytes, 85)
     }
+
+    /// The node's shards then refuse payments that add coins.
+    pub fn is_full(&self) -> bool {
+        self.free_bytes() == 0
+    }
+
+    /// How much more the node may use before it is full.
+    pub fn free_bytes(&self) -> u64 {
+        match self.limit_bytes {
+            0 => u64::MAX,
+            limit_bytes => (limit_bytes / 100 * 90).saturating_sub(self.used_bytes),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

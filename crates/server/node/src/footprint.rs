@@ -3,9 +3,12 @@
 //! When a shard moves away or coins are spent, the allocator returns only the huge pages that are wholly free, and
 //! those some seconds later. New coins will fill the rest, so it counts as free memory. Otherwise a node that was once
 //! full could refuse new coins forever, however many nodes were added to relieve it. Once many coins have gone,
-//! the node also makes the allocator return the smaller gaps.
+//! and before it calls itself full, the node also makes the allocator return the smaller gaps.
+
+use std::sync::LazyLock;
 
 use mimalloc::sys::{mi_collect, mi_option_arena_purge_min_size, mi_option_set};
+use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
 
 /// A little less than a coin takes.
 const BYTES_PER_COIN: u64 = 27;
@@ -48,6 +51,17 @@ pub fn purge() {
         mi_option_set(mi_option_arena_purge_min_size, GAP_KIB);
         mi_collect(true);
         mi_option_set(mi_option_arena_purge_min_size, 0);
+    }
+}
+
+/// Stops taking new huge pages, or takes them again. With them, each passing thread makes megabytes resident for the few
+/// bytes that it touches, and a quiet node swings by 40 MB (journal/fixed-bugs/huge-pages-fill-a-node.md).
+pub fn forgo_huge_pages(must_forgo: bool) {
+    /// As by `MIMALLOC_ALLOW_THP=0`.
+    static WERE_FORBIDDEN: LazyLock<bool> =
+        LazyLock::new(|| transparent_huge_pages_are_disabled().unwrap_or(true));
+    if !*WERE_FORBIDDEN {
+        _ = disable_transparent_huge_pages(must_forgo);
     }
 }
 

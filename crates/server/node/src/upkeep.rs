@@ -18,10 +18,15 @@ use tollgate_topology::NodeId;
 use tollgate_witness::{WitnessAddress, WitnessClient};
 
 use crate::data_dir::{DataDir, die_of};
+use crate::footprint::{Footprint, forgo_huge_pages, purge};
 use crate::limits::{MemoryLimit, admission_room};
-use crate::{footprint::Footprint, lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
+use crate::{lanes::Lanes, peer_views::DirectorySearch, tokens::Access};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
+/// A client overshoots its quota of coins by whatever it adds between two measurements.
+const MEASURE_NEAR_LIMIT_EVERY: Duration = Duration::from_millis(25);
+/// With less free memory than this, a node is near its limit.
+const NEAR_LIMIT_BYTES: u64 = 256 << 20;
 const COUNT_TRAFFIC_EVERY: Duration = Duration::from_secs(1);
 
 /// The nodes that are dialled, and that make up the grid. A replaced node is among them for as long as it has replicas,
@@ -143,15 +148,25 @@ pub async fn save_view(
 }
 
 pub async fn measure(lanes: Lanes, memory: MemoryLimit) {
-    let mut footprint = Footprint::default();
+    let (mut footprint, mut was_full) = (Footprint::default(), false);
     loop {
         let coins = lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
-        if footprint.take_purge(coins) {
-            tokio::task::spawn_blocking(crate::footprint::purge);
+        let have_coins_gone = footprint.take_purge(coins);
+        let mut read = || MemoryUsage {
+            used_bytes: footprint.used_bytes(process::resident_bytes(), coins),
+            limit_bytes: memory.bytes(),
+        };
+        let mut usage = read();
+        // Memory that the allocator only keeps for later must not make the node full.
+        if have_coins_gone || (usage.is_full() && !was_full) {
+            _ = spawn_blocking(purge).await;
+            usage = read();
         }
-        let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
-        lanes.set_memory(MemoryUsage { used_bytes, limit_bytes: memory.bytes() });
-        sleep(MEASURE_EVERY).await;
+        was_full = usage.is_full();
+        lanes.set_memory(usage);
+        let is_near_limit = usage.free_bytes() < NEAR_LIMIT_BYTES;
+        forgo_huge_pages(is_near_limit);
+        sleep(if is_near_limit { MEASURE_NEAR_LIMIT_EVERY } else { MEASURE_EVERY }).await;
     }
 }
 
