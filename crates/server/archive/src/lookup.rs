@@ -65,7 +65,7 @@ impl Archive {
 
     pub(crate) async fn list_sealed(&self, epoch: u32, span: ExpirySpan) -> Result<Arc<Vec<FineRange>>> {
         let folder = names::sealed_folder(epoch, span);
-        let names = self.store.list(&folder).await?;
+        let names = self.store.files(&folder).await?;
         let ranges: Arc<Vec<_>> =
             Arc::new(names.iter().filter_map(|name| names::parse_sealed(name)).collect());
         if !ranges.is_empty() {

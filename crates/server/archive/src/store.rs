@@ -6,8 +6,8 @@ use std::{borrow::Cow, fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc,
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture};
 use object_store::{
-    Attribute, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, aws::AmazonS3Builder,
-    local::LocalFileSystem, memory::InMemory, path::Path,
+    Attribute, GetOptions, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
+    aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -374,13 +374,22 @@ impl Store {
         Ok(())
     }
 
-    /// The names of the folders directly in `folder`.
-    pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
+    async fn list_one_level(&self, folder: &str) -> Result<Option<ListResult>> {
         let path = Path::from(folder);
         self.traffic.lock().listings += 1;
-        let listing = self
-            .read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await })
-            .await?;
+        self.read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await }).await
+    }
+
+    /// The objects directly in `folder`, which has a few pages of them at most. A server that keeps a bucket in a file
+    /// system may walk all of it for [`Self::list`].
+    pub(crate) async fn files(&self, folder: &str) -> Result<Vec<String>> {
+        let objects = self.list_one_level(folder).await?.into_iter().flat_map(|listing| listing.objects);
+        Ok(objects.map(|object| object.location.into()).collect())
+    }
+
+    /// The names of the folders directly in `folder`.
+    pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
+        let listing = self.list_one_level(folder).await?;
         let folders = listing.iter().flat_map(|listing| &listing.common_prefixes);
         Ok(folders.filter_map(|path| path.filename().map(String::from)).collect())
     }
