@@ -167,6 +167,7 @@ async fn without_witnesses_a_disk_gives_what_it_knows_to_be_committed() {
 /// A store is down for long, so spools lie in checkpoints and pages. One page is rotten, which shows only when it is read.
 #[tokio::test]
 async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard() {
+    const TRANSFERS: usize = 100;
     let settings = [("archive_interval_s", "600"), ("checkpoint_after", "64KiB")];
     let settings = settings.map(|(key, value)| (key.into(), value.into())).into();
     let mut old = TestCluster::start_as(Spec { settings, ..spec(1) }).await;
@@ -192,6 +193,15 @@ async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard
         let checkpoint = disk.join("checkpoints").join(page.parent()?.file_name()?);
         (written(checkpoint)? >= written(page)?).then_some(())
     };
+    // A checkpoint is due only once the log has outgrown the coins, and mints add to both.
+    for (shard, mint) in shards.iter().zip(&mints[..2]) {
+        let mut inputs = Vec::from_iter((1..256).map(|index| mint.payment().spend(index)));
+        for _ in 0..TRANSFERS {
+            let transfer = old.sign(&with_home(shard, Draft::transfer(inputs, vec![to(&old.alice, 1); 255])));
+            old.via(0).submit(&transfer).await.unwrap();
+            inputs = (0..255).map(|index| transfer.payment().spend(index)).collect();
+        }
+    }
     eventually("checkpoints with pages", async || is_named(0).and(is_named(1))).await;
     old.local.kill_all();
     let page = first_page(1).unwrap();
@@ -202,7 +212,7 @@ async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard
     let folder = old.local.dir();
     Plan::make(folder, "--retire");
     let printed = try_salvage(folder, &disk, "").unwrap();
-    assert_says(&printed, &format!("{}  150 payments, up to its last", shards[0].group));
+    assert_says(&printed, &format!("{}  {} payments, up to its last", shards[0].group, 150 + TRANSFERS));
     assert_says(&printed, &format!("{}  damaged", shards[1].group));
     let new = start(Plan::make(folder, "").found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
     let coins = Vec::from_iter(mints.iter().map(|it| it.payment().spend(0)));
