@@ -68,6 +68,7 @@
 - [A node whose view had 64 lost leaders took its lost tokens while the directory's voters were down](holder-of-64-lost-leaders.md)
 - [Clients used up a node's open files](host-limits.md)
 - [IPv6 hosts gave bad URLs, and a failed `init` could not be repeated](hosts-and-a-failed-init.md)
+- [Huge pages filled a small node after its hoarder had been stopped](huge-pages-fill-a-node.md)
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](hung-mount.md)

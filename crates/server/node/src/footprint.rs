@@ -3,7 +3,7 @@
 //! When a shard moves away or coins are spent, the allocator returns only the huge pages that are wholly free, and
 //! those some seconds later. New coins will fill the rest, so it counts as free memory. Otherwise a node that was once
 //! full could refuse new coins forever, however many nodes were added to relieve it. Once many coins have gone,
-//! and before it calls itself full, the node also makes the allocator return the smaller gaps.
+//! the node also makes the allocator return the smaller gaps.
 
 use std::sync::LazyLock;
 

@@ -148,21 +148,14 @@ pub async fn save_view(
 }
 
 pub async fn measure(lanes: Lanes, memory: MemoryLimit) {
-    let (mut footprint, mut was_full) = (Footprint::default(), false);
+    let mut footprint = Footprint::default();
     loop {
         let coins = lanes.stats().await.replicas.iter().map(|replica| replica.coins).sum();
-        let have_coins_gone = footprint.take_purge(coins);
-        let mut read = || MemoryUsage {
-            used_bytes: footprint.used_bytes(process::resident_bytes(), coins),
-            limit_bytes: memory.bytes(),
-        };
-        let mut usage = read();
-        // Memory that the allocator only keeps for later must not make the node full.
-        if have_coins_gone || (usage.is_full() && !was_full) {
-            _ = spawn_blocking(purge).await;
-            usage = read();
+        if footprint.take_purge(coins) {
+            spawn_blocking(purge);
         }
-        was_full = usage.is_full();
+        let used_bytes = footprint.used_bytes(process::resident_bytes(), coins);
+        let usage = MemoryUsage { used_bytes, limit_bytes: memory.bytes() };
         lanes.set_memory(usage);
         let is_near_limit = usage.free_bytes() < NEAR_LIMIT_BYTES;
         forgo_huge_pages(is_near_limit);
