@@ -13,6 +13,7 @@ We wrote each down before borrowing its cluster.
 2. The first cluster showed a handover of leadership every few seconds, and long waits for rounds. Do the changes to both bring p99 down, does it hold for ten minutes, and what does routing gain by itself?
    How long does the slowest payment take when a machine, a witness or a zone falls silent at that load?
 3. Which of the ways to pace packets, choose paths and send marks shorten p99, each by itself? Each is redrawn at random during one run, so that the hosts' noise falls on all alike.
+4. The third cluster's tail came from two or three crowded lanes at a time. Does steering clients and relayed messages away from those bring p99 within 100 ms?
 
 One machine cannot say. Its six nodes use no relays, so routing by column never runs there. A packet on loopback is far cheaper than one between these machines, and 63 processes at that rate need several times its cores.
 The smallest cluster that answers is the target's own, since the number of packets and the tail both grow with the grid.
