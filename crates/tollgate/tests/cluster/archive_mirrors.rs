@@ -321,6 +321,9 @@ async fn a_fork_of_one_store_at_every_node_is_believed_only_once_it_has_no_file_
         eventually("the new store to be believed", knows_it).await;
     }
     let lost = tables(&mirror).remove(0);
+    // The set-up took this very file from the new store, perhaps after the last comparison had listed it.
+    let copy = cluster.local.dir().join("first-of-0").join(lost.strip_prefix(&mirror).unwrap());
+    eventually("the new store to have that file again", async || copy.exists().then_some(())).await;
     fs::remove_file(&lost).unwrap();
     eventually("a file from the new store", async || lost.exists().then_some(())).await;
 }
