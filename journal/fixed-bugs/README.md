@@ -49,6 +49,7 @@
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
 - [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
+- [A shard that had forgotten a roster without a quorum raised no alarm](forgotten-roster-raises-no-alarm.md)
 - [Replicas were deleted on the word of another history](fork-deletes-replicas.md)
 - [A fork in place of one store was believed, and its files were copied into the true store](fork-of-one-store.md)
 - [Nodes panicked when two histories of a shard met](fork-panics.md)

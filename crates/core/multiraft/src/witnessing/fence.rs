@@ -30,6 +30,8 @@ pub(crate) struct Fence {
     hearsay: Position,
     /// The witnesses that partners or marks name are read too. This log may be of a history that has lost, and name only former ones.
     others: BTreeSet<WitnessId>,
+    /// The newest roster in the marks that it has read, which this log may lack.
+    newest: Option<Roster>,
     reading: Option<Reading>,
     /// The answers of the last reading that a quorum has answered, once that has ended.
     answered: Option<Canvass>,
@@ -46,6 +48,10 @@ struct Reading {
 impl Fence {
     pub fn position(&self) -> Option<Position> {
         self.lacked.max(self.mustered).map(|(position, _)| position).filter(|_| !planted(Bug::NoFence))
+    }
+
+    pub fn newest_roster(&self) -> Option<&Roster> {
+        self.newest.as_ref()
     }
 
     pub fn fail_muster(&mut self, lacked: HashedPosition) {
@@ -105,7 +111,7 @@ impl Fence {
         self.answered = self.take_answers().filter(|_| has_won);
         self.others.clear();
         if log.seems_to_have(Position { term, index: log.commit_index() }) {
-            (self.lacked, self.mustered) = (None, None);
+            (self.lacked, self.mustered, self.newest) = (None, None, None);
         }
     }
 
@@ -124,6 +130,9 @@ impl Fence {
         answer: Answer,
     ) -> Option<(Position, u64)> {
         if let Some(mark) = answer.mark.as_ref().filter(|_| self.reading.is_some()) {
+            if self.newest.as_ref().is_none_or(|it| it.number < mark.roster.number) {
+                self.newest = Some(mark.roster.clone());
+            }
             self.hear_of_witnesses(
                 mark.successor.iter().chain([&mark.roster]).flat_map(Roster::ids).collect(),
             );

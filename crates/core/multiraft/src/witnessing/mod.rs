@@ -59,7 +59,7 @@ pub(crate) struct Witnessing {
     marker: Option<Marker>,
     /// Whether a quorum was answering at the last tick.
     reaches_quorum: bool,
-    /// Since when it has been fenced, or has reached no quorum of its applied roster.
+    /// Since when it has been fenced, or has reached no quorum of a roster that it needs.
     unfit_since: Option<Now>,
     /// The first entry of a term that this replica won and never sealed, and where its log would end without such entries.
     unsent: Option<(Position, Position)>,
@@ -186,8 +186,8 @@ impl Witnessing {
             false => self.fence.read((contacts, now), self.group, &log),
         }
         // A later roster that is in reach lets it campaign, but every leader may be stopped by this one.
-        let is_unfit =
-            !contacts.reach(now, log.applied_roster()) || (!has_leader && self.fence(raft).is_some());
+        let is_unfit = self.out_of_reach((contacts, now), log.applied_roster()).is_some()
+            || (!has_leader && self.fence(raft).is_some());
         self.unfit_since = is_unfit.then(|| self.unfit_since.unwrap_or(now));
         if let Some(progress) = self.marker(raft).and_then(|marker| marker.tick((contacts, now), &log)) {
             self.carry_out(raft, progress);
@@ -350,6 +350,16 @@ impl Witnessing {
         seats.filter(|_| self.is_sealed_in(log.applied_roster()) && log.unapplied_rosters().next().is_none())
     }
 
+    /// The `applied` roster, or a later one that the witnesses have shown, if no quorum of it answers.
+    fn out_of_reach<'a>(
+        &'a self,
+        (contacts, now): (&Contacts, Now),
+        applied: &'a Roster,
+    ) -> Option<&'a Roster> {
+        let later = self.fence.newest_roster().filter(|it| it.number > applied.number);
+        [applied].into_iter().chain(later).find(|roster| !contacts.reach(now, roster))
+    }
+
     fn is_sealed_in(&self, roster: &Roster) -> bool {
         self.marker.as_ref().is_some_and(|marker| marker.is_sealed() && marker.roster() == roster)
     }
@@ -368,7 +378,8 @@ impl Witnessing {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
             None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
             None => {
-                self.stalled_by(now).or(is_unfit.then_some(roster)).map(|it| contacts.why_no_quorum(now, it))
+                let needed = self.out_of_reach((contacts, now), roster).unwrap_or(roster);
+                self.stalled_by(now).or(is_unfit.then_some(needed)).map(|it| contacts.why_no_quorum(now, it))
             }
         };
         WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait }

@@ -119,3 +119,20 @@ fn the_lost_disk_is_reported_even_if_the_next_roster_is_in_the_log_and_in_reach(
     cluster.abandon();
     cluster.commit("x");
 }
+
+#[test]
+fn the_lost_disk_is_reported_even_if_every_log_has_forgotten_its_roster() {
+    let mut cluster = Cluster::form();
+    let old = ['a', 'b', 'c'].map(|name| (name, cluster.image(name)));
+    cluster.order_witnesses('a', SHARD, "124");
+    cluster.run(1.0);
+    cluster.commit("x");
+    cluster.restart_witness('1');
+    cluster.empty_witness('4');
+    old.into_iter().for_each(|(name, image)| cluster.start(name, image));
+    assert!(!cluster.commits_within(10.0, SHARD, "y"));
+    for name in "abc".chars() {
+        let wait = cluster.status(name, SHARD).unwrap().witnessing.unwrap().wait;
+        assert_eq!(wait, Some(WitnessWait::NewDisks(vec![witness('4')])));
+    }
+}
