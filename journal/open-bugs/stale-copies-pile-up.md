@@ -26,6 +26,13 @@ In the model nothing lies unread, and the surge takes 100 s. A client whose unde
 A client whose undecided payments are over three minutes of work still fills its socket, as the model shows.
 No pace of reading can mend that test. Its 320,000 payments come back at 107 a millisecond, and the model's node can refuse only 100 if it does nothing else. Only a cheaper refusal, or ending the stream, could.
 
+We tried reading twice as fast all the same, at 128 requests for each that is served. These are the model's longest times unread, against a limit of 3 s. It was not kept, since refusing a flood would then cost more than serving it.
+
+| surge, in times the capacity | 10 | 15 | 20 |
+| --- | --- | --- | --- |
+| reading 64 for each | 7 s | 97 s | over 300 s |
+| reading 128 | not run | 26 s | 148 s |
+
 The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
 a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.
 
