@@ -11,6 +11,9 @@ use crate::disk::{CheckpointHeader, Disk, Entry, Position};
 /// The most that is read from disk for one message to a follower that is catching up. Without a limit, that follower
 /// could use up all the CPU time of a leader on a small machine.
 const MAX_BYTES_FROM_DISK: usize = 16 << 10;
+/// While the group does not need that follower, a turn reads only this often. A whole window at once would stretch every turn, and
+/// a commit takes several. A turn makes at most one entry, so the follower still gains.
+const READS_PER_TURN: usize = 3;
 
 pub(crate) struct RaftLog<D> {
     group: GroupId,
@@ -23,6 +26,8 @@ pub(crate) struct RaftLog<D> {
     /// The newest entries. It always holds those that are unsynced, and once the log is replayed, those unapplied.
     cache: VecDeque<Entry>,
     cache_bytes: usize,
+    /// How many more messages may be read from disk in this turn, or `None` once one has had to wait.
+    reads_left: Cell<Option<usize>>,
     /// What `raft` reads when it starts.
     initial: RaftState,
     /// The checkpoint on disk.
@@ -41,6 +46,7 @@ impl<D> RaftLog<D> {
             terms: Vec::new(),
             cache: VecDeque::new(),
             cache_bytes: 0,
+            reads_left: Cell::new(Some(usize::MAX)),
             initial: RaftState::default(),
             checkpoint: None,
             checkpoint_wanted: Cell::new(false),
@@ -101,6 +107,19 @@ impl<D> RaftLog<D> {
         }
     }
 
+    pub fn first_cached(&self) -> u64 {
+        self.last_index + 1 - self.cache.len() as u64
+    }
+
+    /// Whether a message to a follower waits for the next turn.
+    pub fn has_put_off_a_read(&self) -> bool {
+        self.reads_left.get().is_none()
+    }
+
+    pub fn begin_turn(&mut self, is_paced: bool) {
+        self.reads_left.set(Some(if is_paced { READS_PER_TURN } else { usize::MAX }));
+    }
+
     /// Makes the entry at `index`, which is applied, the new base.
     pub fn truncate(&mut self, index: u64) {
         self.base = self.position(index).expect("only applied entries are truncated");
@@ -119,14 +138,20 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
         first: u64,
         end: u64,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if first <= self.base.index {
             return Err(Error::Store(StorageError::Compacted));
         }
         let max_bytes = max_bytes.into().map_or(usize::MAX, |bytes| bytes as usize);
-        let first_cached = self.last_index + 1 - self.cache.len() as u64;
+        let first_cached = self.first_cached();
         if first < first_cached {
+            if context.can_async() {
+                self.reads_left.update(|left| left?.checked_sub(1));
+                if self.has_put_off_a_read() {
+                    return Err(Error::Store(StorageError::LogTemporarilyUnavailable));
+                }
+            }
             // Only replay and a follower that is catching up ask for these, and a short answer will do.
             let (end, max_bytes) = (end.min(first_cached), max_bytes.min(MAX_BYTES_FROM_DISK));
             return Ok(self.disk.entries(self.group, first, end, max_bytes));

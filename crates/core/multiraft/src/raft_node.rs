@@ -19,6 +19,7 @@ use crate::timeouts::MOST_DOUBLINGS;
 
 /// More than a replica usually takes between two writes.
 const KEPT_UNSTABLE_ENTRIES: usize = 256;
+const MAX_INFLIGHT_MESSAGES: usize = 64;
 
 pub(crate) struct RaftNode<D: Disk> {
     raw: RawNode<RaftLog<D>>,
@@ -45,7 +46,7 @@ impl<D: Disk> RaftNode<D> {
             // Followers learn of a commit with the next entry or heartbeat, which halves the packets.
             skip_bcast_commit: true,
             max_size_per_msg: 256 << 10,
-            max_inflight_msgs: 64,
+            max_inflight_msgs: MAX_INFLIGHT_MESSAGES,
             max_committed_size_per_ready: 2 << 20,
             ..raft::Config::default()
         };
@@ -343,6 +344,25 @@ impl<D: Disk> RaftNode<D> {
     pub fn resume_appends(&mut self) {
         self.raw.raft.mut_prs().iter_mut().for_each(|(_, progress)| progress.resume());
         self.raw.raft.bcast_append();
+    }
+
+    /// Renews the log's allowance of reads, and has a leader send the entries that waited for that.
+    ///
+    /// Safe because a leader may send an append at any time.
+    pub fn begin_turn(&mut self, is_paced: bool) {
+        let must_resume = self.store().has_put_off_a_read() && self.role() == StateRole::Leader;
+        self.mut_store().begin_turn(is_paced);
+        let (on_disk, raft) =
+            (self.store().base().index + 1..self.store().first_cached(), &mut self.raw.raft);
+        for _ in (0..MAX_INFLIGHT_MESSAGES).take_while(|_| must_resume) {
+            let followers = raft.prs().iter().filter(|&(&id, it)| id != raft.id && !it.is_paused());
+            let wanted = followers.map(|(&id, it)| (it.next_idx, id));
+            let Some((_, follower)) = wanted.filter(|(next, _)| on_disk.contains(next)).max() else { break };
+            raft.send_append(follower);
+            if raft.store().has_put_off_a_read() {
+                break;
+            }
+        }
     }
 
     /// Ticks with this election timeout, in place of the one that `raft` drew from the thread's generator, which would

@@ -68,6 +68,14 @@ impl<D: Disk> Leadership<'_, D> {
         followers.filter(is_recent).map(|id| self.raft.matched(id)).min()
     }
 
+    /// Whether a majority is caught up, so that no commit waits for any other member.
+    pub fn has_current_majority(&self) -> bool {
+        let members = self.membership;
+        members.has_quorum(|node| {
+            node == self.id.node || members.on(node).is_some_and(|it| self.is_caught_up(it.id))
+        })
+    }
+
     /// Whether a majority is alive, and needs no snapshot.
     pub fn can_commit_from_log(&self) -> bool {
         let follows = |id| self.is_alive(id) && self.raft.matched(id) >= self.raft.store().base().index;

@@ -4,8 +4,9 @@ use std::{ops::Range, time::Duration};
 
 use tollgate_payment::{ClientRequest, Payment};
 
-use super::{coins, now, run_with};
-use crate::attacks::{resolver::merge, script::AttackScript};
+use super::{coins, now, run, run_with};
+use crate::attacks::resolver::{merge, mint_coins};
+use crate::attacks::script::{AttackScript, SHARD};
 use crate::{mix::Mix, network::NetworkConditions};
 
 const STEP: Duration = Duration::from_millis(2);
@@ -79,4 +80,37 @@ fn a_silent_zone_delays_no_payment_for_two_seconds() {
 #[test]
 fn a_silent_witness_delays_no_payment_for_300_ms() {
     expect_payments_within(300, |script| script.world.crash_witness(2));
+}
+
+/// The most messages that a follower is sent in one of its leader's turns, after it has missed 40 large entries.
+fn largest_burst_after_a_cut(script: &mut AttackScript, is_needed: bool) -> usize {
+    let [leader, other, follower] = script.members();
+    script.link_only(&[(leader, other)]);
+    (0..40).for_each(|_| _ = mint_coins(script, true, 450));
+    if is_needed {
+        script.wait(Duration::from_secs(2));
+        script.crash(other);
+    }
+    script.wait(Duration::from_secs(2));
+    script.link_only(&[(leader, other), (leader, follower)]);
+    let (missed, limit, mut largest) = (script.applied(SHARD), now(script) + Duration::from_secs(3), 0);
+    while script
+        .world
+        .replicas()
+        .any(|(node, it)| node == follower && it.status.group == SHARD && it.status.applied < missed)
+    {
+        script.tap(&[leader], follower);
+        assert!(script.world.step(limit), "the follower has not caught up");
+        largest = largest.max(script.untap().len());
+    }
+    largest
+}
+
+#[test]
+fn a_follower_catches_up_a_little_in_each_turn_unless_commits_wait_for_it() {
+    for seed in 0..3 {
+        let [spare, needed] =
+            [false, true].map(|it| run(seed, |script| largest_burst_after_a_cut(script, it)));
+        assert!(spare < 10 && needed > 30, "bursts of {spare} and {needed} messages");
+    }
 }
