@@ -45,6 +45,8 @@ pub struct ReplicaStats {
     pub ledger_time: Timestamp,
     pub watermark: Timestamp,
     pub horizon: Expiry,
+    /// The voters that a leader finds too slow to lead.
+    pub slow_voters: Vec<NodeId>,
     /// All zero for the directory, and for an uninitialized replica.
     pub shard: tollgate_ledger::ShardStats,
 }
@@ -63,6 +65,7 @@ pub(crate) fn replica_stats<D: Disk + History>(
                 false => shard.stats().oldest_claim.max(shard.stats().oldest_applied_claim),
             };
             ReplicaStats {
+                slow_voters: host.slow_voters(status.group),
                 status,
                 coins,
                 claims,
@@ -75,6 +78,7 @@ pub(crate) fn replica_stats<D: Disk + History>(
             }
         }
         _ => ReplicaStats {
+            slow_voters: host.slow_voters(status.group),
             status,
             coins: 0,
             claims: 0,

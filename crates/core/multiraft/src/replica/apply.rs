@@ -69,9 +69,12 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             state.advance_to(entry);
             io.recent_log_bytes += entry.data.len() as f64;
             let sync = self.sync_times.apply(entry.index);
-            if let Some(sync) = sync.as_ref().filter(|_| is_ours && entry.index.is_multiple_of(LOG_ONE_IN)) {
-                let [sync_us, commit_us] = [sync.end, io.now].map(|end| (end - sync.start).as_micros());
-                tracing::debug!(group = %self.group, sync_us, commit_us, "committed an entry");
+            if let Some(sync) = sync.as_ref().filter(|_| is_ours) {
+                self.slowness.note_commit(sync.start..io.now);
+                if entry.index.is_multiple_of(LOG_ONE_IN) {
+                    let [sync_us, commit_us] = [sync.end, io.now].map(|end| (end - sync.start).as_micros());
+                    tracing::debug!(group = %self.group, sync_us, commit_us, "committed an entry");
+                }
             }
             state.machine.note_sync(sync);
             match change {

@@ -12,10 +12,11 @@
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
 //! planner evens out the leaderships again.
 
-use std::{cmp::Ordering, collections::BTreeMap, time::Duration};
+use std::{cmp::Ordering, collections::BTreeMap, ops::Range, time::Duration};
 
 use rand::seq::IndexedRandom;
 use tollgate_probe::reached;
+use tollgate_topology::timeouts::{LOG_SLOW_AFTER, LOG_SLOW_FOR};
 use tollgate_topology::{GroupId, NodeId, Now, ReplicaId, Slowness};
 
 use super::leadership::Leadership;
@@ -48,6 +49,8 @@ pub(super) struct MemberSlowness {
     as_leader: BTreeMap<NodeId, (Slowness, Now)>,
     /// Set while this replica leads and has a quicker follower: since when that counts.
     slower_since: Option<Now>,
+    /// Until then its commits count as slow.
+    slow_commits_until: Now,
 }
 
 impl MemberSlowness {
@@ -59,6 +62,13 @@ impl MemberSlowness {
         self.current.insert(from, (slowness, now));
         if is_leader {
             self.as_leader.insert(from, (slowness, now));
+        }
+    }
+
+    /// Takes the time from appending one of its own entries to applying it.
+    pub fn note_commit(&mut self, time: Range<Now>) {
+        if time.end > time.start + LOG_SLOW_AFTER {
+            self.slow_commits_until = time.end + LOG_SLOW_FOR;
         }
     }
 
@@ -99,10 +109,16 @@ impl MemberSlowness {
         let membership = leader.membership;
         let expected = |id: ReplicaId| if id == leader.id { Some(own) } else { self.expected(id.node) };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
+        // A handover takes several commits, and then the successor gets the whole backlog. While commits are slow, one that is
+        // any slower than the leader may never work that off.
+        let slowest_fit = match leader.now < self.slow_commits_until {
+            true => TOO_SLOW_TO_TAKE_OVER.min(own.into()),
+            false => TOO_SLOW_TO_TAKE_OVER,
+        };
         // How slow it once was as the leader does not count here, since rule 2 may remember that for ever.
         let is_unfit = |id: ReplicaId| {
             let stated = self.current.get(&id.node).filter(|_| id != leader.id);
-            stated.is_some_and(|&(it, _)| Duration::from(it) > TOO_SLOW_TO_TAKE_OVER)
+            stated.is_some_and(|&(it, _)| Duration::from(it) > slowest_fit)
         };
         let is_slow =
             |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);

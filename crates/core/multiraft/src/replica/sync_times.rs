@@ -1,4 +1,4 @@
-//! When a replica's unapplied entries were appended and synced. Only traces use this.
+//! When a replica's unapplied entries were appended and synced.
 
 use std::collections::VecDeque;
 use std::ops::Range;

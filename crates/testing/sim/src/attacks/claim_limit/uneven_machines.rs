@@ -57,3 +57,21 @@ fn the_quicker_follower_succeeds_a_silent_leader() {
         });
     }
 }
+
+#[test]
+fn while_commits_are_slow_the_planner_is_kept_from_a_slightly_slower_voter() {
+    with_members(|script, [first, slower, quicker]| {
+        for (sync_ms, expected) in [(0, vec![]), (120, vec![slower])] {
+            for (node, slowness_us) in [(first, 10_000), (slower, 12_000), (quicker, 9_000)] {
+                script.world.delay_syncs(script.server(node), Duration::from_millis(sync_ms));
+                set_slowness(script, node, slowness_us, slowness_us);
+            }
+            script.wait(Duration::from_millis(500));
+            script.pay(first);
+            let mut replicas = script.world.replicas();
+            let (_, leading) =
+                replicas.find(|(node, it)| *node == first && it.status.group == SHARD).unwrap();
+            assert_eq!(leading.slow_voters, expected);
+        }
+    });
+}
