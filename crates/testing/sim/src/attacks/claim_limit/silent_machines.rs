@@ -2,10 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
-use tollgate_payment::{ClientRequest, Payment};
+use tollgate_payment::{ClientRequest, Draft, Output, Payment, PublicKey};
 
 use super::{coins, now, run, run_with};
-use crate::attacks::resolver::{merge, mint_coins};
+use crate::attacks::resolver::{merge, output};
 use crate::attacks::script::{AttackScript, SHARD};
 use crate::{mix::Mix, network::NetworkConditions};
 
@@ -82,11 +82,17 @@ fn a_silent_witness_delays_no_payment_for_300_ms() {
     expect_payments_within(300, |script| script.world.crash_witness(2));
 }
 
-/// The most messages that a follower is sent in one of its leader's turns, after it has missed 40 large entries.
+/// The most messages that a follower is sent in one of its leader's turns, after it has missed about 50 large entries.
 fn largest_burst_after_a_cut(script: &mut AttackScript, is_needed: bool) -> usize {
     let [leader, other, follower] = script.members();
     script.link_only(&[(leader, other)]);
-    (0..40).for_each(|_| _ = mint_coins(script, true, 450));
+    for nonce in 0..100 {
+        // Equal owners would take little room in an entry.
+        let owner = |index: u16| PublicKey(std::array::from_fn(|at| index.to_le_bytes()[at % 2]));
+        let outputs = (0..500).map(|index| Output { owner: owner(index), ..output(1) }).collect();
+        script.ask(leader, ClientRequest::Submit(Draft::mint(nonce, outputs).seal().unwrap()));
+        script.wait_for("the answer", |script| script.world.clients.calls.is_empty());
+    }
     if is_needed {
         script.wait(Duration::from_secs(2));
         script.crash(other);
