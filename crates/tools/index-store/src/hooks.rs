@@ -66,7 +66,7 @@ impl Database {
     /// Adds the hook, or replaces the one with its ID and keeps that one's queue. Returns false if the owner would have too many.
     pub async fn set_hook(&self, hook: &Hook, most: usize) -> Result<bool> {
         let partition = partition_key(&hook.owner) % self.partitions();
-        let (mut transaction, _) = self.begin(Access::Partition(partition)).await?;
+        let (mut transaction, _) = self.begin(Access::Durable(partition)).await?;
         let (id, owner) = (&hook.id[..], &hook.owner.0[..]);
         let others =
             transaction.run("SELECT id FROM hooks WHERE owner = $1 AND id != $2", row![owner, id]).await?;
@@ -96,7 +96,7 @@ impl Database {
 
     /// Returns whether there was one.
     pub async fn remove_hook(&self, owner: PublicKey, id: HookId) -> Result<bool> {
-        let (mut transaction, _) = self.begin(Access::Write).await?;
+        let (mut transaction, _) = self.begin(Access::Durable(partition_key(&owner) % self.partitions())).await?;
         let sql = "DELETE FROM hooks WHERE id = $1 AND owner = $2 RETURNING id";
         let removed = transaction.run(sql, row![&id[..], &owner.0[..]]).await?;
         transaction.run_on("DELETE FROM deliveries WHERE hook IN (SELECT c1 FROM {given})", &removed).await?;

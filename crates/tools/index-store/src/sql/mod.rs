@@ -2,6 +2,7 @@
 //!
 //! A statement names its parameters `$1`, `$2` and so on. Words in braces stand for what the dialects spell differently.
 
+mod checkpoints;
 mod postgres;
 mod sqlite;
 
@@ -78,6 +79,8 @@ pub enum Access {
     Write,
     /// It also waits for whoever else writes to this partition.
     Partition(u32),
+    /// The same, for what cannot be read again from the feed. Only such a commit is sure to outlast a loss of power.
+    Durable(u32),
     /// Nobody else writes meanwhile.
     Exclusive,
 }
@@ -183,7 +186,10 @@ impl Transaction<'_> {
     }
 
     pub async fn commit(self) -> Result<()> {
-        either!(self, it => it.commit())
+        match self {
+            Self::Sqlite(it) => it.commit(),
+            Self::Postgres(it) => it.commit().await,
+        }
     }
 }
 

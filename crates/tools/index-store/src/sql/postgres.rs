@@ -87,7 +87,7 @@ impl Pool {
             Access::Glance => return Ok(Transaction { connection, home, access, _turn: turn }),
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY".into(),
             Access::Write => format!("{write}_shared({LOCKS}, -1)"),
-            Access::Partition(n) => {
+            Access::Partition(n) | Access::Durable(n) => {
                 format!("{write}_shared({LOCKS}, -1), pg_advisory_xact_lock({LOCKS}, {n})")
             }
             // Loading an export waits for the archive in mid-transaction.

@@ -1,14 +1,16 @@
 //! SQLite, in one file with a write-ahead log.
 
 use std::path::PathBuf;
+use std::sync::{Arc, OnceLock, mpsc::SyncSender};
 use std::time::Duration;
 
 use anyhow::Result;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, Statement, ToSql, params_from_iter};
 use tokio::sync::SemaphorePermit;
+use tokio::task::block_in_place;
 
-use super::{Access, Row, Value, list, translate};
+use super::{Access, Row, Value, checkpoints, list, translate};
 
 const READERS: usize = 16;
 const WORDS: &[(&str, &str)] = &[
@@ -21,15 +23,16 @@ const WORDS: &[(&str, &str)] = &[
     ("{skip locked}", ""),
     ("{find table}", "SELECT 1 FROM sqlite_schema WHERE name ="),
 ];
-/// Commits are synced, since a webhook's secret cannot be read again from the feed.
-const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY";
-/// 256 MiB of cache, and a log of 128 MiB, so that a page which changes often is copied to the file seldom.
-const WRITER_SETTINGS: &str = "PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 32768";
+const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY";
+/// 256 MiB of cache.
+const WRITER_SETTINGS: &str = "PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 0";
 
 pub struct Pool {
     path: PathBuf,
     readers: Connections,
-    writer: Connections,
+    writer: Arc<Connections>,
+    /// It tells the [checkpoints] of a commit. They begin with the first writer.
+    commits: OnceLock<SyncSender<()>>,
 }
 
 type Connections = super::Connections<Connection>;
@@ -38,24 +41,30 @@ pub struct Transaction<'a> {
     /// It is taken only by `drop`.
     connection: Option<Connection>,
     home: &'a Connections,
+    /// Set if it writes.
+    commits: Option<&'a SyncSender<()>>,
     _turn: SemaphorePermit<'a>,
 }
 
 impl Pool {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, readers: Connections::new(READERS), writer: Connections::new(1) }
+        Self { path, readers: Connections::new(READERS), writer: Connections::new(1).into(), commits: OnceLock::new() }
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
         let writes = access.writes();
-        let home = if writes { &self.writer } else { &self.readers };
+        let home = if writes { &*self.writer } else { &self.readers };
         let turn = home.turns.acquire().await?;
-        tokio::task::block_in_place(|| {
-            let idle = home.idle.lock().pop();
-            let connection = idle.map_or_else(|| self.connect(writes), Ok)?;
-            connection.execute_batch(if writes { "BEGIN IMMEDIATE" } else { "BEGIN" })?;
-            Ok(Transaction { connection: Some(connection), home, _turn: turn })
-        })
+        let idle = home.idle.lock().pop();
+        let connection = idle.map_or_else(|| block_in_place(|| self.connect(writes)), Ok)?;
+        if writes {
+            let sync = if let Access::Durable(_) = access { "FULL" } else { "NORMAL" };
+            block_in_place(|| connection.execute_batch(&format!("PRAGMA synchronous = {sync}; BEGIN IMMEDIATE")))?;
+        } else {
+            connection.execute_batch("BEGIN")?;
+        }
+        let commits = self.commits.get().filter(|_| writes);
+        Ok(Transaction { connection: Some(connection), home, commits, _turn: turn })
     }
 
     fn connect(&self, writes: bool) -> Result<Connection> {
@@ -67,6 +76,9 @@ impl Pool {
         connection.set_prepared_statement_cache_capacity(64);
         connection.execute_batch(SETTINGS)?;
         connection.execute_batch(if writes { WRITER_SETTINGS } else { "" })?;
+        if writes && self.commits.get().is_none() {
+            _ = self.commits.set(checkpoints::start(self.connect(false)?, &self.writer)?);
+        }
         Ok(connection)
     }
 }
@@ -112,7 +124,11 @@ impl Transaction<'_> {
     }
 
     pub fn commit(self) -> Result<()> {
-        Ok(self.connection().execute_batch("COMMIT")?)
+        let commit = || self.connection().execute_batch("COMMIT");
+        let Some(commits) = self.commits else { return Ok(commit()?) };
+        block_in_place(commit)?;
+        let _told_already = commits.try_send(());
+        Ok(())
     }
 }
 
