@@ -22,6 +22,7 @@ use tollgate_payment::{
 const MERCHANT: PublicKey = PublicKey([7; 32]);
 const COINS_AT_ONCE: u64 = 200_000;
 const BALANCES_PER_S: u64 = 1000;
+const TOKEN_CHECKS_PER_S: u64 = 100;
 const WEBHOOKS_PER_S: u64 = 100;
 /// Each has a receiver that answers, and one that hangs.
 const HOOKED_OWNERS: usize = 50;
@@ -115,8 +116,9 @@ async fn main() -> Result<()> {
         "It takes {payments_per_s} a second, at {index_us} + {postgres_us} µs each. Measuring latencies at {rate}"
     );
     let running = load.start(&endpoints, plan(rate, args.seconds)).await?;
-    let (balances, webhooks) = tokio::try_join!(
+    let (balances, checks, webhooks) = tokio::try_join!(
         time_balances(&index.api, &args),
+        time_token_checks(&client, args.seconds),
         time_webhooks(&cluster, &client, &hooked, &receiver, args.seconds)
     )?;
     running.finish().await?;
@@ -133,6 +135,7 @@ async fn main() -> Result<()> {
         "rate": rate,
         "balance_ms": quantiles(others.into_iter().map(|it| it.1)),
         "merchant_balance_ms": quantiles(merchants.into_iter().map(|it| it.1)),
+        "token_check_ms": quantiles(checks.into_iter()),
         "webhook_ms": quantiles(webhooks.into_iter()),
     });
     println!("{figures}");
@@ -199,6 +202,15 @@ async fn time_balances(api: &IndexApi, args: &Args) -> Result<Vec<(PublicKey, Du
             ensure!(number(&answer["balance"]) == truth.into(), "{owner} has {truth}, and not {answer}");
             Ok((owner, asked.elapsed()))
         }
+    })
+    .await
+}
+
+/// The part of a balance that a node takes.
+async fn time_token_checks(client: &Client, seconds: u64) -> Result<Vec<Duration>> {
+    at_rate(TOKEN_CHECKS_PER_S, seconds, |_| {
+        let (client, asked) = (client.clone(), Instant::now());
+        async move { Ok(client.access(None, MERCHANT).await.map(|_| asked.elapsed())?) }
     })
     .await
 }

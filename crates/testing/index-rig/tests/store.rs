@@ -70,7 +70,8 @@ impl Model {
             .collect();
         let draft =
             if sum == 0 { Draft::mint(random.random(), outputs) } else { Draft::transfer(inputs, outputs) };
-        self.0.push(accept(draft, self.now() + TICK_US));
+        let reference = vec![1; random.random_range(0..3)];
+        self.0.push(accept(Draft { reference, ..draft }, self.now() + TICK_US));
     }
 
     async fn check(&self, database: &Database, owner: PublicKey, earlier: f64) {
@@ -97,6 +98,9 @@ impl Model {
             it.timestamp <= time && tollgate_payment::owners_in(&it.signed).any(|it| it == owner)
         });
         assert!(entries.iter().map(|it| it.posting.id).eq(own.map(|it| it.id)));
+        let page = Page { within, reference: Some(vec![1]), is_newest_first: true, limit: 1000 };
+        let labelled = snapshot.entries(&page).await.unwrap();
+        assert!(labelled.iter().eq(entries.iter().rev().filter(|it| it.posting.reference == [1])));
         snapshot.close().await.unwrap();
     }
 }

@@ -45,7 +45,7 @@ impl CoinChanges {
         }
         let absent = transaction.delete("coins", &spent).await?;
         transaction.insert("unbacked", &absent).await?;
-        transaction.insert("coins", &made).await?;
+        transaction.insert(COINS, &made).await?;
         for early in absent {
             self.unbacked.insert(coin(early[0].bytes())?);
         }
@@ -53,14 +53,22 @@ impl CoinChanges {
     }
 }
 
-pub(crate) const KEY_BYTES: usize = 74;
+pub(crate) const COINS: &str = "coins (key)";
+const KEY_BYTES: usize = 75;
+const TAG: u8 = 2;
+
+/// The keys of an owner's coins begin with the first, and are below the second.
+pub(crate) fn bounds(owner: &PublicKey) -> [Vec<u8>; 2] {
+    [TAG, TAG + 1].map(|tag| [&owner.0[..], &[tag]].concat())
+}
 
 pub(crate) fn key(coin: &Input) -> [u8; KEY_BYTES] {
     let mut key = [0; KEY_BYTES];
     key[..32].copy_from_slice(&coin.owner.0);
-    key[32..40].copy_from_slice(&coin.amount.get().to_be_bytes());
-    key[40..72].copy_from_slice(&coin.coin.payment.0);
-    key[72..].copy_from_slice(&coin.coin.index.to_be_bytes());
+    key[32] = TAG;
+    key[33..41].copy_from_slice(&coin.amount.get().to_be_bytes());
+    key[41..73].copy_from_slice(&coin.coin.payment.0);
+    key[73..].copy_from_slice(&coin.coin.index.to_be_bytes());
     key
 }
 
@@ -68,7 +76,7 @@ pub(crate) fn coin(key: &[u8]) -> Result<Input> {
     let key: &[u8; KEY_BYTES] = key.try_into()?;
     Ok(Input {
         owner: PublicKey(key[..32].try_into()?),
-        amount: Amount::new(u64::from_be_bytes(key[32..40].try_into()?)).context("a coin has no amount")?,
-        coin: PaymentId(key[40..72].try_into()?).coin(u16::from_be_bytes([key[72], key[73]])),
+        amount: Amount::new(u64::from_be_bytes(key[33..41].try_into()?)).context("a coin has no amount")?,
+        coin: PaymentId(key[41..73].try_into()?).coin(u16::from_be_bytes([key[73], key[74]])),
     })
 }

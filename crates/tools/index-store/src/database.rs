@@ -3,12 +3,14 @@
 use anyhow::{Context, Result, ensure};
 use tollgate_payment::{Input, LedgerId, PublicKey};
 
+use crate::posting::entry_head;
 use crate::rewind::restart_at;
+use crate::settle::ENTRIES;
 use crate::sql::{Access, Pool, Transaction, Value, row};
 use crate::{Position, Totals, coins};
 
 /// The version of the tables, and of what is encoded in them.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const COINS_AT_ONCE: u32 = 50_000;
 
 /// It needs a Tokio runtime with several threads.
@@ -138,7 +140,7 @@ impl Creation<'_> {
     pub async fn add(&mut self, coins: &[Input]) -> Result<()> {
         let mut keys = Vec::from_iter(coins.iter().map(|coin| row![&coins::key(coin)[..]]));
         keys.sort_unstable();
-        self.transaction.insert("coins", &keys).await
+        self.transaction.insert(coins::COINS, &keys).await
     }
 
     /// The coins that were added must be those of the ledger at `start_us`, in this epoch.
@@ -157,15 +159,16 @@ impl Creation<'_> {
     async fn open_balances(&mut self, start_us: u64) -> Result<()> {
         let (mut after, mut open) = (Value::from(Vec::new()), None::<(PublicKey, Totals)>);
         let entry = |(owner, totals): (PublicKey, Totals)| {
-            let key = Position::end_of(start_us).key(&owner.0);
+            let key = Position::end_of(start_us).key(&entry_head(&owner));
             row![key, Value::Null, start_us, Value::encode(&totals), Value::Null]
         };
         loop {
+            // An entry's key is below those of its owner's coins, so this never meets one.
             let sql = "SELECT key FROM coins WHERE key > $1 ORDER BY key LIMIT $2";
             let (keys, mut entries) =
                 (self.transaction.run(sql, row![after, COINS_AT_ONCE]).await?, Vec::new());
             let Some(last) = keys.last() else {
-                return self.transaction.insert("entries", open.map(entry).as_slice()).await;
+                return self.transaction.insert(ENTRIES, open.map(entry).as_slice()).await;
             };
             for key in &keys {
                 let coin = coins::coin(key[0].bytes())?;
@@ -174,7 +177,7 @@ impl Creation<'_> {
                 totals.balance += u128::from(coin.amount.get());
                 totals.coins += 1;
             }
-            self.transaction.insert("entries", &entries).await?;
+            self.transaction.insert(ENTRIES, &entries).await?;
             after = last[0].clone();
         }
     }

@@ -96,7 +96,8 @@ impl Database {
 
     /// Returns whether there was one.
     pub async fn remove_hook(&self, owner: PublicKey, id: HookId) -> Result<bool> {
-        let (mut transaction, _) = self.begin(Access::Durable(partition_key(&owner) % self.partitions())).await?;
+        let (mut transaction, _) =
+            self.begin(Access::Durable(partition_key(&owner) % self.partitions())).await?;
         let sql = "DELETE FROM hooks WHERE id = $1 AND owner = $2 RETURNING id";
         let removed = transaction.run(sql, row![&id[..], &owner.0[..]]).await?;
         transaction.run_on("DELETE FROM deliveries WHERE hook IN (SELECT c1 FROM {given})", &removed).await?;

@@ -121,9 +121,14 @@ impl Position {
     }
 }
 
+/// What the keys of an owner's entries begin with.
+pub(crate) fn entry_head(owner: &PublicKey) -> Vec<u8> {
+    [&owner.0[..], &[1]].concat()
+}
+
 /// What the labels of an owner's entries with this reference begin with.
 pub(crate) fn label_head(owner: &PublicKey, reference: &[u8]) -> Vec<u8> {
-    [&owner.0[..], &[reference.len() as u8], reference].concat()
+    [&owner.0[..], &[0, reference.len() as u8], reference].concat()
 }
 
 fn sum<T>(coins: &[(T, Amount)]) -> u64 {

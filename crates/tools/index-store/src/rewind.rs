@@ -70,7 +70,9 @@ async fn undo_after(transaction: &mut Transaction<'_>, time_us: u64) -> Result<(
             changes.note(posting.made(), posting.spent());
         }
         changes.write(transaction).await?;
-        transaction.delete("entries", &entries).await?;
+        transaction
+            .run_on("DELETE FROM keyed_entries WHERE key IN (SELECT c1 FROM {given})", &entries)
+            .await?;
     }
 }
 

@@ -13,17 +13,14 @@ CREATE TABLE inbox (
     part bigint NOT NULL, earliest bigint NOT NULL, latest bigint NOT NULL, size bigint NOT NULL, postings {bytes} NOT NULL
 );
 CREATE INDEX inbox_by_time ON inbox (part, earliest);
-{uncompressed inbox};
 
--- `key` is the owner and the position. `label` has the reference between them. An opening balance has no posting.
+-- `key` is the owner, a 1 and the position. `label` is the owner, a 0, the reference and the position. An opening balance has
+-- no posting. Each dialect adds the indexes of both, `keyed_entries` to find rows by them, and `coins`, whose `key` is the
+-- owner, a 2, the amount and the coin's ID.
 CREATE TABLE entries (
-    key {bytes} NOT NULL PRIMARY KEY, label {bytes}, time bigint NOT NULL, totals {bytes} NOT NULL, posting {bytes}
+    key {bytes} NOT NULL, label {bytes}, time bigint NOT NULL, totals {bytes} NOT NULL, posting {bytes} {and a number}
 );
-CREATE INDEX entries_by_label ON entries (label) WHERE label IS NOT NULL;
-CREATE INDEX entries_by_time ON entries {appended} (time);
 
--- `key` is the owner, the amount and the coin's ID.
-CREATE TABLE coins (key {bytes} NOT NULL PRIMARY KEY) {clustered};
 -- Coins that are spent, and whose parents the ledger has lost.
 CREATE TABLE unbacked (key {bytes} NOT NULL PRIMARY KEY) {clustered};
 
@@ -39,3 +36,5 @@ CREATE TABLE deliveries (
     attempts bigint NOT NULL, event {bytes} NOT NULL
 );
 CREATE INDEX deliveries_by_due ON deliveries (hook, due);
+
+{rest of the schema}

@@ -7,10 +7,11 @@ use tollgate_payment::{Input, PublicKey};
 
 use crate::coins::CoinChanges;
 use crate::inbox::complete_until;
-use crate::posting::label_head;
+use crate::posting::{entry_head, label_head};
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Position, Posting, Totals};
 
+pub(crate) const ENTRIES: &str = "entries (key, label, time, totals, posting)";
 const ROWS_AT_ONCE: u32 = 4_096;
 
 impl Database {
@@ -87,11 +88,11 @@ async fn post(transaction: &mut Transaction<'_>, postings: &[Posting]) -> Result
                 [] => Value::Null,
                 reference => it.position().key(&label_head(&it.owner, reference)).into(),
             };
-            let key = it.position().key(&it.owner.0);
+            let key = it.position().key(&entry_head(&it.owner));
             entries.push(row![key, label, it.timestamp_us, Value::encode(&totals), Value::encode(it)]);
         }
     }
-    transaction.insert("entries", &entries).await
+    transaction.insert(ENTRIES, &entries).await
 }
 
 fn add(totals: &mut Totals, posting: &Posting, unbacked: &HashSet<Input>) -> Option<()> {
@@ -114,10 +115,12 @@ pub(crate) async fn totals_at(
     owners: &[PublicKey],
     time_us: u64,
 ) -> Result<HashMap<PublicKey, Totals>> {
-    let sql = "SELECT c1, (SELECT totals FROM entries WHERE key > c1 AND key <= c2 ORDER BY key DESC LIMIT 1)
+    let sql =
+        "SELECT c1, (SELECT totals FROM keyed_entries WHERE key > c1 AND key <= c2 ORDER BY key DESC LIMIT 1)
         FROM {given}";
-    let ranges =
-        Vec::from_iter(owners.iter().map(|it| row![&it.0[..], Position::end_of(time_us).key(&it.0)]));
+    let ranges = Vec::from_iter(
+        owners.iter().map(entry_head).map(|it| row![&it[..], Position::end_of(time_us).key(&it)]),
+    );
     let found = transaction.run_on(sql, &ranges).await?.into_iter().filter(|row| row[1] != Value::Null);
-    found.map(|row| Ok((row[0].decode()?, row[1].decode()?))).collect()
+    found.map(|row| Ok((PublicKey(row[0].bytes()[..32].try_into()?), row[1].decode()?))).collect()
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use tollgate_payment::{Input, PublicKey};
 
 use crate::database::partition_key;
-use crate::posting::label_head;
+use crate::posting::{entry_head, label_head};
 use crate::settle::{settled, totals_at};
 use crate::sql::{Access, Transaction, Value, row};
 use crate::{Database, Entry, Position, State, Totals, coins};
@@ -45,9 +45,10 @@ impl Database {
     /// What a snapshot's [totals](Snapshot::totals) would be, in one round trip and not five.
     pub async fn standing(&self, owner: PublicKey, time_us: u64) -> Result<Standing> {
         let sql =
-            "SELECT (SELECT totals FROM entries WHERE key > $1 AND key <= $2 ORDER BY key DESC LIMIT 1),
+            "SELECT (SELECT totals FROM keyed_entries WHERE key > $1 AND key <= $2 ORDER BY key DESC LIMIT 1),
             (SELECT settled FROM partitions WHERE number = $3 % state.partitions), state.* FROM state";
-        let given = row![&owner.0[..], Position::end_of(time_us).key(&owner.0), partition_key(&owner)];
+        let head = entry_head(&owner);
+        let given = row![&head[..], Position::end_of(time_us).key(&head), partition_key(&owner)];
         let mut transaction = self.pool.begin(Access::Glance).await?;
         let row = transaction.run(sql, given).await?.pop().context("it has no state")?;
         transaction.commit().await?;
@@ -75,11 +76,11 @@ impl Snapshot<'_> {
     pub async fn entries(&mut self, page: &Page) -> Result<Vec<Entry>> {
         let (column, head) = match &page.reference {
             Some(reference) => ("label", label_head(&self.owner, reference)),
-            None => ("key", self.owner.0.into()),
+            None => ("key", entry_head(&self.owner)),
         };
         let order = if page.is_newest_first { "DESC" } else { "ASC" };
         let sql = format!(
-            "SELECT posting, totals FROM entries WHERE {column} > $1 AND {column} <= $2
+            "SELECT posting, totals FROM keyed_entries WHERE {column} > $1 AND {column} <= $2
             ORDER BY {column} {order} LIMIT $3"
         );
         let after = page.within.0.max(Position::end_of(self.state.start_us));
@@ -90,26 +91,21 @@ impl Snapshot<'_> {
 
     /// The unspent coins, largest first, that come after `last`.
     pub async fn coins(&mut self, last: Option<Input>, limit: u32) -> Result<Vec<Input>> {
-        let below = last.map_or_else(
-            || self.end_of_coins(),
-            |coin| coins::key(&Input { owner: self.owner, ..coin }).into(),
-        );
+        let [head, end] = coins::bounds(&self.owner);
+        let below = last.map_or(end, |coin| coins::key(&Input { owner: self.owner, ..coin }).into());
         let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key DESC LIMIT $3";
-        let rows = self.transaction.run(sql, row![&self.owner.0[..], below, limit]).await?;
+        let rows = self.transaction.run(sql, row![head, below, limit]).await?;
         rows.iter().map(|row| coins::coin(row[0].bytes())).collect()
     }
 
     pub async fn smallest_coin_of_at_least(&mut self, amount: u64) -> Result<Option<Input>> {
-        let range = row![[&self.owner.0[..], &amount.to_be_bytes()].concat(), self.end_of_coins()];
+        let [head, end] = coins::bounds(&self.owner);
+        let range = row![[&head[..], &amount.to_be_bytes()].concat(), end];
         let sql = "SELECT key FROM coins WHERE key > $1 AND key < $2 ORDER BY key LIMIT 1";
         self.transaction.run(sql, range).await?.first().map(|row| coins::coin(row[0].bytes())).transpose()
     }
 
     pub async fn close(self) -> Result<()> {
         self.transaction.commit().await
-    }
-
-    fn end_of_coins(&self) -> Vec<u8> {
-        [&self.owner.0[..], &[u8::MAX; coins::KEY_BYTES]].concat()
     }
 }

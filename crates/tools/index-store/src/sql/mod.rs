@@ -171,7 +171,7 @@ impl Transaction<'_> {
         if parameters.is_empty() { Ok(Vec::new()) } else { either!(self, it => it.run_each(sql, parameters)) }
     }
 
-    /// The quickest way to add rows, which must be new.
+    /// The quickest way to add rows, which must be new. `table` may name its columns.
     pub async fn insert(&mut self, table: &str, rows: &[Row]) -> Result<()> {
         if rows.is_empty() { Ok(()) } else { either!(self, it => it.insert(table, rows)) }
     }

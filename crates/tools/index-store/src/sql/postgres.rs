@@ -22,9 +22,9 @@ const CONNECT_WITHIN: Duration = Duration::from_secs(5);
 const LOCKS: i32 = i32::from_be_bytes(*b"toll");
 const WORDS: &[(&str, &str)] = &[
     ("{bytes}", "bytea"),
-    ("{uncompressed inbox}", "ALTER TABLE inbox ALTER postings SET STORAGE EXTERNAL"),
+    ("{rest of the schema}", include_str!("postgres.sql")),
     ("{clustered}", ""),
-    ("{appended}", "USING brin"),
+    ("{and a number}", ""),
     ("{for update}", "FOR UPDATE"),
     ("{skip locked}", "SKIP LOCKED"),
     ("{find table}", "SELECT FROM pg_tables WHERE schemaname = current_schema() AND tablename ="),

@@ -16,9 +16,9 @@ const READERS: usize = 16;
 const WORDS: &[(&str, &str)] = &[
     ("$", "?"),
     ("{bytes}", "BLOB"),
-    ("{uncompressed inbox}", ""),
+    ("{rest of the schema}", include_str!("sqlite.sql")),
     ("{clustered}", "WITHOUT ROWID"),
-    ("{appended}", ""),
+    ("{and a number}", ", number INTEGER PRIMARY KEY"),
     ("{for update}", ""),
     ("{skip locked}", ""),
     ("{find table}", "SELECT 1 FROM sqlite_schema WHERE name ="),
@@ -48,7 +48,12 @@ pub struct Transaction<'a> {
 
 impl Pool {
     pub fn new(path: PathBuf) -> Self {
-        Self { path, readers: Connections::new(READERS), writer: Connections::new(1).into(), commits: OnceLock::new() }
+        Self {
+            path,
+            readers: Connections::new(READERS),
+            writer: Connections::new(1).into(),
+            commits: OnceLock::new(),
+        }
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
@@ -59,7 +64,9 @@ impl Pool {
         let connection = idle.map_or_else(|| block_in_place(|| self.connect(writes)), Ok)?;
         if writes {
             let sync = if let Access::Durable(_) = access { "FULL" } else { "NORMAL" };
-            block_in_place(|| connection.execute_batch(&format!("PRAGMA synchronous = {sync}; BEGIN IMMEDIATE")))?;
+            block_in_place(|| {
+                connection.execute_batch(&format!("PRAGMA synchronous = {sync}; BEGIN IMMEDIATE"))
+            })?;
         } else {
             connection.execute_batch("BEGIN")?;
         }
