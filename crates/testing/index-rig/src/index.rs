@@ -27,7 +27,7 @@ pub struct IndexProcess {
 #[derive(Clone)]
 pub struct IndexApi {
     http: Client,
-    url: String,
+    pub url: String,
     token: Option<String>,
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use serde_json::json;
+use tollgate_client::{Endpoint, index::Index};
 use tollgate_index_rig::{Behaviour, Postgres, Receiver};
+use tollgate_payment::Address;
 
 use super::*;
 
@@ -96,4 +98,19 @@ async fn no_webhook_follows_a_redirect_or_goes_to_a_private_address_by_default()
     }
     trouble(&strict, "not public", 2).await;
     assert_eq!(inner.requests(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdk_lists_and_deletes_webhooks() {
+    let (cluster, receiver) = (small_cluster().await, Receiver::start(Behaviour::Accept).await.unwrap());
+    let (index, shop) =
+        (index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK), Address(new_key().public()));
+    let set = index.api.set_webhook(shop.0, &receiver.url, Receiver::SECRET).await.unwrap();
+    let sdk = Index::new(Endpoint::new(&index.api.url).unwrap()).unwrap();
+    let [listed] = &sdk.webhooks(shop).await.unwrap()[..] else { panic!("there is one") };
+    assert_eq!((&listed.url, &json!(listed.id)), (&receiver.url, &set["id"]));
+    for _ in 0..2 {
+        sdk.delete_webhook(shop, listed).await.unwrap();
+        assert_eq!(sdk.webhooks(shop).await.unwrap(), []);
+    }
 }

@@ -9,7 +9,7 @@ mod webhook;
 use std::time::Duration;
 
 use futures::{Stream, TryStreamExt, stream};
-use reqwest::{RequestBuilder, Url};
+use reqwest::{RequestBuilder, Response, Url};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::json;
 use thiserror::Error;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_payment::{Address, Amount, Input, LedgerId, PaymentId, PaymentRequest};
 
 use self::replies::EntryPage;
-pub use self::replies::{Balance, Entry, OwnCoin, Webhook, Whole};
+pub use self::replies::{Balance, Entry, ListedWebhook, OwnCoin, Webhook, Whole};
 pub use self::webhook::{BadWebhook, Event};
 use crate::{ConnectionError, Endpoint, Timeouts};
 
@@ -154,6 +154,23 @@ impl Index {
         self.ask(|| self.http.post(self.url(owner, "webhooks")).json(&json!({ "url": url }))).await
     }
 
+    pub async fn webhooks(&self, owner: Address) -> Result<Vec<ListedWebhook>, IndexError> {
+        #[derive(Deserialize)]
+        struct List {
+            webhooks: Vec<ListedWebhook>,
+        }
+        self.ask(|| self.http.get(self.url(owner, "webhooks"))).await.map(|List { webhooks }| webhooks)
+    }
+
+    /// Removes a webhook, with all that it has yet to be sent. It succeeds if the webhook is gone already.
+    pub async fn delete_webhook(&self, owner: Address, webhook: &ListedWebhook) -> Result<(), IndexError> {
+        let request = || self.http.delete(self.url(owner, &format!("webhooks/{}", webhook.id)));
+        match self.ask_and(request, |_| async { Ok(()) }).await {
+            Err(IndexError::Refused { code, .. }) if code == "no_such_webhook" => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     fn pages(&self, owner: Address, mut query: Query) -> impl Stream<Item = Result<EntryPage, IndexError>> {
         query.push(("order", "oldest".into()));
         stream::try_unfold(Some(query), move |query| async move {
@@ -180,6 +197,14 @@ impl Index {
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {
+        self.ask_and(request, Response::json).await
+    }
+
+    async fn ask_and<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        request: impl Fn() -> RequestBuilder,
+        read: fn(Response) -> F,
+    ) -> Result<T, IndexError> {
         #[derive(Deserialize)]
         struct Refusal {
             code: String,
@@ -192,7 +217,7 @@ impl Index {
                 let request = self.endpoint.token().into_iter().fold(request(), RequestBuilder::bearer_auth);
                 let response = request.timeout(POLL + Timeouts::default().patience).send().await?;
                 match response.status().is_success() {
-                    true => response.json().await.map(Ok),
+                    true => read(response).await.map(Ok),
                     false => response.json::<Refusal>().await.map(Err),
                 }
             };

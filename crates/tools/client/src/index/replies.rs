@@ -76,6 +76,14 @@ pub struct Webhook {
     pub secret: String,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct ListedWebhook {
+    pub id: String,
+    pub url: String,
+    /// Why its latest deliveries have failed, if they have.
+    pub trouble: Option<String>,
+}
+
 #[derive(Deserialize)]
 pub(super) struct EntryPage {
     pub payments: Vec<Entry>,
