@@ -5,8 +5,9 @@
 
 use std::fs::File;
 use std::mem::ManuallyDrop;
+use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::sync::{Arc, Weak};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +16,7 @@ use rusqlite::Connection;
 use super::Connections;
 
 /// 128 MiB, so that a page which changes often is copied seldom.
-const LOG_PAGES: i64 = 32_768;
+const LOG_PAGES: i64 = if cfg!(test) { 64 } else { 32_768 };
 /// The log can only start again while nobody writes. The writer waits for this many pages, or more if it outruns the disk.
 const LAST_PAGES: i64 = 1_024;
 const MOST_PASSES: usize = 6;
@@ -26,23 +27,40 @@ struct Checkpointer {
     connection: Connection,
     /// Closing it would drop all of this process's locks on the file.
     file: Option<ManuallyDrop<File>>,
-    writer: Weak<Connections<Connection>>,
+    writer: Arc<Connections<Connection>>,
 }
 
-/// Starts a thread, which looks at the log whenever it is told of a commit, and ends with the sender.
-pub(super) fn start(connection: Connection, writer: &Arc<Connections<Connection>>) -> Result<SyncSender<()>> {
-    connection.busy_timeout(READERS_WITHIN)?;
-    let mut checkpointer = Checkpointer { connection, file: None, writer: Arc::downgrade(writer) };
-    let (sender, commits) = sync_channel(1);
-    std::thread::Builder::new().name("checkpoints".into()).spawn(move || {
-        for () in commits {
-            if let Err(error) = checkpointer.empty_if_long() {
-                tracing::warn!("SQLite's log cannot start again yet: {error:#}");
-                std::thread::sleep(RETRY_AFTER);
+/// A thread, which looks at the log after each commit. Dropping this waits for its end.
+pub(super) struct Checkpoints(Option<(SyncSender<()>, JoinHandle<()>)>);
+
+impl Checkpoints {
+    pub fn start(connection: Connection, writer: Arc<Connections<Connection>>) -> Result<Self> {
+        connection.busy_timeout(READERS_WITHIN)?;
+        let (mut checkpointer, (sender, commits)) =
+            (Checkpointer { connection, file: None, writer }, sync_channel(1));
+        let thread = std::thread::Builder::new().name("checkpoints".into()).spawn(move || {
+            for () in commits {
+                if let Err(error) = checkpointer.empty_if_long() {
+                    tracing::warn!("SQLite's log cannot start again yet: {error:#}");
+                    std::thread::sleep(RETRY_AFTER);
+                }
             }
+        })?;
+        Ok(Self(Some((sender, thread))))
+    }
+
+    pub fn note_commit(&self) {
+        let _told_already = self.0.as_ref().map(|(sender, _)| sender.try_send(()));
+    }
+}
+
+impl Drop for Checkpoints {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.0.take() {
+            drop(sender);
+            _ = thread.join();
         }
-    })?;
-    Ok(sender)
+    }
 }
 
 impl Checkpointer {
@@ -58,8 +76,7 @@ impl Checkpointer {
                 break;
             }
         }
-        let Some(writer) = self.writer.upgrade() else { return Ok(()) };
-        let _turn = futures::executor::block_on(writer.turns.acquire())?;
+        let _turn = futures::executor::block_on(self.writer.turns.acquire())?;
         self.checkpoint("RESTART").map(drop)
     }
 
@@ -78,5 +95,39 @@ impl Checkpointer {
             None => ManuallyDrop::new(File::open(self.connection.path().context("it has no file")?)?),
         };
         Ok(self.file.insert(file).sync_data()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sql::{Access, Pool, row};
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_log_starts_again_beside_a_writer_that_never_rests() {
+        let folder = tempfile::tempdir().unwrap();
+        let pool = Pool::new(folder.path().join("index").to_str().unwrap()).unwrap();
+        // The log's header counts how often it has started again.
+        let restarts = || {
+            let mut header = [0; 16];
+            std::io::Read::read_exact(&mut File::open(folder.path().join("index-wal")).unwrap(), &mut header)
+                .unwrap();
+            header[15]
+        };
+        let began = std::time::Instant::now();
+        for count in 1u64.. {
+            let mut transaction = pool.begin(Access::Write).await.unwrap();
+            transaction.script("CREATE TABLE IF NOT EXISTS last (count)").await.unwrap();
+            let before = transaction.run("DELETE FROM last RETURNING count", row![]).await.unwrap();
+            assert_eq!(before.first().map_or(0, |row| row[0].number()), count - 1);
+            transaction.insert("last", &[row![count]]).await.unwrap();
+            // A slow disk then makes no huge log.
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            transaction.commit().await.unwrap();
+            if restarts() >= 3 {
+                return;
+            }
+            assert!(began.elapsed() < Duration::from_secs(300), "the log only grows");
+        }
     }
 }

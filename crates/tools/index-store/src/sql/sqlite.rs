@@ -1,7 +1,7 @@
 //! SQLite, in one file with a write-ahead log.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock, mpsc::SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -10,7 +10,7 @@ use rusqlite::{Connection, Statement, ToSql, params_from_iter};
 use tokio::sync::SemaphorePermit;
 use tokio::task::block_in_place;
 
-use super::{Access, Row, Value, checkpoints, list, translate};
+use super::{Access, Row, Value, checkpoints::Checkpoints, list, translate};
 
 const READERS: usize = 16;
 const WORDS: &[(&str, &str)] = &[
@@ -24,15 +24,16 @@ const WORDS: &[(&str, &str)] = &[
     ("{find table}", "SELECT 1 FROM sqlite_schema WHERE name ="),
 ];
 const SETTINGS: &str = "PRAGMA journal_mode = WAL; PRAGMA temp_store = MEMORY";
-/// 256 MiB of cache.
-const WRITER_SETTINGS: &str = "PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 0";
+/// 256 MiB of cache. Loading an export makes a log as large as the file, which is cut back afterwards.
+const WRITER_SETTINGS: &str =
+    "PRAGMA cache_size = -262144; PRAGMA wal_autocheckpoint = 0; PRAGMA journal_size_limit = 1000000000";
 
 pub struct Pool {
     path: PathBuf,
     readers: Connections,
     writer: Arc<Connections>,
-    /// It tells the [checkpoints] of a commit. They begin with the first writer.
-    commits: OnceLock<SyncSender<()>>,
+    /// They begin with the first writer.
+    checkpoints: OnceLock<Checkpoints>,
 }
 
 type Connections = super::Connections<Connection>;
@@ -42,7 +43,7 @@ pub struct Transaction<'a> {
     connection: Option<Connection>,
     home: &'a Connections,
     /// Set if it writes.
-    commits: Option<&'a SyncSender<()>>,
+    checkpoints: Option<&'a Checkpoints>,
     _turn: SemaphorePermit<'a>,
 }
 
@@ -52,7 +53,7 @@ impl Pool {
             path,
             readers: Connections::new(READERS),
             writer: Connections::new(1).into(),
-            commits: OnceLock::new(),
+            checkpoints: OnceLock::new(),
         }
     }
 
@@ -70,8 +71,8 @@ impl Pool {
         } else {
             connection.execute_batch("BEGIN")?;
         }
-        let commits = self.commits.get().filter(|_| writes);
-        Ok(Transaction { connection: Some(connection), home, commits, _turn: turn })
+        let checkpoints = self.checkpoints.get().filter(|_| writes);
+        Ok(Transaction { connection: Some(connection), home, checkpoints, _turn: turn })
     }
 
     fn connect(&self, writes: bool) -> Result<Connection> {
@@ -83,8 +84,8 @@ impl Pool {
         connection.set_prepared_statement_cache_capacity(64);
         connection.execute_batch(SETTINGS)?;
         connection.execute_batch(if writes { WRITER_SETTINGS } else { "" })?;
-        if writes && self.commits.get().is_none() {
-            _ = self.commits.set(checkpoints::start(self.connect(false)?, &self.writer)?);
+        if writes && self.checkpoints.get().is_none() {
+            _ = self.checkpoints.set(Checkpoints::start(self.connect(false)?, self.writer.clone())?);
         }
         Ok(connection)
     }
@@ -132,9 +133,9 @@ impl Transaction<'_> {
 
     pub fn commit(self) -> Result<()> {
         let commit = || self.connection().execute_batch("COMMIT");
-        let Some(commits) = self.commits else { return Ok(commit()?) };
+        let Some(checkpoints) = self.checkpoints else { return Ok(commit()?) };
         block_in_place(commit)?;
-        let _told_already = commits.try_send(());
+        checkpoints.note_commit();
         Ok(())
     }
 }
