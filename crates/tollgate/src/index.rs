@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Runs an index for as long as the result is kept. Like the cluster, it is for this machine alone, so its webhooks may go there.
 pub fn start_beside(cluster: &LocalCluster) -> Result<Child> {
     crate::up::start_beside(cluster, "index", |command| {
-        command.arg("--database").arg(cluster.dir().join("index.sqlite"));
+        command.arg("--database").arg(cluster.dir().join("index/"));
         command.args(["--listen", &cluster.index_address().to_string()]);
         command.args([
             "--allow-webhooks-to",

@@ -13,10 +13,10 @@ use tokio::time::{sleep, sleep_until};
 use tollgate_bench::{Load, LoadPart, Plan, ProgressBar, Stock, Workload, endpoints_of, mint_stock};
 use tollgate_client::Client;
 use tollgate_index_rig::{Behaviour, IndexApi, IndexProcess, Postgres, Receiver, number};
-use tollgate_index_store::{Database, Layout};
+use tollgate_index_store::{Database, FILES_IN_FOLDER, Layout};
 use tollgate_local::{LocalCluster, Spec};
 use tollgate_payment::{
-    Amount, DEFAULT_LIFETIME, Draft, Expiry, Input, Output, PaymentId, PublicKey, SecretKey,
+    Amount, DEFAULT_LIFETIME, Draft, Expiry, Input, LedgerId, Output, PaymentId, PublicKey, SecretKey,
 };
 
 const MERCHANT: PublicKey = PublicKey([7; 32]);
@@ -36,7 +36,7 @@ struct Args {
     #[arg(long, default_value_t = 0)]
     postgres: u32,
     /// Among how many files SQLite divides the owners
-    #[arg(long, default_value_t = 1, conflicts_with = "postgres", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = FILES_IN_FOLDER, conflicts_with = "postgres", value_parser = clap::value_parser!(u32).range(1..))]
     sqlite_files: u32,
     /// How many owners the index has before the workload's. One more has a tenth as many coins
     #[arg(long, default_value_t = 10_000_000, value_parser = clap::value_parser!(u64).range(10..))]
@@ -80,8 +80,10 @@ async fn main() -> Result<()> {
     let (client, readers) = (Client::new(endpoints.clone())?, args.postgres.max(1).to_string());
 
     eprintln!("Giving the index {} owners, and the ledger {} coins", args.owners, args.coins);
-    try_join_all((0..databases.len()).map(|number| populate(&cluster, &databases, number, args.owners)))
-        .await?;
+    let ledger = cluster.ledger()?.id;
+    let fills = (0..databases.len())
+        .map(|number| tokio::spawn(populate(ledger, databases.clone(), number, args.owners)));
+    try_join_all(fills).await?.into_iter().collect::<Result<()>>()?;
     let stock = Arc::new(Stock::new(cluster.ledger()?, &workload, args.coins, 1)?);
     mint_stock(&endpoints, &cluster.issuer()?, &stock, LoadPart::WHOLE, &ProgressBar::hidden()).await?;
     let flags = ["--allow-webhooks-to", "127.0.0.1/32", "--readers", &readers];
@@ -151,7 +153,7 @@ fn owner(number: u64, owners: u64) -> PublicKey {
 }
 
 /// Loads made-up coins as an export's would be. The ledger does not have them, and nothing spends them.
-async fn populate(cluster: &LocalCluster, databases: &[String], number: usize, owners: u64) -> Result<()> {
+async fn populate(ledger: LedgerId, databases: Vec<String>, number: usize, owners: u64) -> Result<()> {
     let layout = Layout { number: number as u32, databases: databases.len() as u32 };
     let database = Database::new(&databases[number], layout)?;
     let mut creation = database.create().await?.context("the database is not empty")?;
@@ -165,7 +167,7 @@ async fn populate(cluster: &LocalCluster, databases: &[String], number: usize, o
         let is_here = |it: &Input| Layout::database_of(&it.owner, databases.len()) == number;
         creation.add(&Vec::from_iter(coins.filter(is_here))).await?;
     }
-    creation.finish(cluster.ledger()?.id, layout.databases, 0, 1).await
+    creation.finish(ledger, layout.databases, 0, 1).await
 }
 
 async fn catch_up(api: &IndexApi, time_us: u64) -> Result<()> {

@@ -28,3 +28,6 @@ pub use inbox::{Appended, complete_time, reader_range};
 pub use posting::{Entry, Position, Posting, Totals};
 pub use rewind::Rewind;
 pub use snapshot::{Page, Snapshot, Standing};
+
+/// Among how many SQLite files a folder divides the owners, since each has only one writer. Stored folders depend on it.
+pub const FILES_IN_FOLDER: u32 = 4;

@@ -49,7 +49,8 @@ pub async fn run(
     endpoints: Vec<Endpoint>,
     export: Option<impl AsyncFnOnce() -> Result<Export>>,
 ) -> Result<()> {
-    let (count, readers) = (settings.database.len() as u32, settings.readers);
+    let locations = settings.locations()?;
+    let (count, readers) = (locations.len() as u32, settings.readers);
     ensure!(
         settings.reader.is_none_or(|it| it < readers),
         "--reader counts from 0, so it must be below --readers"
@@ -57,7 +58,7 @@ pub async fn run(
     let _already_installed = Arc::unwrap_or_clone(tollgate_pki::provider()).install_default();
     let open =
         |(location, number): (&String, u32)| Database::new(location, Layout { number, databases: count });
-    let databases = settings.database.iter().zip(0..).map(open).collect::<Result<_>>()?;
+    let databases = locations.iter().zip(0..).map(open).collect::<Result<_>>()?;
     let listener = api::Listener::bind(&settings).await?;
     let client = Client::new(endpoints.clone())?.with_deadline(ASK_WITHIN);
     let index = Arc::new(Index {

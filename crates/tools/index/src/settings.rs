@@ -1,22 +1,24 @@
 //! The flags of `tollgate index`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result};
 use ipnet::IpNet;
+use tollgate_index_store::FILES_IN_FOLDER;
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// An SQLite file or a postgres:// URL. Several, separated by commas, divide the owners: always name them in the same order
+    /// A folder for four SQLite files, ending in /, or one such file, or a postgres:// URL. Several, separated by commas, divide the owners: always name them in the same order
     #[arg(
         long,
         env = "TOLLGATE_INDEX_DATABASES",
         hide_env_values = true,
-        value_name = "FILE|URL",
+        value_name = "DIR/|FILE|URL",
         value_delimiter = ',',
-        default_value = "tollgate-index.sqlite"
+        default_value = "tollgate-index/"
     )]
-    pub(crate) database: Vec<String>,
+    database: Vec<String>,
     /// Into how many ranges the payment IDs are divided, each with a reader of the feed
     #[arg(long, value_name = "COUNT", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=256))]
     pub(crate) readers: u32,
@@ -44,4 +46,21 @@ pub struct Settings {
     /// Private networks to which webhooks may go, such as 10.1.0.0/16
     #[arg(long, value_name = "NETWORK", value_delimiter = ',')]
     pub(crate) allow_webhooks_to: Vec<IpNet>,
+}
+
+impl Settings {
+    /// Each database's file or URL. It makes the folders.
+    pub(crate) fn locations(&self) -> Result<Vec<String>> {
+        let mut locations = Vec::new();
+        for given in &self.database {
+            if given.contains("://") || !(given.ends_with('/') || Path::new(given).is_dir()) {
+                locations.push(given.clone());
+                continue;
+            }
+            std::fs::create_dir_all(given).with_context(|| format!("cannot make the folder {given}"))?;
+            let folder = given.trim_end_matches('/');
+            locations.extend((1..=FILES_IN_FOLDER).map(|number| format!("{folder}/{number}.sqlite")));
+        }
+        Ok(locations)
+    }
 }
