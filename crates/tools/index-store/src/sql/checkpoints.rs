@@ -11,6 +11,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rusqlite::Connection;
 
 use super::Connections;
@@ -22,6 +23,12 @@ const LAST_PAGES: i64 = 1_024;
 const MOST_PASSES: usize = 6;
 const READERS_WITHIN: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// Files fill at the same pace, so they take turns. Otherwise one's last pass, for which its writer waits, would share the disk
+/// with the others' first.
+static DISK: Mutex<()> = Mutex::new(());
+/// A log grows while it waits for its turn.
+const TURN_WITHIN: Duration = Duration::from_secs(10);
 
 struct Checkpointer {
     connection: Connection,
@@ -69,6 +76,7 @@ impl Checkpointer {
         if pages < LOG_PAGES || left == 0 {
             return Ok(());
         }
+        let _disk = DISK.try_lock_for(TURN_WITHIN);
         for _ in 0..MOST_PASSES {
             self.checkpoint("PASSIVE")?;
             self.sync()?;
