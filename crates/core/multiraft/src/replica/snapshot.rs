@@ -238,8 +238,9 @@ impl<M: StateMachine> Fetcher<M> {
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
         let fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
-        self.fetch = Some(fetch);
+        let fetch = self.fetch.insert(fetch);
         if let Some(Trial { sender, index, read: read @ Some(_), .. }) = self.trial.take() {
+            fetch.asked.extend(fetch.next.take().map(|first| AskedPiece::new(first, io.now)));
             self.take_piece(io, (sender, index, Cursor::State(0)), read);
         }
     }

@@ -159,6 +159,18 @@ fn three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth() {
     assert_eq!(cluster.leaders(LAST), ['f'], "the shard has committed nothing");
 }
 
+/// Otherwise slow senders could displace each other for ever, each before its first piece.
+#[test]
+fn a_snapshot_keeps_the_piece_that_earned_it_its_place() {
+    let mut cluster = take_both_places_from_hung_disks();
+    hang_files(&mut cluster, "f");
+    cluster.heal();
+    serve_files(&mut cluster, "f", &[WAIT]);
+    cluster.run(2.0);
+    let phase = cluster.status('c', LAST).unwrap().phase;
+    assert!(matches!(phase, Phase::Receiving { bytes: 1.. }), "{phase:?}");
+}
+
 #[test]
 fn a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_hang() {
     let mut cluster = take_both_places_from_hung_disks();
