@@ -253,7 +253,7 @@ saves work: each write is judged again, by the same function, when it is applied
   first, so that a coin's holder does not wait behind its rivals.
 - Parking is bounded in bytes. When it is full, the client that uses the most loses its oldest requests.
 - Once a write has been queued for 500 ms, new payments are refused while the queue holds more than the log [drained in the last second](../../crates/core/ledger/src/proposer/drain.rs), and over 16 KiB.
-  On a slow node that second grows by three times its slowness. So the writes that end claims never wait long behind new work. A copy of a queued Abort is parked.
+  On a slow node that second grows by three times its slowness and four times [its witnesses'](../fixed-bugs/slow-witnesses-taken-for-a-queue.md), and the 16 KiB by 80 bytes for each millisecond of that. So the writes that end claims never wait long behind new work. A copy of a queued Abort is parked.
 - The queue for work that finishes a payment is four times as deep as the queue for work that starts one.
 - While any of a shard's nodes is near its memory limit, payments with more outputs than inputs are told `ledger_full`. Inputs on other
   shards free no memory here, so the shard also stays within 4,096 coins of the fewest that it has held since it became full.

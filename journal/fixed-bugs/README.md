@@ -194,6 +194,7 @@
 - [A shard that is hours behind, with a silent voter and a slow clock, refused every payment](slow-clock-after-outage.md)
 - [One silent node and one slow clock stopped ledger time](slow-clock-stops-time.md)
 - [A replay waited for clocks, began again at each election, and refused more than it had to](slow-replay.md)
+- [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)
 - [A flood of small HTTP batches was not recognised as a flood](small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](snapshot-floods-a-slow-link.md)
 - [A snapshot of a lost history replaced entries that were acked during its fetch](snapshot-over-later-entries.md)

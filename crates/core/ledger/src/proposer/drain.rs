@@ -15,9 +15,13 @@ const WINDOW: Duration = Duration::from_secs(1);
 /// On a slow machine even a short queue is old, and refusing would not make it younger. A write takes about this many of
 /// the node's delays, so the window grows by as much, up to the limit.
 const DELAYS_PER_WRITE: u32 = 3;
-const LONGEST_WINDOW: Duration = Duration::from_secs(4);
+/// It waits for the mark that is under way and then for its own, and each of those for two syncs.
+const WITNESS_DELAYS_PER_WRITE: u32 = 4;
+const LONGEST_WRITE: Duration = Duration::from_secs(3);
 /// It may always hold this much, so that a log which was idle is not taken for a narrow one.
 const LEAST_ROOM_BYTES: u64 = 16 << 10;
+/// And this much more for each millisecond of a write. A slow log applies little only because little is let in.
+const LEAST_BYTES_PER_MS: u64 = 80;
 
 #[derive(Default)]
 pub(crate) struct Drain {
@@ -25,8 +29,8 @@ pub(crate) struct Drain {
     /// One for each tick of the window, and one from before it.
     samples: VecDeque<Sample>,
     is_standing: bool,
-    /// How slow this node is.
-    pub slowness: Duration,
+    /// How long a write would take with no queue.
+    write_time: Duration,
 }
 
 struct Sample {
@@ -36,6 +40,11 @@ struct Sample {
 }
 
 impl Drain {
+    pub fn set_slowness(&mut self, own: Duration, witness_delay: Duration) {
+        self.write_time =
+            LONGEST_WRITE.min(DELAYS_PER_WRITE * own + WITNESS_DELAYS_PER_WRITE * witness_delay);
+    }
+
     pub fn note_applied(&mut self, bytes: usize) {
         self.applied_bytes += bytes as u64;
     }
@@ -43,7 +52,7 @@ impl Drain {
     pub fn tick(&mut self, now: Now, queued_bytes: usize) {
         let (applied_bytes, queued_bytes) = (self.applied_bytes, queued_bytes as u64);
         self.samples.push_back(Sample { at: now, applied_bytes, queued_bytes });
-        let window = LONGEST_WINDOW.min(WINDOW + DELAYS_PER_WRITE * self.slowness);
+        let window = WINDOW + self.write_time;
         while self.samples.get(1).is_some_and(|it| it.at + window <= now) {
             self.samples.pop_front();
         }
@@ -54,6 +63,7 @@ impl Drain {
     /// Whether a queue of this size is too long to take a write that starts a payment.
     pub fn is_backed_up(&self, queued_bytes: usize) -> bool {
         let lately = self.samples.front().map_or(0, |it| self.applied_bytes - it.applied_bytes);
-        self.is_standing && queued_bytes as u64 >= lately.max(LEAST_ROOM_BYTES)
+        let least = LEAST_ROOM_BYTES + LEAST_BYTES_PER_MS * self.write_time.as_millis() as u64;
+        self.is_standing && queued_bytes as u64 >= lately.max(least)
     }
 }
