@@ -93,3 +93,5 @@ A third reviewer attacked the changes to elections on bare groups of three, in `
 ## Since then
 
 [Several changes](../decisions/favourites.md) have removed the tail with stalls of 0.8 s, and nearly all of that with syncs of 700 ms. The rest is near the protocol's floor. A write waits for up to two marks, and a claim needs two more writes, which is 10 s with marks of 2.5 s. A follower that is needed must take at least five turns.
+
+Leaders also [took slow witnesses for a queue](../fixed-bugs/slow-witnesses-taken-for-a-queue.md). Curing that helped ordinary payments, but each test here that is expected to fail still does.
