@@ -57,7 +57,7 @@ impl Upgrade {
         Exporter::new(source, Worker::ALONE, Limits::default()).export_now().await?;
 
         eprintln!(
-            "Stop the clients now, if they still pay. The last upload comes within `archive_interval_s`."
+            "Stop the clients now, even those that only ask statuses. The last upload comes within `archive_interval_s`."
         );
         let mut last_write = (None, started);
         let is_quiet = async || {
@@ -66,7 +66,10 @@ impl Upgrade {
                 last_write.1 = Instant::now();
             }
             look.check_archived()?;
-            ensure!(last_write.1.elapsed() > QUIET_FOR, "the cluster must be idle for {QUIET_FOR:?}");
+            ensure!(
+                last_write.1.elapsed() > QUIET_FOR,
+                "the cluster must be idle for {QUIET_FOR:?}; stop the clients, even those that only ask statuses"
+            );
             let problems = look.audit().await?.problems;
             ensure!(problems.is_empty(), "the old cluster's audit fails: {}", problems.join("; "));
             self.inheritance(&look).await
