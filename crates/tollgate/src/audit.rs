@@ -112,8 +112,10 @@ async fn look(admin: &Admin, wait: Duration) -> Result<(Audit, bool)> {
     let mut has_seen_load = looks.shows_load(once().await?);
     while !looks.last.problems.is_empty() {
         let overtime = Instant::now().checked_duration_since(deadline);
-        if overtime.is_some_and(|it| it > LOAD_SHOWS_WITHIN || !(has_seen_load || looks.may_be_load())) {
-            return Ok((looks.fault.unwrap_or(looks.last), false));
+        let is_over =
+            overtime.is_some_and(|it| it > LOAD_SHOWS_WITHIN || !(has_seen_load || looks.may_be_load()));
+        if is_over && !looks.needs_another {
+            return Ok((looks.failure(), false));
         }
         sleep(LOOK_EVERY).await;
         let shows_load = looks.shows_load(once().await?);
@@ -130,6 +132,8 @@ struct Looks {
     last: Audit,
     /// The latest look that has proved a fault. A load must not hide it afterwards.
     fault: Option<Audit>,
+    /// A load would explain the last look but not the one before, and it takes two to show one.
+    needs_another: bool,
 }
 
 impl Looks {
@@ -146,7 +150,17 @@ impl Looks {
             self.fault = Some(next.clone());
         }
         self.last = next;
+        self.needs_another = !could_be_load && self.may_be_load();
         could_be_load && has_changed && self.may_be_load()
+    }
+
+    /// Leaves out what a load would explain, if anything else is wrong.
+    fn failure(self) -> Audit {
+        let mut audit = self.fault.unwrap_or(self.last);
+        if audit.unsettled < audit.problems.len() {
+            audit.problems.truncate(audit.problems.len() - std::mem::take(&mut audit.unsettled));
+        }
+        audit
     }
 }
 
@@ -261,7 +275,7 @@ mod tests {
     }
 
     fn ends_in_load(first: Audit, later: &[Audit]) -> bool {
-        let mut looks = Looks { last: first, fault: None };
+        let mut looks = Looks { last: first, ..Looks::default() };
         later.iter().fold(false, |_, next| looks.shows_load(next.clone()))
     }
 
@@ -272,6 +286,21 @@ mod tests {
         let leaderless = Audit { unsettled: 0, ..unbalanced("a", 1) };
         assert!(!ends_in_load(leaderless.clone(), &[unbalanced("b", 1)]));
         assert!(!ends_in_load(unbalanced("b", 1), &[leaderless]));
+    }
+
+    #[test]
+    fn a_failure_under_load_names_only_what_the_load_cannot_explain() {
+        let mut leaderless = unbalanced("a", 1);
+        leaderless.problems.insert(0, "no leader".into());
+        let after = |later: &[&str]| {
+            let mut looks = Looks::default();
+            looks.shows_load(leaderless.clone());
+            later.iter().for_each(|digest| _ = looks.shows_load(unbalanced(digest, 1)));
+            looks
+        };
+        assert_eq!(after(&[]).failure().problems, ["no leader"]);
+        assert_eq!([&[][..], &["b"], &["b", "b"]].map(|it| after(it).needs_another), [false, true, false]);
+        assert_eq!(after(&["b", "b"]).failure().problems, ["it does not add up"]);
     }
 
     #[test]

@@ -77,7 +77,7 @@ pub struct Audit {
     pub absent: std::collections::BTreeSet<String>,
     /// Empty if the audit passed.
     pub problems: Vec<String>,
-    /// How many of the problems would be normal while payments are under way.
+    /// How many of the problems would be normal while payments are under way. They come last.
     #[serde(default)]
     pub unsettled: usize,
     /// Two replicas have applied the same entries, and yet differ.

@@ -5,13 +5,14 @@ import { counted, make, whole } from "./dom.js";
 
 export async function countSupply() {
   const { minted, redeemed, unspent, coins, problems, unsettled } = await get("/v1/admin/audit");
+  const faults = problems.slice(0, problems.length - unsettled);
   const normal = problems.length === 0 ? "passed" : "payments are under way, so the sums are of slightly different moments";
   return {
     "in circulation": make("b", whole(BigInt(minted) - BigInt(redeemed))),
     minted: whole(BigInt(minted)),
     redeemed: whole(BigInt(redeemed)),
     unspent: `${whole(BigInt(unspent))}, in ${counted(coins, "coin")}`,
-    audit: problems.length > unsettled ? `failed: ${problems.slice(0, 3).join("; ")}` : normal,
+    audit: faults.length > 0 ? `failed: ${faults.slice(0, 3).join("; ")}` : normal,
     "counted at": new Date().toISOString(),
   };
 }

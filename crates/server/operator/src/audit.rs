@@ -57,7 +57,7 @@ async fn ask(lanes: &dyn AdminLanes, shard: Route, present: &BTreeSet<NodeId>) -
 
 fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) -> Audit {
     let mut audit = Audit { shards: shards.len(), ..Audit::default() };
-    let (mut ranges, mut digest) = (Vec::new(), 0u64);
+    let (mut ranges, mut unsettled, mut digest) = (Vec::new(), Vec::new(), 0u64);
     for (Route { group: shard, membership, .. }, reports) in &shards {
         let leaders = reports.iter().filter_map(|(_, it)| it.filter(|it| it.leads));
         let term = leaders.map(|leader| leader.term).max();
@@ -80,8 +80,8 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
             reports.array_windows().filter(|[a, b]| a.1.audit != b.1.audit)
         {
             let (first, expected, node, books) = (name(*first), earlier.audit, name(*node), later.audit);
-            audit.problems.push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
-            audit.unsettled += usize::from(earlier.applied < later.applied);
+            let list = if earlier.applied < later.applied { &mut unsettled } else { &mut audit.problems };
+            list.push(format!("shard {shard}: {first} has {expected:?}, but {node} has {books:?}"));
             audit.replicas_differ |= earlier.applied == later.applied;
         }
         if let Some((_, leader)) = reports.iter().find(|(_, it)| it.leads && it.audit.claims > 0)
@@ -105,13 +105,13 @@ fn judge(shards: Vec<(Route, VoterReports)>, name: impl Fn(NodeId) -> String) ->
         audit.problems.push("the shards that answered do not cover every ID exactly once".into());
     }
     if claims > 0 {
-        audit.problems.push(format!("{claims} claims are left"));
-        audit.unsettled += 1;
+        unsettled.push(format!("{claims} claims are left"));
     }
     if minted != redeemed + unspent {
-        audit.problems.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
-        audit.unsettled += 1;
+        unsettled.push(format!("minted {minted} less redeemed {redeemed} is not unspent {unspent}"));
     }
+    audit.unsettled = unsettled.len();
+    audit.problems.extend(unsettled);
     audit
 }
 
@@ -185,6 +185,17 @@ mod tests {
         assert_eq!(judged(10, 9), (2, 2, false));
         assert_eq!(judged(10, 10), (3, 2, false));
         assert_eq!(judged(9, 0), (1, 0, true));
+    }
+
+    #[test]
+    fn what_a_load_explains_comes_last() {
+        let audit = audit_after(|shards| {
+            let lagging = shards[0].1[1].1.as_mut().unwrap();
+            (lagging.applied, lagging.audit.coins) = (8, 2);
+            shards[1].1[0].1 = None;
+        });
+        assert_eq!((audit.problems.len(), audit.unsettled), (2, 1));
+        assert!(audit.problems[0].contains("has no leader"), "{audit:?}");
     }
 
     #[test]
