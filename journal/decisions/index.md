@@ -1,8 +1,8 @@
 # The index
 
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
-- **Status:** Built. It meets its aims for throughput, though SQLite needs several files. It misses those for a balance's p99, and for webhooks with SQLite.
-- **Key figure:** One PostgreSQL server takes 36,000 `retail` payments a second among 10 million owners. Each costs it 118 µs of CPU, and the index 23.
+- **Status:** Built. It meets its aims for throughput and webhooks. A balance's p99 just meets 5 ms under 10,000 payments a second, and misses it under more.
+- **Key figure:** Among 10 million owners, the default four SQLite files take 34,000 `retail` payments a second, and one PostgreSQL server 39,000.
 - **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens. These lost on paper, and were not built.
 
 ## The problem
@@ -51,7 +51,7 @@ All are from the `quick` profile on 32 cores with a load average of 100 to 390, 
 - At 1,000 balances a second beside the workload, PostgreSQL's run fell behind, with a median of 17 s, and webhooks had a p99 of 13 s. A balance makes five round trips to the server on one of 16 connections, and each waited for a core. Pipelining them is the next step if a quiet machine agrees.
 - SQLite is bound by pages, and not by rows. Owners are random, so each posting dirties about one leaf of the entries' index and one of the coins, and each is written twice. It wrote 8 GB to settle a million minted coins.
   At 114 µs, nearly all on one thread, it would take about 9,000 a second, and so miss the aim of 10,000. Offered 3,000 on the busy machine, d0819d28 fell behind: balances had a p99 of 1.6 s, and webhooks of 115 s. With the larger transactions, and offered 2,000, which was also more than it took there, those were 21 ms and 18 s.
-- Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB. One tree for an owner's coins and entries should halve the pages, and has not been tried.
+- Another page size does not help SQLite. Inserting random keys among 2.5 million, 20,000 to a commit, took 37, 26, 29 and 30 µs each with pages of 1, 2, 4 and 16 KiB, and wrote 6.7, 7.2, 11 and 26 kB.
 
 ## At full size
 
@@ -69,6 +69,28 @@ Each row is one run of `tollgate-index-bench` with 10 million owners. Everything
 - Single runs on different machines cannot tell whether the fall from 42,364 to 35,787 is noise. Nor do we know why two servers took 3.2 times what one did.
 - One SQLite file wrote over 13 kB a payment in a run on another machine. With a cache and a log of 1 GiB it did not finish either, though on a noisier host. We did not keep that change.
 - Four files cost the index 101 µs a payment. Their webhooks have a median of 361 ms, and miss the aim of 1 s at p99.
+
+## Making the default fast enough
+
+The disk wrote 840 MB/s in order, but synced 32,768 scattered pages in 0.95 s. That is one checkpoint, and a commit made it while it held the file's only writer, which a webhook needs three times.
+So there are two limits: about 35,000 scattered pages a second for a disk, and one core for a file.
+
+| change | how it was measured, on a busy machine | before | after |
+| --- | --- | --- | --- |
+| One tree for an owner's coins, entries and labels (8e123503) | Pages for a payment, in the store alone, with a million active owners among 11 million | 3.9 | 2.4 |
+| That, with checkpoints on their own thread, and syncs only for webhooks' settings (dea941cf) | The writer's CPU for a payment, in the same runs. We did not time dea941cf alone. | 159 µs | 114 µs |
+| Four files instead of one (04c599f8) | Payments a second. The one file had a million owners, and the four had 10 million. | 11,233 | 20,511 |
+| | Webhooks' p99 under 10,000 a second, in the same runs | 2,298 ms | 1,284 ms |
+| The files take turns at their checkpoints (2ba55884) | The same. Payments a second rose to 24,243. | 1,284 ms | 353 ms |
+
+On a quiet machine at full size, four files then took 33,960 a second instead of 19,881, and webhooks' p99 fell from 2,158 ms to 243. One file was not run at full size again.
+
+- **Checkpoints in the background are not enough.** We expected them to end the stalls. But the log starts again only while the writer waits, and four files that fill together made that last pass beside each other's first.
+- **A smaller cache lost.** Much of the profile is misses in SQLite's page cache, so we tried 16 MB for 256. It spilled, wrote half as much again, and took 120 µs for 87. `mmap` saved three reads for each payment, and no time: 92 µs.
+- **Whole entries in the one tree** lost on paper. At 330 bytes each they would split pages so often that nothing is saved, so the tree holds only their keys.
+- **A balance's tail is mostly the token check.** Timed by itself beside the balances, its p99 was 3.2 ms to their 4.97 under 10,000 payments a second, and 5.7 to 9.0 under 25,000. On the busy machine, balances had a p99 of 6.7 to 8.2 ms.
+  A node could lend the index the rest of its lease on credentials. That would help only a token that asks often, and adds a rule of safety, so we have not built it.
+- An index was killed 24 times under 10,000 payments a second. It then had as many entries as one that was not, and its coins and balances added up to the audit's.
 
 ## Wrong guesses
 

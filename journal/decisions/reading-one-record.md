@@ -31,3 +31,4 @@ Reaching 200 µs would take a status that brings the serial with it, and one che
 The home sends a whole payment from its spool, at up to 250 a second for each node. Otherwise it gives the payment's serial, by which the node finds it in the archive. Below the horizon, the sealed file has the serial.
 
 A payment accepted just before a split stays in the source shard's spool. If the two shards have already moved apart, reading it back waits for the next upload, normally 10 s at most.
+In that profile, the archive's threads took 37%, other pooled threads 18%, the API 28% and the lane 15%. So even a read that cost nothing would leave about 200 µs.

@@ -43,3 +43,10 @@ An independent trial on real processes found these in the first build.
 
 [Salvage and the follower](salvage.md) came later, as did the rebuild of one shard and the upgrade.
 One machine counts every coin, so that nothing is begun on an archive that cannot be loaded. At billions of coins that step needs workers.
+
+## On a disk
+
+`restore_time` needs 90 GB for 200 million coins, and the disk had 53. So we ran its steps as commands, with e2411da2: 40 million coins from narrow mints and the rest from wide ones, on 72 shards, into one store.
+That store was moved to a virtual disk with only its last export, 25 GB in all. Three of the six new nodes wrote their 8.4 GB there too, and the others to memory. Builds shared the disk and the 20 cores.
+
+The store was dropped from the page cache before each step, though the host may have a cache of its own. `plan --retire` took 12.4 s, `found` 13.7, and the load 37.0. The disk read 25, 26 and 33 GB meanwhile, and the audit passed.
