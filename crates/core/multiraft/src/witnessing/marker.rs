@@ -19,7 +19,7 @@ use super::canvass::Canvass;
 use super::{Answer, Contacts, LogView};
 use crate::StateMachine;
 use crate::disk::Disk;
-use crate::timeouts::YIELD_TO_MARK_AFTER;
+use crate::timeouts::{READ_AWAITS_MARK_FOR, YIELD_TO_MARK_AFTER};
 
 /// It lasts for one term of one leader.
 pub(crate) struct Marker {
@@ -33,6 +33,8 @@ pub(crate) struct Marker {
     /// Since when it has waited for a quorum, if it does.
     waits_since: Option<Now>,
     read: Read,
+    /// Since when a wanted read has waited for the next mark, which spares the witnesses a request.
+    read_waits_since: Option<Now>,
 }
 
 /// What the marks that have counted oblige a leader to.
@@ -146,6 +148,7 @@ impl Marker {
             canvass,
             waits_since,
             read: Read::None,
+            read_waits_since: None,
         }
     }
 
@@ -184,7 +187,10 @@ impl Marker {
         if index > log.commit_index() && self.known.floor <= log.stored_index() {
             self.send(link, log, self.mark.count + 1, index);
         } else if self.read == Read::Wanted {
-            self.ask(link, log);
+            let since = *self.read_waits_since.get_or_insert(link.1);
+            if log.last().index == log.commit_index() || link.1 >= since + READ_AWAITS_MARK_FOR {
+                self.ask(link, log);
+            }
         }
     }
 
@@ -276,7 +282,7 @@ impl Marker {
 
     fn ask<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
         if self.read == Read::Wanted {
-            self.read = Read::Asked;
+            (self.read, self.read_waits_since) = (Read::Asked, None);
         }
         self.waits_since.get_or_insert(link.1);
         let others = if self.is_sealed() { Vec::new() } else { log.witnesses() };
