@@ -90,7 +90,7 @@ SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.
 1. **Use a few endpoints.** Draw three at random from your list, from different zones if you know them. Both SDKs read a zone from the end of a
    URL, as in `https://pay.example.com:7400#east`. Every 10 s, set the slowest aside for 30 s if it is twice as slow as the quickest. One time in six, do so anyway,
    in case all three are slow.
-2. **Give each batch to the endpoint with the least latency times open requests.** Average the latency over the last 100 ms of final answers, and add four times
+2. **Give each batch to the endpoint with the least latency times open requests.** Count 256 more requests than are open, so that a light client keeps to one endpoint. Average the latency over the last 100 ms of final answers, and add four times
    the node's `slowness_us`. Forget it over a few seconds, so that an endpoint that was slow is tried again. A refusal is quick, so never count it as
    latency. After a refusal with `elsewhere`, make that endpoint the last choice for half a second.
 3. **Keep a window for each endpoint,** and hold the other requests yourself, in order. Look-ups have a window of their own, and never wait behind payments.
@@ -103,7 +103,7 @@ SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.
      window that has been shut for 200 ms.
 4. **Keep retries a small share of what you send.** Each retry is paid for from a budget of at most 2,048. A final answer adds a fifth of a retry, or two if it answers
    a retry, and each second adds 100. Send the retries that have failed least often first.
-5. **Gather requests when you are busy.** After a batch, wait for an eighth of your usual latency, and 4 ms at most, before the next. A packet costs a small node more than a payment does.
+5. **Gather requests when you are busy.** After a batch, wait for an eighth of your usual latency, and 8 ms at most, before the next. A packet costs a small node more than a payment does.
 6. **Wait before you retry.** Wait for the delay that you were given, or for a pause that doubles from 5 to 500 ms if that is longer, and add up to half at random.
    With `elsewhere`, the delay does not apply to an endpoint that has not refused you lately. If a request has failed at as many endpoints as you use, and not for overload,
    set the last one aside for 5 s, but no more than two endpoints a second, since the fault may lie with a shard. Do that at once after `not_validating` or `shutting_down`.

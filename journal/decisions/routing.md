@@ -19,7 +19,7 @@ A Commit goes from the validator to the home's leader and back, in a large clust
 | A link to every leader | One to each column, along a diagonal. A diagonal also has most rows, so most leaders are next to two links, and the client keeps a choice. |
 | The leader, however slow | Latency times open requests, times 4 for each hop. The factor was reasoned and not tuned. |
 | Every client | Only one with 1,500 requests a second for each link. |
-| Batches every 2 ms | Every 4 ms at most, or an eighth of the latency. |
+| Batches every 2 ms | Every 4 ms at most ([since raised to 8](crowded-lanes.md)), or an eighth of the latency. |
 
 Zones often take turns by node ID. In a grid eight wide, one direction of diagonal then stays in one of three zones, so the client takes the other.
 The generator's threads now round their number of links down. With 54 nodes and 16 threads, rounding up gave a quarter of the nodes a fourth link.

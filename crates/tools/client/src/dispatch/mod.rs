@@ -41,7 +41,7 @@ const FULL_BATCH_BYTES: usize = 256 << 10;
 /// After a batch, the next gathers for this share of the typical latency, up to a limit. A client that sends less
 /// often than that never waits.
 const GATHER_ONE_IN: u32 = 8;
-const LONGEST_GATHERING: Duration = Duration::from_millis(4);
+const LONGEST_GATHERING: Duration = Duration::from_millis(8);
 const TEND_EVERY: Duration = Duration::from_millis(20);
 const PURGE_EVERY: Duration = Duration::from_secs(1);
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);

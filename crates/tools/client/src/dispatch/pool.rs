@@ -17,8 +17,10 @@ const REOPEN_AFTER: Duration = Duration::from_millis(100);
 const OPENS_WITHIN: Duration = Duration::from_millis(250);
 /// Every link is taken to have this many more open requests than it has, and the last one chosen to be this much
 /// cheaper. So a light client keeps to one endpoint, whose answers then share packets.
-const LOAD_OFFSET: usize = 16;
+const LOAD_OFFSET: usize = 256;
 const LOYALTY: f64 = 0.8;
+/// A client that routes writes to all its links anyway.
+const ROUTED_LOAD_OFFSET: usize = 16;
 /// Differences in latency that are small beside this are noise.
 const LATENCY_OFFSET_S: f64 = 0.002;
 /// [`Policy::InTurn`] gives up a stream after this much silence. The time doubles up to three times while no answer
@@ -107,7 +109,10 @@ impl Pool {
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
-        self.balancer.review(now, &Vec::from_iter(self.up()));
+        // A client that routes avoids a slow endpoint request by request. A stand-in would lack its row and column.
+        if self.fan_out() == 1 {
+            self.balancer.review(now, &Vec::from_iter(self.up()));
+        }
         let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
         let mut opening = 0;
         let can_count_on = |it: usize| {
@@ -207,11 +212,12 @@ impl Pool {
     }
 
     fn candidate(&self, now: Instant, endpoint: usize) -> Candidate {
+        let offset = if self.fan_out() == 1 { LOAD_OFFSET } else { ROUTED_LOAD_OFFSET };
         Candidate {
             endpoint,
             is_shunned: self.balancer.is_shunned(now, endpoint),
             latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
-            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64,
+            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + offset) as f64,
         }
     }
 
