@@ -24,6 +24,8 @@ pub struct Meters {
     pub accepted: Mutex<Histogram>,
     /// The latest measure of the node's slowness.
     pub slowness_us: AtomicU32,
+    /// How long input must expect to wait for the busiest lane.
+    pub lane_wait_us: AtomicU32,
 }
 
 impl Meters {

@@ -38,6 +38,7 @@ pub struct Hub {
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
     pub slowness_us: AtomicU32,
+    pub lane_wait_us: AtomicU32,
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
@@ -81,6 +82,7 @@ impl Hub {
             dials: Dials::new(),
             stats: Mutex::default(),
             slowness_us: AtomicU32::new(0),
+            lane_wait_us: AtomicU32::new(0),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
@@ -206,8 +208,9 @@ impl Hub {
 
     /// Writes one packet: these frames, and this node's slowness.
     pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
+        let slowness_us = self.slowness_us.load(Relaxed).saturating_add(self.lane_wait_us.load(Relaxed));
         FrameHeader::signal(FrameKind::Heard, self.config.node, to)
-            .append(&mut frames, |bytes| bytes.extend(self.slowness_us.load(Relaxed).to_le_bytes()));
+            .append(&mut frames, |bytes| bytes.extend(slowness_us.to_le_bytes()));
         link.write(&frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;

@@ -163,6 +163,12 @@ impl Mesh {
         self.hub.slowness_us.store(slowness.0, Relaxed);
     }
 
+    /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.
+    pub fn set_lane_wait(&self, wait: Slowness, is_crowded: bool) {
+        self.hub.lane_wait_us.store(wait.0, Relaxed);
+        self.hub.pacer.lock().set_frugal(is_crowded && self.hub.chooser.using_grid());
+    }
+
     pub fn stats(&self) -> MeshStats {
         self.hub.stats()
     }

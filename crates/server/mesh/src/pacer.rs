@@ -21,6 +21,8 @@ const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// links, a round costs this many times the length of its longest turn, up to a limit.
 const TURNS_PER_ROUND: u32 = 16;
 const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(8);
+/// While a node is [frugal](Pacer::set_frugal), its rounds get this share of the budget. Its marks and responses take about the rest.
+const FRUGAL_SHARE: f64 = 2.0 / 3.0;
 /// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
 const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
@@ -54,6 +56,7 @@ pub struct Pacer {
     longest_turn: Duration,
     has_entries: bool,
     has_committed: bool,
+    is_frugal: bool,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -80,6 +83,11 @@ impl Pacer {
 
     pub fn join(&mut self, lane: usize) {
         assert!(self.joined.insert(lane), "a lane takes one turn at a time");
+    }
+
+    /// A node on a grid has many links. If its lanes are crowded too, longer rounds save more waiting for a core than they add.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        self.is_frugal = is_frugal;
     }
 
     pub fn note_entries(&mut self) {
@@ -122,8 +130,10 @@ impl Pacer {
         if self.due().is_some_and(|due| due <= now) {
             self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
-            let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
-            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
+            let (share, longest_for_turn) =
+                if self.is_frugal { (FRUGAL_SHARE, LONGEST_ROUND) } else { (1.0, LONGEST_ROUND_FOR_TURN) };
+            let for_packets = (self.packet_cost * mem::take(&mut self.unpaid_packets)).div_f64(share);
+            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(longest_for_turn);
             let for_entries =
                 if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
@@ -239,6 +249,18 @@ mod tests {
             pacer.take_prepared_round(START, &mut Vec::new());
             assert_eq!(pacer.turn_due(0), START + cost);
         }
+    }
+
+    #[test]
+    fn a_frugal_node_has_longer_rounds() {
+        let round_ms = |is_frugal| {
+            let mut pacer = Pacer { paid: START, ..Pacer::new(2_000) };
+            pacer.set_frugal(is_frugal);
+            (0..12).for_each(|node| pacer.add(START, NodeId(node), Class::Request));
+            flushed(&mut pacer, START);
+            (pacer.turn_due(0) - START).as_millis()
+        };
+        assert_eq!([false, true].map(round_ms), [6, 9]);
     }
 
     #[test]

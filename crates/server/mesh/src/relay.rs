@@ -26,7 +26,7 @@ const LOAD_WINDOW: Duration = Duration::from_millis(500);
 const MARGIN: f64 = 1.25;
 /// A node that relays much has busy grid links whatever it sends itself. So this many relayed messages count as one direct packet.
 /// Under an even load a node relays fewer for each, and so nodes do not keep each other on the grid.
-const RELAYED_PER_PACKET: u64 = 4;
+const RELAYED_PER_PACKET: u64 = 3;
 
 /// The two relayed paths to one destination. They are probed end to end, and only while messages use them, so
 /// it makes no difference whether the relay or one of its links is at fault.

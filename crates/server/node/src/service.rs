@@ -92,7 +92,9 @@ impl Service for PublicService {
     }
 
     fn slowness_us(&self) -> u32 {
-        self.admission.meters().slowness_us.load(Relaxed)
+        let meters = self.admission.meters();
+        // Validating is the only work that can leave a crowded lane at once, so clients are told of four waits for it.
+        meters.slowness_us.load(Relaxed).saturating_add(4 * meters.lane_wait_us.load(Relaxed))
     }
 
     fn is_alive(&self) -> bool {

@@ -6,6 +6,7 @@
 //! sync or a witness's reply gets a turn between the rounds, which sends only replication, marks and responses to clients.
 
 use std::panic::resume_unwind;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{Builder, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
@@ -28,11 +29,13 @@ use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 use super::mailbox::{Mailbox, Turn};
 use super::{
-    bell::Bell, callers::Callers, input::LaneInput, open_requests::OpenRequests, shared::LaneShared,
+    bell::Bell, callers::Callers, crowding::CROWDED, input::LaneInput, open_requests::OpenRequests,
+    shared::LaneShared,
 };
 use crate::data_dir::die_of;
 
-/// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both.
+/// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both, and
+/// the lanes are not crowded.
 const ENTRY_GAP: Duration = Duration::from_millis(4);
 
 pub struct LaneRunner<'a> {
@@ -156,7 +159,8 @@ impl<'a> LaneRunner<'a> {
         let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
-        let may_make_entries = turn == Turn::Round || self.round.as_ref().is_some_and(is_far);
+        let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED;
+        let may_make_entries = turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far));
         self.turn(mailbox, turn, may_make_entries);
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);

@@ -3,7 +3,7 @@
 //! With [little to do](super::sharing), the first thread does it all. It reads the sockets whenever it would sleep, and the turns
 //! that it takes together share their packets and their sync. With more, the links get a thread, and in the end so does each lane.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,8 +12,10 @@ use tokio::{runtime::Runtime, task::yield_now};
 use tollgate_admission::LaneQueues;
 use tollgate_directory::Genesis;
 use tollgate_process as process;
+use tollgate_topology::Slowness;
 
 use super::bell::{Bell, FineTimer};
+use super::crowding::{CROWDED, Crowding};
 use super::sharing::{Layout, Sharing};
 use super::{runner::LaneRunner, shared::LaneShared};
 use crate::config::NETWORK_THREAD;
@@ -48,6 +50,8 @@ struct Usage {
     turn: Option<(usize, Instant)>,
     /// CPU time, since more threads would be of no help to one that waits for a core.
     busy: Duration,
+    /// The time by the clock, including that of sending.
+    in_turns: Duration,
 }
 
 /// Loads each lane's replicas, and then runs the lanes and the tasks of `links` until the process ends.
@@ -132,7 +136,7 @@ impl LaneThreads {
             });
         }
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
-        *usage = Usage { turn: None, busy: usage.busy + busy };
+        *usage = Usage { turn: None, busy: usage.busy + busy, ..*usage };
         drop((usage, log));
         if marks.iter().any(|(_, request)| !request.slots.is_empty()) {
             mesh.note_entries();
@@ -152,12 +156,14 @@ impl LaneThreads {
             mesh.flush_replication();
             responses.send_due();
         }
+        thread.usage.lock().in_turns += began.elapsed();
         None
     }
 
-    /// Chooses the layout, and serves the links unless the first thread does.
+    /// Chooses the layout, states how crowded the lanes are, and serves the links unless the first thread does.
     fn oversee(&self) {
         let (mut sharing, mut reviewed) = (Sharing::new(self.threads.len()), Instant::now());
+        let mut crowding = Crowding::new(self.threads.len());
         loop {
             let (before, first) = *self.layout.lock();
             match before {
@@ -165,14 +171,18 @@ impl LaneThreads {
                 Layout::Apart(_) => self.links.block_on(async { tokio::time::sleep(REVIEW_EVERY).await }),
             }
             let (now, count, mut busy) = (Instant::now(), self.threads.len(), Vec::new());
-            let mut oldest = (Duration::ZERO, first);
+            let (mut oldest, mut in_turns) = ((Duration::ZERO, first), Vec::new());
             for (index, mut usage) in self.threads.iter().map(|thread| thread.usage.lock()).enumerate() {
+                in_turns.push(std::mem::take(&mut usage.in_turns));
                 busy.push(std::mem::take(&mut usage.busy));
                 if let Some((lane, began)) = usage.turn {
                     oldest =
                         oldest.max((now.saturating_duration_since(began), (lane + count - index) % count));
                 }
             }
+            let wait = crowding.expected_wait(now - reviewed, &in_turns);
+            self.shared.meters.lane_wait_us.store(Slowness::from(wait).0, Relaxed);
+            self.shared.mesh.set_lane_wait(wait.into(), wait >= CROWDED);
             let layout = sharing.review(now - std::mem::replace(&mut reviewed, now), &busy, oldest.0);
             if layout != before && self.shared.lanes.are_loaded() {
                 *self.layout.lock() = (layout, oldest.1);
