@@ -71,6 +71,15 @@ pub fn yield_to_other_threads() {
     }
 }
 
+/// Lowers this thread's niceness by so many steps.
+pub fn go_before_other_threads(steps: u8) -> std::io::Result<()> {
+    // A sandbox may forbid even a call that changes nothing.
+    if cfg!(target_os = "linux") && steps > 0 {
+        rustix::process::nice(-i32::from(steps))?;
+    }
+    Ok(())
+}
+
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
 }
