@@ -31,6 +31,7 @@
 - [Starting from a secret and an empty volume](containers.md)
 - [What the fixes since f27bd9e cost](cost-of-correctness.md)
 - [What keeping every payment costs](costs.md)
+- [Crowded lanes set the tail, and waiting for rounds does not](crowded-lanes.md)
 - [Damaged logs and torn writes](damaged-logs.md)
 - [Waiting for a claim whose validator is dead](dead-validators.md)
 - [The log and checkpoints on one disk](disk-io.md)
