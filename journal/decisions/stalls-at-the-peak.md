@@ -1,8 +1,8 @@
 # Two stalls of eight seconds had one cause
 
 - **Decision:** A congested shard may have 600 ms of work open, where it had 200. Lost calls are repeated sooner, parked ones included. The quicker of two candidates wins, and a leader judges itself by its present slowness.
-- **Status:** In use.
-- **Key figure:** In a model of a shard whose writes take 300 ms with no queue, the slowest payment took 5.6 s, and now takes 0.3.
+- **Status:** In use. A team whose three machines are all starved still builds a backlog.
+- **Key figure:** On 63 machines at 500,000 a second, a silent zone costs 1.9 s where it cost 8.2, and a node 0.8 s where it cost 1.6. Each is one run.
 - **What lost:** A limit of a whole second of work. Making handovers cheaper was not worth building.
 
 ## The problem
@@ -53,11 +53,44 @@ With 54 nodes and both changes, a silent node cost up to 706 ms in seven seeds, 
 
 | rule | why |
 | --- | --- |
-| Of two candidates with equal logs, the clearly quicker wins. | The higher ID used to win, and a handover with a slow voter is a second pause. |
+| Of two candidates with equal logs, the clearly quicker wins. | The higher ID used to win, and a handover with a slow voter is a second pause. The two must be a majority: a review showed that three candidates could each withdraw for another. |
 | A leader compares its *present* slowness with what its followers state. | The stated figure halves in six seconds. So a spell of one second passed the test of lasting for several, and the shard moved when it was over. |
 | The wait falls with the square of the gain. | Six times as slow now takes 0.64 s, and took 1.6. Twice as slow takes 16 s, and took 8. |
 | A follower waits twice its leader's longest recent silence, and not three times. | The elections in the zone's loss took 0.46 to 0.9 s. The bounds of 450 and 700 ms stay. It was not measured alone. |
 | A shard that lacks a voter is split for its size only when an eighth over the limit. | The starved machine's shard was split in the middle of the episode, and the zone came back to need a snapshot. |
+
+## All of those together
+
+These are the slowest payments of single runs, in seconds. The 18 processes took 30,000 payments a second on a grid, and were stopped with `SIGSTOP`. The starved one ran for a tenth of the time.
+
+| | 63 machines, before | after | 18 processes, before | after |
+| --- | --- | --- | --- | --- |
+| no fault, in a usual second | 0.4 | 0.4 | 0.13 | 0.14 |
+| a witness | 0.6 to 1.4 | 0.57 | 0.14 | 0.15 |
+| a node | 1.6 | 0.8 | 1.3 | 0.67 |
+| a zone | 8.2 | 1.9 | 0.8 | 0.74 |
+| the zone's return | 2.2 | **4.0** | 0.17 | 0.21 |
+| a starved node | | | 0.8 | 0.9 |
+| a zone, and a survivor that starves from the same instant | | | 2.2 | **3.3** |
+| six machines at half speed for 40 s | | **20.8** | | |
+
+In the last row but one, the starved node won the election both times, since its slowness takes 0.75 s to show. Its election and handover were over 1.8 s after the cut in one run, and 2.3 s in the other, where validators had taken the shard for down.
+
+The debug log now has each node's slowness, a sample of commit times, each limit and the oldest open call. It explained the other two bad figures.
+
+**The return.** Leaders read what the zone had missed from their disks, up to 64 entries for each shard in one turn. On healthy machines a commit went from 35 to 225 ms for two seconds, and the shards counted as congested.
+A turn now reads three, unless the majority needs that follower. The price is that it catches up later.
+
+**Half speed.** Five of the six machines gave up their shards within 1 to 2 s, and most seconds then had a p99 of 125 to 175 ms. But the hosts were stealing 1.1 cores from one partner of the sixth, and after 22 s from the other too.
+So the slowed machine was the quickest of its team, and led all three shards with commits of 250 ms. Then one shard left it twice with no word of a slow leader, which we take for the planner evening out: a slowness of 12 ms is not *clearly* above 10.
+The first handover failed and the second succeeded, and that shard did almost nothing for 13 s. Now a leader whose commits have lately taken over 100 ms reports every slower voter as slow.
+
+## What is left
+
+- A shard that truly lacks capacity refuses payments at random, so its slowest payment waits for the whole episode: 6.1 s in the model, where a queue would give 2.5.
+- The planner gives a machine at half speed a shard again after 5 to 25 s, since it looks well without one. It mostly hands that on within two seconds.
+- A rival of a payment whose validator has died waits 700 ms for the claim, and so can take over a second.
+- A calm second's slowest payment takes seven times the median on both set-ups. We have not traced it, and it alone breaks the aim of 0.3 s for a witness.
 
 ## What a handover costs
 
@@ -70,3 +103,10 @@ The ten minutes on 63 machines had 246 changes of leader. Half were slow leaders
 
 **So we were wrong that handovers set a calm second's slowest payment.** All the seconds without one have a p99 of 132 ms together, against 136 for the run, and some of that gap is the slow spell that caused the handover.
 Forwarding a deposed leader's requests would save about one hop of a handover's dozen, so we did not build it.
+
+The changes left the rate as it was, at 29 changes of leader in 70 calm seconds. We did not damp it further, since even small handovers buy something. This is the median commit by the leader's slowness:
+
+| slowness, ms | under 1 | 1 | 2 | 3 | 4 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| commit, ms | 7 | 10 | 15 | 19 | 23 | 31 |
+| median slowness of the next 10 s | 0.9 | 1.3 | 1.8 | 2.3 | 3.0 | 5.7 |

@@ -116,6 +116,10 @@ impl Election {
             return false;
         }
         let (own, its) = (raft.last_position(), Position { term: rival.log_term, index: rival.index });
+        let pair = [self.id.node, ReplicaId::from_raft(rival.from).node];
+        let can_win = members.is_some_and(|it| it.has_quorum(|node| pair.contains(&node)));
+        // Speed is no total order. Among several candidates, each might withdraw for another.
+        let speed = if can_win { speed } else { Ordering::Equal };
         if own.cmp(&its).then(speed).then(self.id.to_raft().cmp(&rival.from)).is_lt() {
             reached("election: withdrew for a rival");
             raft.step_down(raft.term());
@@ -123,8 +127,6 @@ impl Election {
         }
         raft.campaign();
         // If it needs more votes than the rival's, it may be unable to get them, and must not hold the rival back.
-        let pair = [self.id.node, ReplicaId::from_raft(rival.from).node];
-        let can_win = members.is_some_and(|it| it.has_quorum(|node| pair.contains(&node)));
         can_win && own == its && rival.term == raft.term() + 1
     }
 
