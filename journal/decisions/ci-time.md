@@ -31,6 +31,7 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 - Several tests could install DuckDB into one folder at the same time, since only the S3 server's installation was behind a lock. We have not seen that fail, and it now happens once.
 - One planted fault of the load engine leaves payments undecided for good, so its test waited out the engine's minute. It now waits 10 s for the same violation, and the test takes 21 s instead of 71.
 - The model of claims gives each case up to eight threads instead of two. It explores the same states.
+- Once CI had grown to 31 minutes, it dropped the build's debug data, and the two longest scenarios, which used to end last, were started first. We had no quiet machine on which to time either.
 
 ## What we left
 

@@ -45,6 +45,7 @@
 - [`feed --since now` skipped payments that were made after it began](feed-since-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A reverted leader could lead an old disk past its fence](fence-without-a-hash.md)
+- [Three cluster tests failed by chance after the rewrite for speed](flakes-after-the-rewrite.md)
 - [Five tests could fail by chance](flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
