@@ -71,7 +71,7 @@ These are the slowest payments of single runs, in seconds. The 18 processes took
 | a zone | 8.2 | 1.9 | 0.8 | 0.74 |
 | the zone's return | 2.2 | **4.0** | 0.17 | 0.21 |
 | a starved node | | | 0.8 | 0.9 |
-| a zone, and a survivor that starves from the same instant | | | 2.2 | **3.3** |
+| a zone, and a survivor that starves from the same instant | | | 2.2 | **3.3**, and 2.8 in a later build |
 | six machines at half speed for 40 s | | **20.8** | | |
 
 In the last row but one, the starved node won the election both times, since its slowness takes 0.75 s to show. Its election and handover were over 1.8 s after the cut in one run, and 2.3 s in the other, where validators had taken the shard for down.
@@ -79,7 +79,7 @@ In the last row but one, the starved node won the election both times, since its
 The debug log now has each node's slowness, a sample of commit times, each limit and the oldest open call. It explained the other two bad figures.
 
 **The return.** Leaders read what the zone had missed from their disks, up to 64 entries for each shard in one turn. On healthy machines a commit went from 35 to 225 ms for two seconds, and the shards counted as congested.
-A turn now reads three, unless the majority needs that follower. The price is that it catches up later.
+A turn now reads three, unless the majority needs that follower. The price is that it catches up later. This change and the next came after the runs above.
 
 **Half speed.** Five of the six machines gave up their shards within 1 to 2 s, and most seconds then had a p99 of 125 to 175 ms. But the hosts were stealing 1.1 cores from one partner of the sixth, and after 22 s from the other too.
 So the slowed machine was the quickest of its team, and led all three shards with commits of 250 ms. Then one shard left it twice with no word of a slow leader, which we take for the planner evening out: a slowness of 12 ms is not *clearly* above 10.
