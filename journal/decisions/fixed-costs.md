@@ -101,7 +101,7 @@ A lane takes a turn for each [round of packets](../../docs/overload.md#packets-a
 The last lane to finish writes the packets of them all.
 
 Replication does not wait for the round. An entry, an acknowledgement, a finished sync or a quorum of witnesses gets an extra turn, ahead of other input, whose
-messages go at once. Such a turn makes no new entry, unless the rounds before and after it are both 4 ms away.
+messages go at once. Such a turn makes no new entry, unless the rounds before and after it are both 4 ms away and the lanes are not [crowded](crowded-lanes.md).
 A follower's reply to a heartbeat waits for up to 20 ms if an acknowledgement will follow, so that the two share a packet.
 
 [Responses](../../crates/server/node/src/lanes/responses.rs) from all lanes are gathered, and each client stream gets its own in one write. After writing to three streams, a node waits
