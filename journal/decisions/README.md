@@ -20,6 +20,7 @@
 - [Trying to break the witnessed commit](breaking-witnesses.md)
 - [Cache misses in a replica](cache-misses.md)
 - [Judging what clients saw](checker.md)
+- [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
 - [Checking witnesses and the restore from outside](checking-witnesses.md)
 - [Checkpoints, history, splits and snapshots](checkpoints-and-snapshots.md)

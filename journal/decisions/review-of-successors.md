@@ -1,7 +1,7 @@
 # An independent review of the fault tests that were removed or changed
 
 - **Decision:** The successors stand, with the strictness that was restored below. Some are weaker, and are listed as such.
-- **Status:** It covers 064f1c65 to 6d530b7a, but not `crates/server/storage`. The last section covers the changes from 8dd51726 on.
+- **Status:** The first sections cover 064f1c65 to 6d530b7a. The later ones cover the changes since, and `crates/server/storage`.
 - **Key figure:** Of 528 names of tests that are gone, 25 were the storage's and 9 were in neither table. Every named successor exists.
 - **What lost:** Taking [the simulator's table](successors-in-the-simulator.md) and [that of real processes](successors-on-real-processes.md) on trust.
 
@@ -98,7 +98,33 @@ A second reader checked the excuse of b1f7aed4. It needs no mark to exist, fault
 
 ## Two set-ups that raced
 
-Each test failed once in a full run, and keeps its fault and assertions. The causes are inferred, and nobody else has read the changes. Each then passed 16 times.
+Each test failed once in a full run, and keeps its fault and assertions. The causes are inferred. Each then passed 16 times.
 
 - `without_witnesses_a_disk_gives_what_it_knows_to_be_committed` relied on 16 random mints to write again to each of six shards. It now mints on each.
 - `one_endpoint_tells_a_viewer_all_that_is_down_without_the_directory` killed processes within about a second of their start. It now waits until every node knows the token and has held a lease.
+
+## A fourth reading
+
+This reader wrote none of the changes. A script found that 526 of the 1,419 tests of 657d967a were gone at 821c5b59, that the journal names all but seven, and that every successor in the tables still exists.
+
+| unnamed | successor |
+| --- | --- |
+| `a_shard_that_is_hours_behind_accepts_payments_with_a_voter_silent_and_a_clock_as_slow` | `a_shard_that_is_days_behind_accepts_payments_with_a_voter_down_and_a_clock_as_slow` |
+| `a_shard_with_only_its_three_clocks_catches_up_past_one_that_stood_still` | `a_shard_catches_up_past_one_clock_that_stood_still_in_an_outage` |
+| `a_write_for_which_the_file_must_grow_is_provably_unfinished_at_each_step` | `writes_that_are_torn_one_after_another_cost_nothing`, `power_cuts_at_any_calls_lose_no_acknowledged_write_and_never_pass_for_damage` |
+| `a_group_that_falls_silent_pins_only_so_much` | `groups_that_fall_silent_pin_only_so_much` |
+| `most_small_records_overwrite_zeros_and_large_ones_cost_none`, `the_place_that_is_prefetched_is_the_one_that_a_key_gets_if_it_is_free`, `every_node_gets_three_or_four_links` | None is needed, since they made no fault. |
+
+Nobody had reviewed [the storage's successors](stamped-log.md#what-now-needs-a-partner). Seven of its removed tests were compared with theirs line by line, and the others by their names and notes.
+They are **as strict about silent loss, and weaker about repair,** as the log itself is. A log that was cut short used to give back every entry. It now only has to notice, and the replica needs a partner.
+
+| later change | verdict |
+| --- | --- |
+| The two set-ups above (d246ae5c) | The salvage's is as strict. The viewer's keeps its fault and assertions, but no longer meets a node that has never held a lease. That case was in it only by chance. |
+| An import whose key was replaced (80bb0437) | The product changed, and the test did not. The import stops on an error, so it cannot mint more. |
+| The rotten page (67439ee3) | As strict. It counts the added payments exactly. |
+| The fork of one store (13fbf2b5) | Stricter. It now demands a repair in each direction. |
+| The lone start (5be1b262) | As strict. A script takes the place of a seed, and first shows that nobody exits before the learner is heard. |
+| A parent from a shard that is ahead (ab2ff7cd) | Its lead fell from 500 s to 200, since 500 was the bug. A new test pins the bound. **Weaker for progress:** such a child now waits. |
+| The simulator's checks of horizons (070e7ffd) | **Weaker, as the rule is.** Other shards' claims and times bound only the directory's target. It still demands that nothing is accepted below its home's horizon, and the checks of answers are the same. |
+| Three tests that were expected to fail, of horizons, leads and a snapshot | Stricter, with the same faults and limits. |
