@@ -84,6 +84,19 @@ The longer rounds and the single entry apply only while lanes work for over a th
 Two changes were not measured by themselves. A client that routes no longer replaces its slowest link, since the stand-in has another row and column. And a node stays on the grid while it relays for others:
 one that clients avoided used to leave it, and then dialled dozens of links just when it was starved.
 
+## All of them together
+
+9ba4a3fd with `lane_priority = 15`, on other machines with IFMA, once each. Cells give the range of the four load machines. The earlier figures are from other hosts and lack other changes too, so they did not take turns.
+
+| | p50, ms | p99 | p99 before |
+| --- | --- | --- | --- |
+| `retail` at 500,000 a second, for 150 s | 48 to 53 | 98 to 114 | 117 to 172 |
+| `gateways` at 500,000, for 30 s | 64 to 68 | 119 to 124 | 231 to 262, just after an overload |
+| `retail` at 750,000, for 15 s | 54 to 82 | 109 to 114, and 262 at a generator that fell behind | |
+| a million offered | 162 to 225 | not held: 910,000 accepted | 890,000 accepted |
+
+We have not timed the kept changes at a high load on one machine.
+
 ## A light load
 
 659f8101 on a quiet 32-core EPYC, six nodes with `cores=5` at 5,000 a second, 114 slots. The median slot had 15/26 ms on 3.25 cores.
