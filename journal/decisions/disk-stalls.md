@@ -3,14 +3,14 @@
 - **Decision:** A log that grows by large writes no longer stamps its blocks first. It syncs such a write in two parts.
 - **Status:** In use. **The stalls are traced, and not ended.** The virtual disk sometimes takes less than the main job writes.
 - **Key figure:** A payment writes 2.84 kB in a new cluster, where it wrote 3.62. In its slow spells the disk takes 370 to 450 MB/s, and 150,000 payments a second need 420.
-- **What lost:** A smaller log, keeping free log files, gentler discards, checkpoints over old files, checkpoints just after an upload, thin LTO, and never returning memory.
+- **What lost:** A smaller log, keeping free log files, gentler discards, checkpoints over old files, checkpoints just after an upload, files that wait for the log, thin LTO, and never returning memory.
 
 ## The problem
 
 250,000 payments a second were not held on a disk, though twice that was with files in memory. The main job's p99 was 301, 438 and 99 ms, which we blamed on a busy host.
 
 Unless it says otherwise, each figure here is one run of `bench --nodes 6 --coins 20000000` on a quiet virtual 32-core EPYC without IFMA. All nodes and both stores share one disk, with ext4, no journal, and `discard`.
-Commits abcf32d1 and 1207f79c have the switches, and the scripts in `trial/`. No run had a wrong answer.
+Commits abcf32d1, 1207f79c and 11563f20 have the switches, and the scripts in `trial/`. No run had a wrong answer.
 
 ## The cause
 
@@ -23,7 +23,7 @@ In a stall the CPUs are half idle, none is stolen, the disk's queue is five time
 | The same on the machine with IFMA | 1,090 to 1,590 | **310 to 450**, and once 790 | 1,150 to 1,580 |
 | 400 MB that are overwritten all the time | 2,090 to 2,510 | 2,090 to 2,410, and 1,030 at the end | 2,190 to 2,230 |
 
-We cannot see the host. Probably it keeps writes in its memory, and is slow to take further blocks while it writes those out. Under `bench` a spell lasted 7 to 36 s, and every run met one.
+We cannot see the host. Probably it keeps writes in its memory, and is slow to take further blocks while it writes those out. Under `bench` a spell lasted 7 to 36 s, and every long run met one.
 Only blocks that were written moments ago stay quick. A log that comes round every half minute gets the low rate too.
 
 So the disk's roofline is about 400 MB/s in a spell. That is 140,000 payments a second at 2.8 kB, and 190,000 at [the floor](background-writes.md) of 2.1. **No tuning can hold 250,000 on this disk.**
@@ -60,6 +60,20 @@ The p99 follows the spell, and no switch. Away from spells and their backlogs it
 - **A smaller log** stops growing sooner, which gains nothing, and its checkpoints write more.
 - **Checkpoints over old files** cut the usual discards from about 85 MB/s to 25. We saw no gain in latency, and a review found that a small group could take a large file.
 - **Waiting for an upload** saves about 90 bytes at 96 MiB. With the default, the bound on a replay starts most checkpoints, and we estimate 35 bytes if that waited too.
+
+### The build that we kept
+
+| | bytes a payment | p99, ms | p99 of a second, outside spells and in them |
+| --- | --- | --- | --- |
+| The main job: 150,000 a second for 60 s | 2,765 | 469 | 46 to 78, and 170 to 745 |
+| Segments and checkpoints wait while the log's syncs average over 9 ms, with `spool_memory=128MiB` (not kept) | 2,674 | 401 | 50 to 58, and 158 to 614 |
+| Both stores in memory, for 90 s | 2,760 | 261 | 46 to 52, and 100 to 582 |
+| 100 million coins, at 50,000 a second for 30 s | 4,567 | 153 | 34 to 35, and 62 to 222 |
+
+No payment was refused in these. But even 270 MB/s miss 100 ms in a spell, so fewer bytes alone will not meet that aim. We did not find out how much the second sync adds there.
+The log threads took 5.0 to 6.3 µs a payment in the first three runs, against 3.9 in the earlier one at that rate. We did not separate that sync's part from the host's either.
+
+In the last run a coin took 40.0 bytes of memory. Its slow seconds were the first 18, in which the disk also discarded up to 980 MB/s, probably of the import's logs. Gentle freeing deserves a trial there.
 
 ## Wrong guesses
 
