@@ -18,6 +18,12 @@ We ran all the cluster tests again and again, 32 at a time, at a load average of
 
 We have the last two causes from the logs and from reading, and did not reproduce them.
 
+## What we left
+
+The bill is usually $23.5 to $23.8, against the test's $25, and a new leader lists its shard's folders again. At a load average of about 300, one run came to $24.8. Another, in which starved leaders kept handing over, failed with $34.3.
+
+Seven scenarios missed their time limits in the four minutes in which other work had priority on 20 of the 32 cores. All passed in the next run.
+
 ## Review
 
 A model that had not written them read both changed tests, and the script that replaced the seed of [`lone-start-exits`](../open-bugs/lone-start-exits.md). It found each at least as strict as before.
