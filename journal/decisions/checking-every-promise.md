@@ -1,7 +1,8 @@
 # Every promise, and what checks it
 
 - **Decision:** The [outside checker](independent-checks.md), which shares no code with Tollgate, also judges the index, both kinds of upgrade, and holds.
-- **Status:** The list is of the documents at 40f91065.
+- **Status:** Two passes, the last at efbd08f3. Neither covered every schedule. The list is of the documents at 40f91065.
+- **Key figure:** At efbd08f3, 30 of 33 schedules kept every promise, and none gave a wrong answer. Three missed time limits on a starved machine.
 
 ## The problem
 
@@ -102,3 +103,33 @@ Of 91 cases, 88 passed at 821c5b59 or e2411da2, one failed at times, and two hav
 | A store's latency throttles shards | **No verdict,** since the machine was too busy for its baseline. |
 
 `upgrade-careless` also showed that `tollgate upgrade` waited 58 s for an idle cluster after all payers had stopped, until the queries stopped too. Since ef9a4b5c it says to stop all clients.
+
+## The last pass, at efbd08f3
+
+The records hold 20.1 million requests, 2.2 million accepted payments and 155 faults. The project's own suites ran beside it, so most runs lost over a quarter of their cores.
+
+| schedules | verdict |
+| --- | --- |
+| `day-node-restart`, `day-node-store`, `day-object-node`, `day-object-store`, `day-power-store`, `day-reboot-outage`, `day-spare`, `day-three-spares`, `day-witness-faults`, `day-witness-replace`, `day-zone-store` | Kept, with no operator. The longest stop of a shard was 4.0 s. |
+| `clock-two-ahead`, `holds`, `index-faults`, `index-old-disk`, `long-stall`, `long-stall-directory`, `old-two`, `restore-destroyed`, `restore-nothing-left`, `restore-running`, `restore-salvage`, `twins`, `upgrade-careless`, `upgrade-release`, `upgrade-rolling`, `witness-old-disk`, `witness-twin` | Kept. |
+| `day-last-second`, `witness-old-and-empty` | Kept by refusing. A first run of each, with one core for both, timed out without a verdict. |
+| `false-vouch`, `witness-old-power` | **Broke P10** while their backlogs drained, with 73% and 57% of their cores taken. Each was repeated once on five quiet cores, and kept every promise. |
+| `slow-250` | **Broke P3b, P4b and P10,** with a claim of 21.1 s and a refusal after 24.9 s. Half of its cores were taken. That is worse than at 28759eaa, and **no quiet run has told the load from a regression.** |
+
+The audit under load ran again, with two clusters on one busy core. Five of six audits failed, but each now named only shards without a leader or a majority.
+
+## The simulator
+
+The aim was 100,000 new seeds. At idle priority on that machine, **4,200 ran,** from 50,000,000, and none broke a promise. Of these, 600 had `--twins` and 400 `--hostile`.
+
+| commit | 821c5b59 | e2411da2 | 28759eaa | A trial merge after that | efbd08f3 |
+| --- | --- | --- | --- | --- | --- |
+| seeds | 600 | 1,000 | 200 | 1,000 | 1,400 |
+
+## What was not run
+
+- At efbd08f3: the other 49 schedules, of which some were stopped before their verdicts, the controls, every scenario at full size, and the other scripts.
+- In neither pass: `archive-lost-file`, `archive-outage`, `clock-one`, `clock-skew`, `crashes`, `old-all`, `old-disk`, `old-majority`, `old-statuses`, `overload-links`, `power`, `power-torn`, `rebuild`, `rebuild-archive-up`, `snapshot`, `vouched-twin`, `witness-abandoned`, `witness-last-second`, `witness-old-trio`, `witness-power`.
+- Scenarios that ran at full size only in the check before: `issuer-rotation`, `last-second`, `loss-and-restart`, `lost-majority`, `overload`, `restore`, `witness-loss`, `witness-old-disk`, `zone-and-store`.
+- Scenarios that ran at full size in neither check: `conflict-rings`, `early-children`, `hostile-client`, `retry-storm`, `slow-survivor`, `starvation`, `sweep-fan-in`, `sweep-siblings`, `thousand`.
+- The schedules of long stalls do not check that a horizon really moved during the stall.
