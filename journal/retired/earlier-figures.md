@@ -259,3 +259,29 @@ These are single runs at a42f279b. During the last three, the host took up to on
 ## Costs before witnesses
 
 The manual's table of capacity was worked out from 69 µs of CPU a payment on 15 two-core machines, 93 µs on 63 and 127 µs on 99. Those builds wrote 2.1 to 3.3 kB a payment.
+
+# One machine, while a growing log stamped every block
+
+The machine had 32 cores and no IFMA. `git show 821c5b59:results/one-machine/current.csv` has the runs. A payment wrote 3.5 to 3.7 kB at 150,000 a second.
+
+Each cell has three runs of `retail` at 353dc50b, which took turns with the last release.
+**The host was shared.** It took away 1.5 to 2.5 cores on average during this build's turns, and 3.0, 0.0 and 1.9 during the release's.
+
+| load | build | p50, ms | p99, ms | servers' CPU a payment, µs |
+| --- | --- | --- | --- | --- |
+| 150,000 a second, 20 million coins, 60 s | **this** | 33, 43, 31 | **301, 438, 99** | 98, 84, 98 |
+| | this, with MinIO and `--store-latency-ms 40` | 25, 35, 62 | 53, 87, 320 | 95, 102, 102 |
+| | 657d967a | 494, 86, 218 | 7,864, 247, 2,998 | 128, 124, 121 |
+| 5,000 a second, a million coins, 15 s | **this** | 19, 12, 12 | 43, 21, 23 | 910, 776, 803 |
+| | 657d967a | 50, 35, 41 | 197, 92, 109 | 1,801, 1,887, 1,999 |
+
+MinIO held both stores, on the same cores. Its data was in memory, since a real store has its own disks, and its CPU is not counted.
+
+These are single runs at 59751efa on a quieter host, which took under 0.2 cores. `retail` ran for 60 s on 20 million coins.
+
+| load a second | accepted a second | p50, ms | p99, ms | servers' CPU a payment, µs |
+| --- | --- | --- | --- | --- |
+| 150,000, with `--store-latency-ms 40` | 150,000 | 26 | 51 | 98 |
+| 250,000 | 229,000 | 213 | 17,826, and 0.7% unanswered | 85 |
+| 300,000 | 246,000 | 5,505 | 10% unanswered | 83 |
+| 200,000 of `pairs`, on three nodes for 20 s | 200,000 | 53 | 100.4 | 112 |
