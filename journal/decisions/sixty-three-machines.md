@@ -1,8 +1,8 @@
 # Witnesses, routing and batches on 63 small machines
 
-- **Decision:** The defaults stay. The next work is on waits for rounds and on handovers, and not on CPU.
-- **Status:** The target is **missed**. Two clusters were borrowed, for 11 and 21 minutes.
-- **Key figure:** 500,000 a second for ten minutes, with a p50 of 53 ms and a p99 of 136. No answer was wrong.
+- **Decision:** `lane_priority` stays off. The next work is on a zone's loss at the peak, and on machines that lose a core to their hosts.
+- **Status:** The target is **missed**. Eight clusters were borrowed, for 8 to 22 minutes each and about 330 core-hours in all.
+- **Key figure:** 500,000 a second for ten minutes with two real stores, a p50 of 51 ms and a p99 of 112. On busier hosts the p99 was 255. No answer was wrong.
 - **What lost:** Real-time priority for lanes. Routing by column has shown no gain in p99.
 
 ## The questions
@@ -22,9 +22,9 @@ We wrote each down before borrowing its cluster.
 One machine cannot say. Its six nodes use no relays, so routing by column never runs there. A packet on loopback is far cheaper than one between these machines, and 63 processes at that rate need several times its cores.
 The smallest cluster that answers is the target's own, since the number of packets and the tail both grow with the grid.
 
-## The runs
+## The first two clusters
 
-[The page on performance](../../docs/performance.md#63-small-machines) gives the set-up. The rows of each cluster ran in this order on one ledger, once each, so they did not take turns. **The hosts were noisy.**
+[The page on performance](../../docs/performance.md#63-small-machines) gives the machines. These had default settings, an archive that discards, and a file system with a journal. The rows of each cluster ran in this order on one ledger, once each, so they did not take turns. **The hosts were noisy.**
 In one sample of the first cluster, seven nodes and five witnesses had half a core or more stolen. In the second, a node's median sample lost 0.03 of a core, a tenth lost over 0.35, and the worst a whole one.
 
 | build | run | p50 | p99 | slowest, ms | CPU, µs |
@@ -66,7 +66,9 @@ At 500,000 a second, we cut machines off from all others for 8 to 12 s, with the
 In the last row, before any cut, the three leaderships of one team changed six times in eight seconds, and two of its nodes' traffic fell. We suspect stolen time, but did not sample it then.
 With 18 processes on one machine a silent zone costs 1.5 s, so the 8.2 s is new and untraced.
 
-## What we learned
+## What we concluded then
+
+The first, second and last of these [proved wrong](crowded-lanes.md#wrong-guesses-and-what-we-did-not-keep).
 
 - **The median does not depend on the load.** It was 60 ms at 100,000 and at 500,000 a second. About half is spent between machines, where a round trip takes 2 ms. So most of that is waiting for a round.
 - **We guessed that lanes' waits for a core set the tail.** A lane runs for 0.38 of a core and waits for 0.40, on a machine that is a quarter idle. `SCHED_FIFO` for lanes and the log took the wait to 0.01, and p99 stayed within its noise,
@@ -74,3 +76,43 @@ With 18 processes on one machine a silent zone costs 1.5 s, so the 8.2 s is new 
 - **Routing shortens the commit's hop by 10 ms, and the median by 2 to 7.** The claim's hop and the commit's replication each grew by 2 to 4 ms in the short pair. The unrouted probe had the best p99 of all, but it is one run of 20 s.
 - **Handovers do not settle.** There were about 40 a minute under load at first. Making a leader wait longer for a small gain (a2c92098) left 343 in the second cluster, or about 20 a minute.
 - A commit takes 13 to 19 ms against a floor near 7. A group has only one mark in flight, which is the first suspect.
+
+## The later clusters
+
+The third to fifth are in the entries on [crowded lanes](crowded-lanes.md) and [stalls at the peak](stalls-at-the-peak.md). From the third on, data lay on a file system with no journal, where a synced append takes 0.3 ms and not 1.1.
+We did not measure what that gains. The fourth had no IFMA: probes of 8 s there had a p99 of 117 ms at 240,000 a second, 157 at 320,000 and 174 at 400,000.
+
+Each row is one run of `retail` at 500,000 a second, on hosts of its own. We replaced no server.
+
+| cluster | build | `lane_priority` | archive | stolen cores: mean; servers over a half | seconds | p50 | p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 5 | 9ba4a3fd | 15 | discarded | 0.09; 1 | 150 | 50 | 104 |
+| 6, older processors | efbd08f3, `dist` | 15 | discarded | 0.18; 7 | 600 | 75 | **255** |
+| 7 | the same | 15 | two stores | 0.09; 1 | 600 | 51 | **112** |
+| 8, older processors | the same | 0 | discarded | 0.19; 6 | the median of 78 calm ones | about 68 | 159 |
+
+- **Real stores keep up.** Each was a MinIO on eight two-core machines with no parity, about two thirds busy, and held about 150 GB at the end. Afterwards the audit passed.
+  Clusters 5 and 7 suggest that uploads cost about 10 ms, but their hosts, builds and lengths differ. At one load machine, a quarter of the ten-second windows were within 100 ms.
+- **The hosts matter more than any change of ours.** In cluster 6 one load machine also lost three of its eight cores, and had a p99 of 309 ms. The others had 209 to 226.
+  A tenth of the servers ran at two thirds of their speed there, so the aim of 130 ms for a tenth at half speed is far off.
+
+## A silent zone again
+
+A zone was cut off for 15 s at 500,000 a second. Every payment was answered in the end, and none wrongly.
+
+| cluster | build | lanes' priority | slowest payment, s | teams whose leaders were all on one survivor |
+| --- | --- | --- | --- | --- |
+| 3 | 3e31d4ae | default | 1.9, and 4.0 on its return | 1 |
+| 6 | efbd08f3 | raised | **67** | not counted |
+| 7 | efbd08f3 | raised | **30** | 2, and later 4 |
+| 8 | efbd08f3 | default | 4.3, and 1.7 on its return | 2 |
+| 8, 95 s later | the same processes | raised with `renice` | 10.2, and 8.7 on its return | 6 |
+
+**We have not traced this.** Nearly all retries were `overloaded`, and the slowest payments waited from the cut until the backlog had gone. What we know:
+
+- In cluster 6, both survivors of one team had lost three quarters of a core, and one led all three shards. It raised `awaiting_witnesses`, although it had links to two of its witnesses.
+- In cluster 7, most survivors that led two or three shards were idle for only a tenth of the time. The median payment went from 52 to 200 ms, and to 690 on the zone's return.
+- The only pair on the same hosts points at the priority. It is one cut each, in a fixed order, and calm seconds after it were slower too.
+- The defaults may have regressed as well. Since 3e31d4ae, a crowded lane makes only one entry in a longer round, and the planner moves no leader to a slower voter while commits are slow. The builds have not taken turns on the same hosts.
+
+Next: those turns; spreading a team's leaders over both survivors; and a queue in place of [refusals at random](stalls-at-the-peak.md), so that a backlog of a few seconds costs only that.
