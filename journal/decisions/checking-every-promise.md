@@ -114,7 +114,17 @@ The records hold 20.1 million requests, 2.2 million accepted payments and 155 fa
 | `clock-two-ahead`, `holds`, `index-faults`, `index-old-disk`, `long-stall`, `long-stall-directory`, `old-two`, `restore-destroyed`, `restore-nothing-left`, `restore-running`, `restore-salvage`, `twins`, `upgrade-careless`, `upgrade-release`, `upgrade-rolling`, `witness-old-disk`, `witness-twin` | Kept. |
 | `day-last-second`, `witness-old-and-empty` | Kept by refusing. A first run of each, with one core for both, timed out without a verdict. |
 | `false-vouch`, `witness-old-power` | **Broke P10** while their backlogs drained, with 73% and 57% of their cores taken. Each was repeated once on five quiet cores, and kept every promise. |
-| `slow-250` | **Broke P3b, P4b and P10,** with a claim of 21.1 s and a refusal after 24.9 s. Half of its cores were taken. That is worse than at 28759eaa, and **no quiet run has told the load from a regression.** |
+| `slow-250` | **Broke P3b, P4b and P10,** with a claim of 21.1 s and a refusal after 24.9 s. Half of its cores were taken. |
+
+These then ran at the same commit, ten at a time, each on three cores of an otherwise idle machine.
+
+| schedules | verdict |
+| --- | --- |
+| `archive-lost-file`, `archive-outage`, `clock-one`, `clock-skew`, `crashes`, `old-disk`, `old-statuses`, `power`, `power-torn`, `rebuild`, `snapshot`, `vouched-twin` | Kept. |
+| `old-all`, `old-majority`, `witness-last-second`, `witness-old-trio` | Kept by refusing. |
+| `slow-250` | **Broke P10,** as at 28759eaa, and nothing else. |
+| `starved` | **Broke P3b and P10.** |
+| `big-snapshot`, `slow-400` | **Broke P3b, P4b and P10.** |
 
 The audit under load ran again, with two clusters on one busy core. Five of six audits failed, but each now named only shards without a leader or a majority.
 
@@ -128,8 +138,8 @@ The aim was 100,000 new seeds. At idle priority on that machine, **4,200 ran,** 
 
 ## What was not run
 
-- At efbd08f3: the other 49 schedules, of which some were stopped before their verdicts, the controls, every scenario at full size, and the other scripts.
-- In neither pass: `archive-lost-file`, `archive-outage`, `clock-one`, `clock-skew`, `crashes`, `old-all`, `old-disk`, `old-majority`, `old-statuses`, `overload-links`, `power`, `power-torn`, `rebuild`, `rebuild-archive-up`, `snapshot`, `vouched-twin`, `witness-abandoned`, `witness-last-second`, `witness-old-trio`, `witness-power`.
+- At efbd08f3: the other 30 schedules, of which some were stopped before their verdicts, the controls, every scenario at full size, and the other scripts.
+- In neither pass: `overload-links`, `rebuild-archive-up`, `witness-abandoned`, `witness-power`.
 - Scenarios that ran at full size only in the check before: `issuer-rotation`, `last-second`, `loss-and-restart`, `lost-majority`, `overload`, `restore`, `witness-loss`, `witness-old-disk`, `zone-and-store`.
 - Scenarios that ran at full size in neither check: `conflict-rings`, `early-children`, `hostile-client`, `retry-storm`, `slow-survivor`, `starvation`, `sweep-fan-in`, `sweep-siblings`, `thousand`.
 - The schedules of long stalls do not check that a horizon really moved during the stall.
