@@ -99,6 +99,7 @@ impl Stamps {
 pub struct LogFile {
     pub file: File,
     pub path: PathBuf,
+    direct: Option<File>,
 }
 
 impl LogFile {
@@ -106,7 +107,11 @@ impl LogFile {
     pub fn open(folder: &Path, number: u32) -> Result<Self> {
         let path = folder.join(format!("{number:016}.{EXTENSION}"));
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
-        Ok(Self { file: file.at(&path)?, path })
+        let direct = std::env::var_os("DIRECT_LOG").map(|_| {
+            use std::os::unix::fs::OpenOptionsExt;
+            File::options().write(true).custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32).open(&path).unwrap()
+        });
+        Ok(Self { file: file.at(&path)?, path, direct })
     }
 
     pub fn number_of(path: &Path) -> Option<u32> {
@@ -139,7 +144,10 @@ impl LogFile {
     /// Writes `parts`, one after another, over the stamp's blocks. `sectors` is only a buffer.
     pub fn write(&self, stamp: Stamp, parts: [&[u8]; 2], sectors: &mut Vec<u8>) -> Result<()> {
         let (encoded, mut data) = (stamp.encode(), io::Read::chain(parts[0], parts[1]));
-        sectors.resize((stamp.end - stamp.first) as usize * BLOCK_BYTES, 0);
+        let bytes = (stamp.end - stamp.first) as usize * BLOCK_BYTES;
+        sectors.resize(bytes + BLOCK_BYTES, 0);
+        let skipped = sectors.as_ptr().align_offset(BLOCK_BYTES);
+        let sectors = &mut sectors[skipped..][..bytes];
         for sector in sectors.as_chunks_mut::<SECTOR_BYTES>().0 {
             let (mut room, end) = sector.split_at_mut(DATA_BYTES);
             while let Ok(read @ 1..) = io::Read::read(&mut data, room) {
@@ -148,7 +156,7 @@ impl LogFile {
             room.fill(0);
             end.copy_from_slice(&encoded);
         }
-        self.file.write_all_at(sectors, byte_of(stamp.first)).at(&self.path)
+        self.direct.as_ref().unwrap_or(&self.file).write_all_at(sectors, byte_of(stamp.first)).at(&self.path)
     }
 
     pub fn write_blanks(&self, blocks: Range<u32>) -> Result<()> {

@@ -98,7 +98,7 @@ impl Space {
         let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
         self.free.clear();
         for number in dead {
-            let LogFile { file, path } = &*log.file(number).expect("it is open");
+            let LogFile { file, path, .. } = &*log.file(number).expect("it is open");
             // A file that has been set aside must stay as it is.
             if self.free.len() < most_free && file.metadata().at(path)?.nlink() == 1 {
                 self.free.push(number);
