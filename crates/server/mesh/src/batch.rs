@@ -6,6 +6,7 @@ use tollgate_flow::LinkTraffic;
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
+    copies::MAX_COPIED_BYTES,
     frame::{FrameHeader, FrameKind},
     hub::{Hub, PeerTable},
     pacer::Class,
@@ -28,6 +29,8 @@ pub struct SendBatch<'a> {
     peer_table: Arc<PeerTable>,
     now: Now,
     to_list: Vec<(NodeId, Class)>,
+    /// Empty between messages, and kept for its memory.
+    payload: Vec<u8>,
     sent: u64,
     relayed: u64,
     dropped: u64,
@@ -40,6 +43,7 @@ impl<'a> SendBatch<'a> {
             peer_table: hub.peer_table(),
             now: hub.now(),
             to_list: Vec::new(),
+            payload: Vec::new(),
             sent: 0,
             relayed: 0,
             dropped: 0,
@@ -75,8 +79,28 @@ impl<'a> SendBatch<'a> {
             SendOptions { may_relay: false, .. } => (FrameKind::Replication, Class::Replication),
         };
         let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
-        let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
-        self.sent += u64::from(self.push(hop, header, (class, traffic), write));
+        let mut header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
+        let Some(second) = (kind == FrameKind::Urgent && hop != to).then(|| self.other_relay(to, hop)).flatten() else {
+            self.sent += u64::from(self.push(hop, header, (class, traffic), write));
+            return;
+        };
+        let mut payload = std::mem::take(&mut self.payload);
+        write(&mut payload);
+        if let Some(peer) = self.peer(to).filter(|_| payload.len() <= MAX_COPIED_BYTES) {
+            payload.extend(peer.copies.next_serial().to_le_bytes());
+            header.kind = FrameKind::Copied;
+            self.push(second, header, (class, traffic), |bytes| bytes.extend_from_slice(&payload));
+        }
+        self.sent += u64::from(self.push(hop, header, (class, traffic), |bytes| bytes.extend_from_slice(&payload)));
+        payload.clear();
+        self.payload = payload;
+    }
+
+    /// The relay to `to` that is not `chosen`, if its link is up and has room for copies.
+    fn other_relay(&self, to: NodeId, chosen: NodeId) -> Option<NodeId> {
+        if tollgate_payment::knob!("both", 0) == 0 { return None; }
+        let other = self.peer_table.grid.corners(self.hub.config.node, to).find(|&it| it != chosen)?;
+        self.peer(other)?.has_room().then_some(other)
     }
 
     /// Passes on another node's frame.

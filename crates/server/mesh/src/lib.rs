@@ -19,6 +19,7 @@ mod adaptive_timeout;
 mod batch;
 mod channel;
 mod config;
+mod copies;
 pub mod frame;
 mod gate;
 mod grid;

@@ -37,6 +37,7 @@ pub struct Link {
     socket: OwnedWriteHalf,
     /// The socket has not taken all of the last write, so the next should wait in the outbox.
     congested: AtomicBool,
+    reno: AtomicBool,
     became_congested: Notify,
     pub keepalive: Mutex<Keepalive>,
 }
@@ -63,6 +64,7 @@ impl Link {
             tls: Mutex::new(tls),
             socket,
             congested: AtomicBool::new(false),
+ reno: false.into(),
             became_congested: Notify::new(),
             keepalive: Mutex::default(),
         };
@@ -75,6 +77,10 @@ impl Link {
 
     /// Never waits. What the socket does not take, and any error, is left to [`Link::relieve`].
     pub fn write(&self, frames: &[u8]) {
+        let reno = tollgate_payment::knob!("reno", 0) == 1;
+        if self.reno.swap(reno, SeqCst) != reno {
+            _ = socket2::SockRef::from(self.socket.as_ref()).set_tcp_congestion(if reno { b"reno" } else { b"bbr" });
+        }
         let mut tls = self.tls.lock();
         if tls.writer().write_all(frames).and_then(|()| self.push(&mut tls)).is_err() {
             self.congested.store(true, SeqCst);

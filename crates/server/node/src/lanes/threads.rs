@@ -123,7 +123,7 @@ impl LaneThreads {
             return Some(until);
         }
 
-        let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
+        let (log, mut marks, mut rounds) = ((tollgate_payment::knob!("early", 0) == 0).then(|| storage.hold_log()), Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
@@ -134,6 +134,12 @@ impl LaneThreads {
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
         *usage = Usage { turn: None, busy: usage.busy + busy };
         drop((usage, log));
+        match due[0].1 {
+            super::mailbox::Turn::Round => { tollgate_payment::record!("t_round", began.elapsed()); tollgate_payment::record!("c_round", busy) }
+            super::mailbox::Turn::Replication => { tollgate_payment::record!("t_repl", began.elapsed()); tollgate_payment::record!("c_repl", busy) }
+            super::mailbox::Turn::Remainder => { tollgate_payment::record!("t_rem", began.elapsed()); tollgate_payment::record!("c_rem", busy) }
+        }
+        let (sending, is_round) = (Instant::now(), !rounds.is_empty());
         if marks.iter().any(|(_, request)| !request.slots.is_empty()) {
             mesh.note_entries();
         }
@@ -148,6 +154,7 @@ impl LaneThreads {
             });
         }
         rounds.into_iter().for_each(|round| round.send(|| responses.send_due()));
+        if is_round { tollgate_payment::record!("send", sending.elapsed()); }
         if has_early_turn {
             mesh.flush_replication();
             responses.send_due();

@@ -211,7 +211,7 @@ impl Pool {
             endpoint,
             is_shunned: self.balancer.is_shunned(now, endpoint),
             latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
-            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64,
+            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + tollgate_payment::knob!("offset", LOAD_OFFSET as u64) as usize) as f64,
         }
     }
 
