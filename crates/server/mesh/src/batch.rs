@@ -6,6 +6,7 @@ use tollgate_flow::LinkTraffic;
 use tollgate_topology::{NodeId, Now};
 
 use crate::{
+    copies::MAX_COPIED_BYTES,
     frame::{FrameHeader, FrameKind},
     hub::{Hub, PeerTable},
     pacer::Class,
@@ -28,6 +29,8 @@ pub struct SendBatch<'a> {
     peer_table: Arc<PeerTable>,
     now: Now,
     to_list: Vec<(NodeId, Class)>,
+    /// The message that was last copied, kept for its memory.
+    payload: Vec<u8>,
     sent: u64,
     relayed: u64,
     dropped: u64,
@@ -40,6 +43,7 @@ impl<'a> SendBatch<'a> {
             peer_table: hub.peer_table(),
             now: hub.now(),
             to_list: Vec::new(),
+            payload: Vec::new(),
             sent: 0,
             relayed: 0,
             dropped: 0,
@@ -74,9 +78,36 @@ impl<'a> SendBatch<'a> {
             SendOptions { may_relay: true, .. } => (FrameKind::Urgent, Class::Request),
             SendOptions { may_relay: false, .. } => (FrameKind::Replication, Class::Replication),
         };
-        let hop = if options.may_relay { self.relay_to(to).unwrap_or(to) } else { to };
+        let relays = if options.may_relay { self.relays_to(to) } else { None };
         let header = FrameHeader { kind, lane_key, from: self.hub.config.node, to };
-        self.sent += u64::from(self.push(hop, header, (class, traffic), write));
+        let is_queued = match relays.unwrap_or((to, None)) {
+            (best, Some(other)) if options.urgent => {
+                self.push_copies([best, other], header, (class, traffic), write)
+            }
+            (hop, _) => self.push(hop, header, (class, traffic), write),
+        };
+        self.sent += u64::from(is_queued);
+    }
+
+    /// Queues a message for the best relay, and for the other too if it is short.
+    fn push_copies(
+        &mut self,
+        [best, other]: [NodeId; 2],
+        mut header: FrameHeader,
+        class: (Class, LinkTraffic),
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> bool {
+        let mut payload = std::mem::take(&mut self.payload);
+        payload.clear();
+        write(&mut payload);
+        if let Some(peer) = self.peer(header.to).filter(|_| payload.len() <= MAX_COPIED_BYTES) {
+            payload.extend(peer.copies.next_tag(self.now));
+            header.kind = FrameKind::Copied;
+            self.push(other, header, class, |bytes| bytes.extend_from_slice(&payload));
+        }
+        let is_queued = self.push(best, header, class, |bytes| bytes.extend_from_slice(&payload));
+        self.payload = payload;
+        is_queued
     }
 
     /// Passes on another node's frame.
@@ -98,12 +129,13 @@ impl<'a> SendBatch<'a> {
     }
 
     /// Chooses a working relay to `to`, if grid routing is in use: the first corner, unless it is clearly the slower.
-    fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
+    /// It also returns the other corner, if that works too and neither link is congested.
+    fn relays_to(&mut self, to: NodeId) -> Option<(NodeId, Option<NodeId>)> {
         self.hub.chooser.count(self.now, &self.peer(to)?.paths);
         if !self.hub.chooser.using_grid() {
             return None;
         }
-        let mut last_resort = None;
+        let (mut best, mut last_resort) = (None, None);
         let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
         let mut corners = [ranked.next(), ranked.next()];
         if let [Some((_, first)), Some((_, second))] = corners
@@ -120,14 +152,18 @@ impl<'a> SendBatch<'a> {
                 continue;
             }
             if health.works {
-                return Some(relay);
+                if let Some(best) = best {
+                    let has_room = !self.peer(best)?.is_congested() && !self.peer(relay)?.is_congested();
+                    return Some((best, has_room.then_some(relay)));
+                }
+                best = Some(relay);
             }
             // A cluster that is merely slow would only be slowed further by N² direct dials.
             if rank == 0 && health.is_new || health.silence < self.hub.echo_timeout.limit() {
                 last_resort.get_or_insert(relay);
             }
         }
-        last_resort
+        best.or(last_resort).map(|relay| (relay, None))
     }
 
     fn push(

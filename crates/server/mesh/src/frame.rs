@@ -29,6 +29,8 @@ pub enum FrameKind {
     Heard,
     /// An urgent message that is never relayed. The receiver should not leave it for its next round.
     Replication,
+    /// An urgent message that goes through both relays. Its payload ends in a tag of eight bytes, which both copies share.
+    Copied,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -56,7 +58,7 @@ pub enum BadFrame {
 
 impl FrameKind {
     pub fn is_message(self) -> bool {
-        matches!(self, Self::Urgent | Self::Lazy | Self::Replication)
+        matches!(self, Self::Urgent | Self::Lazy | Self::Replication | Self::Copied)
     }
 }
 

@@ -9,6 +9,7 @@
 //!   with certificates on both sides, and watched by its `keepalive`.
 //! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
+//!   Short ones take both, as `copies`.
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
 //! repeat what still matters.
@@ -19,6 +20,7 @@ mod adaptive_timeout;
 mod batch;
 mod channel;
 mod config;
+mod copies;
 pub mod frame;
 mod gate;
 mod grid;

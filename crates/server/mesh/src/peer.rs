@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use tollgate_flow::{LinkQueue, LinkTraffic};
 use tollgate_topology::{NodeId, Now, Slowness};
 
-use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
+use crate::{
+    copies::Copies, frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths,
+};
 
 /// An outbox takes no further message once it holds this much.
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
@@ -25,6 +27,7 @@ const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 pub struct Peer {
     pub node: NodeId,
     pub paths: Paths,
+    pub copies: Copies,
     /// What the peer said of itself in its last packet.
     slowness_us: AtomicU32,
     state: Mutex<PeerState>,
@@ -76,7 +79,13 @@ pub enum Flush {
 
 impl Peer {
     pub fn new(node: NodeId) -> Self {
-        Self { node, paths: Paths::default(), slowness_us: AtomicU32::new(0), state: Mutex::default() }
+        Self {
+            node,
+            paths: Paths::default(),
+            copies: Copies::default(),
+            slowness_us: AtomicU32::new(0),
+            state: Mutex::default(),
+        }
     }
 
     pub fn slowness(&self) -> Slowness {

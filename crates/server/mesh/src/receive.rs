@@ -12,6 +12,7 @@ use tollgate_topology::NodeId;
 
 use crate::{
     MeshMessage, SendBatch,
+    copies::CopyTag,
     frame::{self, Frame, FrameKind},
     handshake::invalid,
     hub::Hub,
@@ -95,7 +96,7 @@ fn sort(
     messages: &mut Vec<MeshMessage>,
 ) {
     let mut batch = SendBatch::new(hub);
-    for Frame { header, payload } in frames {
+    for Frame { header, mut payload } in frames {
         let (from, lane_key) = (header.from, header.lane_key);
         if header.to != hub.config.node {
             // A frame is relayed only if it came straight from its sender, so that it never takes a second
@@ -105,8 +106,15 @@ fn sort(
             }
             continue;
         }
+        if header.kind == FrameKind::Copied {
+            let Some(&tag) = burst[payload.clone()].last_chunk() else { continue };
+            payload.end -= size_of::<CopyTag>();
+            if batch.peer(from).is_some_and(|writer| !writer.copies.is_first(tag)) {
+                continue;
+            }
+        }
         match (header.kind, batch.peer(from)) {
-            (FrameKind::Urgent | FrameKind::Lazy | FrameKind::Replication, _) => {
+            (FrameKind::Urgent | FrameKind::Lazy | FrameKind::Replication | FrameKind::Copied, _) => {
                 messages.push(MeshMessage {
                     from,
                     relayed: from != peer,

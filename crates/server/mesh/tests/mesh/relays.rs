@@ -5,6 +5,9 @@ use tollgate_topology::Slowness;
 
 use crate::cluster::{MeshTestNode, REPLICATION, REQUEST, cluster, until};
 
+/// Too long to go through both relays.
+const LONG: &[u8] = &[7; 4 << 10];
+
 fn relayed(node: &MeshTestNode) -> u64 {
     node.mesh.stats().messages_relayed
 }
@@ -12,7 +15,7 @@ fn relayed(node: &MeshTestNode) -> u64 {
 async fn reach_by(relay: &MeshTestNode, from: &MeshTestNode, to: &MeshTestNode) {
     let before = relayed(relay);
     until("the relay is used", || {
-        from.send(to, REQUEST, b"relayed");
+        from.send(to, REQUEST, LONG);
         relayed(relay) > before
     })
     .await;
@@ -22,14 +25,38 @@ async fn reach_by(relay: &MeshTestNode, from: &MeshTestNode, to: &MeshTestNode) 
 #[tokio::test]
 async fn requests_take_the_row_and_replication_goes_direct() {
     let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
-    a.mesh.send(d.id, 5, REQUEST, |bytes| bytes.extend(b"request"));
+    a.mesh.send(d.id, 5, REQUEST, |bytes| bytes.extend(LONG));
     let message = d.receive(1).await.remove(0);
-    assert_eq!((message.from, message.lane_key, &message.payload[..]), (a.id, 5, &b"request"[..]));
+    assert_eq!((message.from, message.lane_key, &message.payload[..]), (a.id, 5, LONG));
     assert_eq!((relayed(&b), relayed(&c), d.proxy.connections_from(a.listener.ip())), (1, 0, 0));
     assert_eq!(b.take_messages(), []);
 
     a.reach(&d, REPLICATION).await;
     assert_eq!((relayed(&b), relayed(&c)), (1, 0));
+}
+
+#[tokio::test]
+async fn a_short_request_needs_only_one_of_its_relays() {
+    for is_first_dead in [true, false] {
+        let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
+        a.cut_from(&d);
+        if is_first_dead { &b } else { &c }.cut_from(&d);
+        a.send(&d, REQUEST, b"sent once");
+        assert_eq!(&d.receive(1).await[0].payload[..], b"sent once");
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_takes_both_relays_is_delivered_once() {
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
+    a.send(&d, REQUEST, b"short");
+    until("both relay it", || relayed(&b) == 1 && relayed(&c) == 1).await;
+    // A link keeps its order, so these arrive after the copies.
+    b.send(&d, REQUEST, b"last");
+    c.send(&d, REQUEST, b"last");
+    let mut senders = Vec::from_iter(d.receive(3).await.iter().map(|message| message.from));
+    senders.sort_unstable();
+    assert_eq!(senders, [a.id, b.id, c.id]);
 }
 
 #[tokio::test]
