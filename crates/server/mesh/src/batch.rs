@@ -191,6 +191,7 @@ impl Drop for SendBatch<'_> {
             self.hub.list(self.now, &self.to_list);
         }
         if self.sent + self.relayed + self.dropped > 0 {
+            self.hub.chooser.count_relayed(self.relayed);
             let mut stats = self.hub.stats.lock();
             stats.messages_sent += self.sent;
             stats.messages_relayed += self.relayed;

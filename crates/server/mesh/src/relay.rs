@@ -24,6 +24,9 @@ const REQUESTS_SHARE: f64 = 0.5;
 const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// Turning to the grid takes this much more load than staying on it, so that a node does not flap.
 const MARGIN: f64 = 1.25;
+/// A node that relays much has busy grid links whatever it sends itself. So this many relayed messages count as one direct packet.
+/// Under an even load a node relays fewer for each, and so nodes do not keep each other on the grid.
+const RELAYED_PER_PACKET: u64 = 4;
 
 /// The two relayed paths to one destination. They are probed end to end, and only while messages use them, so
 /// it makes no difference whether the relay or one of its links is at fault.
@@ -90,6 +93,7 @@ pub struct RoutingChooser {
     window_start: Mutex<Now>,
     /// What this node's own requests need in this window, if they go direct in the slowest rounds.
     direct_packets: AtomicU64,
+    relayed_messages: AtomicU64,
 }
 
 impl RoutingChooser {
@@ -99,6 +103,7 @@ impl RoutingChooser {
             using_grid: AtomicBool::new(tuning.routing == MeshRouting::Grid),
             window_start: Mutex::default(),
             direct_packets: AtomicU64::new(0),
+            relayed_messages: AtomicU64::new(0),
         }
     }
 
@@ -115,13 +120,19 @@ impl RoutingChooser {
         }
     }
 
+    pub fn count_relayed(&self, messages: u64) {
+        self.relayed_messages.fetch_add(messages, Relaxed);
+    }
+
     /// Chooses afresh, if a window has ended.
     pub fn review(&self, now: Now, grid: &Grid) {
         let mut start = self.window_start.lock();
         if self.tuning.routing != MeshRouting::Auto || now < *start + LOAD_WINDOW {
             return;
         }
-        let direct_per_s = self.direct_packets.swap(0, Relaxed) as f64 / (now - *start).as_secs_f64();
+        let for_others = self.relayed_messages.swap(0, Relaxed) / RELAYED_PER_PACKET;
+        let direct_per_s =
+            self.direct_packets.swap(0, Relaxed).max(for_others) as f64 / (now - *start).as_secs_f64();
         *start = now;
         let to_beat =
             grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
@@ -186,6 +197,17 @@ mod tests {
             chooser.review(now, &grid);
             chooser.using_grid()
         })
+    }
+
+    #[test]
+    fn an_idle_node_keeps_to_the_grid_while_it_relays_for_a_busy_cluster() {
+        let (chooser, grid) = (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=64).map(NodeId)));
+        let choices = [(1, 20_000), (2, 10_000), (3, 2_000)].map(|(second, relayed)| {
+            chooser.count_relayed(relayed);
+            chooser.review(Now::from_secs(second), &grid);
+            chooser.using_grid()
+        });
+        assert_eq!(choices, [true, true, false]);
     }
 
     #[test]
