@@ -24,6 +24,7 @@ pub struct Meters {
     pub accepted: Mutex<Histogram>,
     /// The latest measure of the node's slowness.
     pub slowness_us: AtomicU32,
+    pub lane_wait_us: AtomicU32,
 }
 
 impl Meters {

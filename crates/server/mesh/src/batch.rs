@@ -153,7 +153,7 @@ impl<'a> SendBatch<'a> {
             }
             if health.works {
                 if let Some(best) = best {
-                    let has_room = !self.peer(best)?.is_congested() && !self.peer(relay)?.is_congested();
+                    let has_room = tollgate_payment::knob!("both", 0) == 1 && !self.peer(relay)?.slowness().is_clearly_above(self.peer(best)?.slowness()) && !self.peer(best)?.is_congested() && !self.peer(relay)?.is_congested();
                     return Some((best, has_room.then_some(relay)));
                 }
                 best = Some(relay);

@@ -54,6 +54,7 @@ pub struct Pacer {
     longest_turn: Duration,
     has_entries: bool,
     has_committed: bool,
+ has_replies: bool, last_round: Now,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -88,11 +89,18 @@ impl Pacer {
 
     pub fn note_commit(&mut self) {
         self.has_committed = true;
+ self.has_replies = true;
+    }
+
+    /// A commit draws the round forward, and the lack of one puts it off.
+    fn start(&self) -> Now {
+        let shift = self.last_cost * tollgate_payment::knob!("prompt", 0) as u32 / 100;
+        if self.has_replies { self.paid.saturating_sub(shift) } else { self.paid + shift }
     }
 
     /// A lane that is ahead of the others aims at the round after the coming one.
     pub fn turn_due(&self, lane: usize) -> Now {
-        self.paid + if self.finished.contains(&lane) { self.last_cost } else { Duration::ZERO }
+        self.start() + if self.finished.contains(&lane) { self.last_cost } else { Duration::ZERO }
     }
 
     /// Returns whether the round now waits for no lane.
@@ -109,7 +117,7 @@ impl Pacer {
 
     /// When the next round may go, if any outbox waits.
     fn due(&self) -> Option<Now> {
-        Some(self.waiting.values().map(|&(_, wanted)| wanted).min()?.max(self.paid))
+        Some(self.waiting.values().map(|&(_, wanted)| wanted).min()?.max(self.start()))
     }
 
     /// When the flusher must take the next round.
@@ -122,13 +130,17 @@ impl Pacer {
         if self.due().is_some_and(|due| due <= now) {
             self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
+            self.has_replies = false;
+            tollgate_payment::record!("round", (now - mem::replace(&mut self.last_round, now)));
+            tollgate_payment::record!("pk", Duration::from_millis(self.unpaid_packets.into()));
+            self.packet_cost = Duration::from_secs(1) / tollgate_payment::knob!("pps", 3000) as u32;
             let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
-            let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
+            let for_turn = (mem::take(&mut self.longest_turn) * tollgate_payment::knob!("tpr", TURNS_PER_ROUND.into()) as u32).min(Duration::from_millis(tollgate_payment::knob!("cap", LONGEST_ROUND_FOR_TURN.as_millis() as u64)));
             let for_entries =
-                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
-            self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
+                if mem::take(&mut self.has_entries) { Duration::from_micros(tollgate_payment::knob!("rwe", 4000)) } else { Duration::ZERO };
+            self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND.max(for_turn));
             self.paid =
-                (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
+                (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND.max(for_turn));
         }
     }
 

@@ -92,7 +92,7 @@ impl Service for PublicService {
     }
 
     fn slowness_us(&self) -> u32 {
-        self.admission.meters().slowness_us.load(Relaxed)
+        self.admission.meters().slowness_us.load(Relaxed).saturating_add(self.admission.meters().lane_wait_us.load(Relaxed) * tollgate_payment::knob!("busyc", 0) as u32 / 100)
     }
 
     fn is_alive(&self) -> bool {

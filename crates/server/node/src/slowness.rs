@@ -72,7 +72,8 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, "measured a window");
         meters.slowness_us.store(slowness.0, Relaxed);
-        mesh.set_slowness(slowness);
+        _ = mesh;
+ let slowness = Slowness(slowness.0.saturating_add(meters.lane_wait_us.load(Relaxed) * tollgate_payment::knob!("busyl", 0) as u32 / 100));
         lanes.set_slowness(slowness);
     }
 }

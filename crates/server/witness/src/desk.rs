@@ -99,10 +99,13 @@ impl Desk {
                     },
                 }
             }
+            let began = Instant::now();
             self.sync()?;
             self.packets_sent += replies.len() as u64;
             replies.drain(..).for_each(|(channel, messages)| channel.answer(&messages));
             visits.drain(..).for_each(|finish| finish());
+            tollgate_payment::record!("wturn", began.elapsed());
+            std::thread::sleep(std::time::Duration::from_micros(tollgate_payment::knob!("wgap", 0)).saturating_sub(began.elapsed()));
         }
         Ok(())
     }
@@ -157,6 +160,7 @@ impl Desk {
         let bytes = self.disk.sync(&mut self.witness)?;
         if bytes > 0 {
             self.syncs += 1;
+tollgate_payment::record!("wsync", began.elapsed());
             self.written_bytes += bytes as u64;
             self.sync_us = (7 * self.sync_us + began.elapsed().as_micros() as u64) / 8;
         }

@@ -17,7 +17,7 @@ pub(crate) struct Answer {
 
 pub(super) struct Canvass {
     group: GroupId,
-    token: u64,
+    pub token: u64,
     asked: Vec<WitnessId>,
     /// Starts that had answered before the token was drawn. Only they count, beside those that a roster names. So a quorum's
     /// starts all ran at one moment, and witnesses that forget one after another cannot add up to one.

@@ -33,6 +33,13 @@ pub(crate) struct Marker {
     /// Since when it has waited for a quorum, if it does.
     waits_since: Option<Now>,
     read: Read,
+    /// UNSAFE, only to measure the most that several marks under way could gain.
+    earlier: Vec<(Mark, Canvass, Now)>,
+    sent_at: Now,
+ read_from: u64,
+    /// Each entry's index, when it reached its present step, and the step.
+    timed: Vec<(u64, Now, u8)>,
+    last_timed: u64,
 }
 
 /// What the marks that have counted oblige a leader to.
@@ -145,7 +152,7 @@ impl Marker {
             is_chosen: false,
             canvass,
             waits_since,
-            read: Read::None,
+            read: Read::None, earlier: Vec::new(), sent_at: Now::ZERO, read_from: 0, timed: Vec::new(), last_timed: 0,
         }
     }
 
@@ -177,13 +184,52 @@ impl Marker {
 
     /// Sends the next mark if there is something to commit, or else repeats the last if a read needs that.
     pub fn poll<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
+        let now = link.1;
+        self.poll_marks(link, log);
+        if log.last().index > self.last_timed {
+            self.last_timed = log.last().index;
+            self.timed.push((self.last_timed, now, 0));
+        }
+        let stored = log.stored_index();
+        for (index, since, step) in &mut self.timed {
+            if *step == 0 && *index <= stored {
+                tollgate_payment::record!("e_store", (now - *since));
+                (*since, *step) = (now, 1);
+            }
+            if *step == 1 && *index <= self.mark.position.index {
+                tollgate_payment::record!("e_wait", (now - *since));
+                (*since, *step) = (now, 2);
+            }
+            if *step == 2 && *index <= log.commit_index() {
+                tollgate_payment::record!("e_mark", (now - *since));
+                *step = 3;
+            }
+        }
+        self.timed.retain(|it| it.2 < 3);
+    }
+
+    fn poll_marks<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
         if !self.is_chosen {
+            if tollgate_payment::knob!("pipe", 0) == 1 && self.is_sealed() && self.earlier.len() < 4 && self.mark.successor.is_none()
+                && self.known.floor <= log.commit_index()
+                && log.stored_index() > self.mark.position.index && log.markable_index() > self.mark.position.index.max(log.commit_index())
+            {
+                let next = self.known.mark(log, self.mark.count + 1, log.markable_index());
+                let (mark, at) = (std::mem::replace(&mut self.mark, next), self.sent_at);
+                self.sent_at = link.1;
+                if self.read == Read::Wanted {
+                    (self.read, self.read_from) = (Read::Asked, self.mark.count);
+                }
+                let next = Canvass::begin(link, self.group, Vec::new(), Some(&self.mark));
+                self.earlier.push((mark, std::mem::replace(&mut self.canvass, next), at));
+            }
             return;
         }
         let index = log.markable_index();
         if index > log.commit_index() && self.known.floor <= log.stored_index() {
             self.send(link, log, self.mark.count + 1, index);
-        } else if self.read == Read::Wanted {
+        } else if self.read == Read::Wanted && (tollgate_payment::knob!("ride", 0) == 0 || log.last().index == log.commit_index()) {
+            tollgate_payment::record!("reask", Now::ZERO);
             self.ask(link, log);
         }
     }
@@ -207,6 +253,20 @@ impl Marker {
         log: &LogView<M, D>,
         answer: Answer,
     ) -> Option<Progress> {
+        if let Some(at) = self.earlier.iter().position(|it| it.1.token == answer.token) {
+            let (sent, canvass, _) = &mut self.earlier[at];
+            canvass.take(answer);
+            if !canvass.has_quorum(link.0, &sent.roster, |mark| mark == Some(sent)) {
+                return None;
+            }
+            let index = sent.position.index;
+            if self.read == Read::Asked && sent.count >= self.read_from {
+                self.read = Read::Confirmed(index);
+            }
+            self.earlier.drain(..=at);
+            self.waits_since = Some(link.1);
+            return Some(Progress::Commit(index));
+        }
         if !self.canvass.take(answer) || self.waits_since.is_none() {
             return None;
         }
@@ -276,8 +336,9 @@ impl Marker {
 
     fn ask<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
         if self.read == Read::Wanted {
-            self.read = Read::Asked;
+            (self.read, self.read_from) = (Read::Asked, self.mark.count);
         }
+        self.earlier.clear();
         self.waits_since.get_or_insert(link.1);
         let others = if self.is_sealed() { Vec::new() } else { log.witnesses() };
         self.canvass = Canvass::begin(link, self.group, others, Some(&self.mark));

@@ -155,7 +155,7 @@ impl Mailbox {
         inputs.extend(
             mail.inputs.extract_if(.., |input| input.is_replication()).chain(mail.unhurried.drain(..)),
         );
-        (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
+        (mail.has_replication, mail.has_remainder) = (false, mail.inputs.len() >= tollgate_payment::knob!("rem", 1) as usize);
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.

@@ -80,7 +80,8 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        gathered.due = now + (Duration::from_micros(tollgate_payment::knob!("resp", WRITE_COST.as_micros() as u64)) * streams.len() as u32).min(Duration::from_millis(tollgate_payment::knob!("rmax", LONGEST_WAIT.as_millis() as u64)));
+tollgate_payment::record!("streams", Duration::from_millis(streams.len() as u64));
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

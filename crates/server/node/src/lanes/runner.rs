@@ -144,6 +144,9 @@ impl<'a> LaneRunner<'a> {
                 return Err(deadline);
             }
         }
+        if let Some((_, due)) = &mut self.round {
+            *due = mesh.round_due(self.index).min(*due);
+        }
         let (_, due) = *self.round.get_or_insert_with(|| {
             responses.send_overdue();
             (mesh.join_round(self.index), mesh.round_due(self.index))
@@ -156,7 +159,11 @@ impl<'a> LaneRunner<'a> {
         let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
-        let may_make_entries = turn == Turn::Round || self.round.as_ref().is_some_and(is_far);
+        let gap = Duration::from_micros(tollgate_payment::knob!("egap", 0));
+        let may_make_entries = (turn == Turn::Round || self.round.as_ref().is_some_and(is_far)) && self.last_entries + gap <= now;
+        if let Some((_, due)) = self.round.as_ref().filter(|_| turn == Turn::Round) {
+            tollgate_payment::record!("late", now.saturating_duration_since(*due));
+        }
         self.turn(mailbox, turn, may_make_entries);
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);

@@ -63,7 +63,7 @@ impl Sharing {
             (self.layout, self.calm_for) = (layout, Duration::ZERO);
             self.loads.iter_mut().for_each(|load| *load *= scale);
         }
-        if oldest_turn < STUCK_AFTER { layout } else { Layout::Apart(lanes) }
+        if oldest_turn < Duration::from_millis(tollgate_payment::knob!("stuck", STUCK_AFTER.as_millis() as u64)) { layout } else { Layout::Apart(lanes) }
     }
 }
 

@@ -48,6 +48,7 @@ struct Usage {
     turn: Option<(usize, Instant)>,
     /// CPU time, since more threads would be of no help to one that waits for a core.
     busy: Duration,
+    in_turns: Duration,
 }
 
 /// Loads each lane's replicas, and then runs the lanes and the tasks of `links` until the process ends.
@@ -123,7 +124,7 @@ impl LaneThreads {
             return Some(until);
         }
 
-        let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
+        let (log, mut marks, mut rounds) = ((tollgate_payment::knob!("early", 0) == 0).then(|| storage.hold_log()), Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
@@ -132,8 +133,14 @@ impl LaneThreads {
             });
         }
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
-        *usage = Usage { turn: None, busy: usage.busy + busy };
+        *usage = Usage { turn: None, busy: usage.busy + busy, ..*usage };
         drop((usage, log));
+        match due[0].1 {
+            super::mailbox::Turn::Round => { tollgate_payment::record!("t_round", began.elapsed()); tollgate_payment::record!("c_round", busy) }
+            super::mailbox::Turn::Replication => { tollgate_payment::record!("t_repl", began.elapsed()); tollgate_payment::record!("c_repl", busy) }
+            super::mailbox::Turn::Remainder => { tollgate_payment::record!("t_rem", began.elapsed()); tollgate_payment::record!("c_rem", busy) }
+        }
+        let (sending, is_round) = (Instant::now(), !rounds.is_empty());
         if marks.iter().any(|(_, request)| !request.slots.is_empty()) {
             mesh.note_entries();
         }
@@ -148,9 +155,16 @@ impl LaneThreads {
             });
         }
         rounds.into_iter().for_each(|round| round.send(|| responses.send_due()));
+        if is_round { tollgate_payment::record!("send", sending.elapsed()); }
         if has_early_turn {
             mesh.flush_replication();
             responses.send_due();
+        }
+        thread.usage.lock().in_turns += began.elapsed();
+        static NICE: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        let nice = tollgate_payment::knob!("nice", 0);
+        if NICE.swap(nice, std::sync::atomic::Ordering::Relaxed) != nice {
+            _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -(nice as i32));
         }
         None
     }
@@ -158,7 +172,9 @@ impl LaneThreads {
     /// Chooses the layout, and serves the links unless the first thread does.
     fn oversee(&self) {
         let (mut sharing, mut reviewed) = (Sharing::new(self.threads.len()), Instant::now());
+        let mut crowding = super::crowding::Crowding::new(self.threads.len());
         loop {
+            let mut in_turns = Vec::new();
             let (before, first) = *self.layout.lock();
             match before {
                 Layout::Shared => std::thread::sleep(REVIEW_EVERY),
@@ -167,12 +183,18 @@ impl LaneThreads {
             let (now, count, mut busy) = (Instant::now(), self.threads.len(), Vec::new());
             let mut oldest = (Duration::ZERO, first);
             for (index, mut usage) in self.threads.iter().map(|thread| thread.usage.lock()).enumerate() {
+                in_turns.push(std::mem::take(&mut usage.in_turns));
                 busy.push(std::mem::take(&mut usage.busy));
                 if let Some((lane, began)) = usage.turn {
                     oldest =
                         oldest.max((now.saturating_duration_since(began), (lane + count - index) % count));
                 }
             }
+            let wait = crowding.expected_wait(now - reviewed, &in_turns);
+            tollgate_payment::record!("crowd", wait);
+            let (meters, order) = (&self.shared.meters, std::sync::atomic::Ordering::Relaxed);
+            meters.lane_wait_us.store(wait.as_micros() as u32, order);
+            self.shared.mesh.set_slowness(tollgate_topology::Slowness(meters.slowness_us.load(order).saturating_add(wait.as_micros() as u32 * tollgate_payment::knob!("busyr", 0) as u32 / 100)));
             let layout = sharing.review(now - std::mem::replace(&mut reviewed, now), &busy, oldest.0);
             if layout != before && self.shared.lanes.are_loaded() {
                 *self.layout.lock() = (layout, oldest.1);

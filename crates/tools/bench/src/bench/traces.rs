@@ -41,6 +41,17 @@ pub async fn summarize(nodes: &[Admin], sampled: &[SampledPayment]) -> Option<Tr
     for span in join_all(nodes.iter().map(|node| node.spans(&ids))).await.into_iter().flatten().flatten() {
         spans.entry(span.payment).or_default().push(span);
     }
+    if let Some(out) = tollgate_payment::knobs::output("spans") {
+        use std::io::Write;
+        let (mut out, mut slowest) = (std::io::BufWriter::new(out), Vec::from_iter(sampled));
+        slowest.sort_by_key(|it| std::cmp::Reverse(it.latency));
+        for it in slowest.into_iter().take(120) {
+            let Some(spans) = spans.get(&it.id) else { continue };
+            _ = write!(out, "{} {:?} |", it.latency.as_micros(), explain(spans, it.latency.as_micros() as u64));
+            spans.iter().for_each(|it| _ = write!(out, " {}@{}:{}", it.kind.name(), it.node.0, it.duration_us() / 1000));
+            _ = writeln!(out);
+        }
+    }
     let explained =
         sampled.iter().filter_map(|it| explain(spans.get(&it.id)?, it.latency.as_micros() as u64));
     let mut explained = Vec::from_iter(explained);

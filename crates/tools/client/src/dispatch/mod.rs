@@ -372,7 +372,7 @@ impl<P: Purpose> Dispatcher<P> {
             pool.flush(endpoint);
         }
         if pool.is_balanced && self.gathers_until <= now {
-            self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            self.gathers_until = now + Duration::from_micros(tollgate_payment::knob!("gather", LONGEST_GATHERING.as_micros() as u64)).min(pool.balancer.typical_latency() / GATHER_ONE_IN);
         }
     }
 

@@ -107,7 +107,7 @@ impl Pool {
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
-        self.balancer.review(now, &Vec::from_iter(self.up()));
+        if self.fan_out() == 1 || tollgate_payment::knob!("review", 1) == 1 { self.balancer.review(now, &Vec::from_iter(self.up())); }
         let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
         let mut opening = 0;
         let can_count_on = |it: usize| {
@@ -211,7 +211,7 @@ impl Pool {
             endpoint,
             is_shunned: self.balancer.is_shunned(now, endpoint),
             latency_s: self.balancer.latency(now, endpoint) + LATENCY_OFFSET_S,
-            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + LOAD_OFFSET) as f64,
+            load: (self.peers[endpoint].windows.iter().map(Window::load).sum::<usize>() + tollgate_payment::knob!("offset", LOAD_OFFSET as u64) as usize) as f64,
         }
     }
 
