@@ -172,6 +172,8 @@ impl<'a> LaneRunner<'a> {
 
     fn turn(&mut self, mailbox: &Mailbox, turn: Turn, may_make_entries: bool) {
         self.lane.hold_proposals(!may_make_entries);
+        // On a grid they would only wait in their outboxes, and every message costs a relay some work too.
+        self.lane.hold_requests(turn != Turn::Round && self.shared.mesh.stats().using_grid && tollgate_payment::knob!("hold", 0) == 1);
         if may_make_entries {
             self.last_entries = Instant::now();
         }
