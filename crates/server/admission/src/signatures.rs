@@ -128,7 +128,8 @@ fn verify(verifier: &mut Verifier, batch: &mut [Checking]) {
 /// shards, and a chain of payments stays in order. The lane is the one after that which holds the shard's
 /// replica, so that a hot shard's work is spread over two threads.
 fn lane_for(checker: &SignatureChecker, shards: &RangeMap, home: PaymentId) -> usize {
-    (checker.lanes.index_of(shards.route(home.prefix()).group.lane_key()) + 1) % checker.lanes.count()
+    static NEXT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| usize::from(std::env::var("SAME").is_err()));
+    (checker.lanes.index_of(shards.route(home.prefix()).group.lane_key()) + *NEXT) % checker.lanes.count()
 }
 
 fn distribute(checker: &SignatureChecker, batch: Vec<Checking>, started: Instant) {

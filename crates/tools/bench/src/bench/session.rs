@@ -308,6 +308,7 @@ impl<'a> BenchSession<'a> {
 fn signs_ahead(options: &BenchOptions, workload: &Workload, rate: u64) -> bool {
     let bytes = (rate * (options.warm_up + options.seconds)) as f64 * workload.bytes_signed_ahead();
     options.connect.endpoints.is_empty()
+        && tollgate_client::dispatch::knob("AHEAD", 1.0) == 1.0
         && options.expire_after >= SHORTEST_LIFETIME_S
         && bytes <= (tollgate_process::limits::memory_bytes() / MEMORY_ONE_IN) as f64
 }

@@ -76,7 +76,10 @@ impl Clients {
     ) -> std::io::Result<Self> {
         let connecting = Self::open_links(endpoints, workload, share, conduct, observer);
         // The packets of gateways, and of clients that never gather, are too much work for one thread.
-        if workload.gateways.is_some() || matches!(conduct, Conduct::InTurn) {
+        if workload.gateways.is_some()
+            || matches!(conduct, Conduct::InTurn)
+            || tollgate_client::dispatch::knob("OWN", 1.0) == 0.0
+        {
             return Ok(tokio::runtime::Handle::current().block_on(connecting));
         }
         let network = OwnNetwork::new()?;

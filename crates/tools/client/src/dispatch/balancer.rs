@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
+use tollgate_topology::Slowness;
 
 use crate::Endpoint;
 
@@ -29,6 +30,9 @@ const OPTIMISM: f64 = 0.8;
 pub(super) const LONGEST_SAMPLE: Duration = Duration::from_millis(500);
 /// A request waits for about this many of a node's threads, each of which runs late by the node's slowness.
 const SLOWNESS_WEIGHT: f64 = 4.0;
+/// A node that is clearly slower than most counts as this many times slower still. In proportion to their speed alone,
+/// a tenth of the nodes at half speed would take over 1% of the payments, and so set the p99.
+const OUTLIER_FACTOR: f64 = 4.0;
 
 /// An order drawn at random, so that many clients with one list spread over all its nodes. Endpoints whose zones are
 /// known take turns by zone.
@@ -57,6 +61,8 @@ pub(super) struct Balancer {
     records: Vec<Record>,
     /// The latency over all endpoints.
     typical: Average,
+    /// The median of the endpoints in use.
+    usual_slowness: Duration,
     review_at: Instant,
     may_suspect_at: Instant,
 }
@@ -64,7 +70,7 @@ pub(super) struct Balancer {
 #[derive(Clone, Default)]
 struct Record {
     latency: Average,
-    slowness_s: f64,
+    slowness: Duration,
     shunned_until: Option<Instant>,
     rests_until: Option<Instant>,
 }
@@ -96,6 +102,7 @@ impl Balancer {
             order,
             links,
             typical: Average::default(),
+            usual_slowness: LONGEST_SAMPLE,
             review_at,
             may_suspect_at: now,
         }
@@ -140,9 +147,11 @@ impl Balancer {
 
     /// The latency to expect, in seconds.
     pub fn latency(&self, now: Instant, endpoint: usize) -> f64 {
-        let Record { latency, slowness_s, .. } = &self.records[endpoint];
+        let Record { latency, slowness, .. } = &self.records[endpoint];
         let known = latency.weight(now, FORGET_OVER_S);
-        known * (latency.seconds + SLOWNESS_WEIGHT * slowness_s)
+        let is_outlier = Slowness::from(*slowness).is_clearly_above(self.usual_slowness.into());
+        let factor = if is_outlier { super::knob("OUT", OUTLIER_FACTOR) } else { 1.0 };
+        known * factor * (latency.seconds + SLOWNESS_WEIGHT * slowness.as_secs_f64())
             + (1.0 - known) * OPTIMISM * self.typical.seconds
     }
 
@@ -157,7 +166,7 @@ impl Balancer {
     ) {
         let (record, mean_s) = (&mut self.records[endpoint], total.as_secs_f64() / count as f64);
         record.latency.add(now, mean_s, count);
-        record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
+        record.slowness = slowness.min(LONGEST_SAMPLE);
         self.typical.add(now, mean_s, count);
     }
 
@@ -176,6 +185,14 @@ impl Balancer {
             self.may_suspect_at = now + SUSPECT_EVERY;
             self.note_failure(now, endpoint);
         }
+    }
+
+    /// Notes how slow the endpoints `in_use` usually are.
+    pub fn compare(&mut self, in_use: &[usize]) {
+        let heard = in_use.iter().map(|&it| &self.records[it]).filter(|it| it.latency.at.is_some());
+        let mut all = Vec::from_iter(heard.map(|it| it.slowness));
+        all.sort_unstable();
+        self.usual_slowness = all.get(all.len() / 2).copied().unwrap_or(LONGEST_SAMPLE);
     }
 
     /// Now and then, lets the slowest of the endpoints `in_use` rest.

@@ -55,6 +55,15 @@ fn kind_of(request: &ClientRequest<Bytes>) -> Kind {
     usize::from(!matches!(request, ClientRequest::Submit(_)))
 }
 
+pub fn knob(name: &str, usual: f64) -> f64 {
+    // KNOB
+    static ALL: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
+    let all = ALL.get_or_init(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.into(), v.parse().ok()?))).collect()
+    });
+    all.iter().find(|it| it.0 == name).map_or(usual, |it| it.1)
+}
+
 /// The least pause after a call has failed this many times.
 pub(crate) fn backoff(failures: u32) -> Duration {
     Duration::from_millis(500.min(5 << failures.clamp(1, 8).saturating_sub(1)))
@@ -387,7 +396,10 @@ impl<P: Purpose> Dispatcher<P> {
             pool.flush(endpoint);
         }
         if pool.is_balanced && self.gathers_until <= now {
-            self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            self.gathers_until = now
+                + LONGEST_GATHERING
+                    .mul_f64(knob("LONG", 4.0) / 4.0)
+                    .min(pool.balancer.typical_latency() / knob("ONEIN", GATHER_ONE_IN.into()) as u32);
         }
     }
 

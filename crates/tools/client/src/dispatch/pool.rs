@@ -108,7 +108,9 @@ impl Pool {
 
     /// Opens the links that are wanted. Another link serves until those are up, and is closed once it owes nothing.
     pub fn tend(&mut self, now: Instant) {
-        self.balancer.review(now, &Vec::from_iter(self.up()));
+        let up = Vec::from_iter(self.up());
+        self.balancer.compare(&up);
+        self.balancer.review(now, &up);
         let (has_link, links) = (self.up().next().is_some(), self.balancer.links());
         let mut opening = 0;
         let can_count_on = |it: usize| {
@@ -170,7 +172,8 @@ impl Pool {
     /// more hops just when that has no time to spare. So calls may wait for about half a round trip.
     pub fn can_take(&self, now: Instant, kind: Kind, endpoint: usize, held: usize) -> bool {
         self.has_room(now, kind, endpoint)
-            || 2 * held < self.peers[endpoint].windows[kind].load() && self.is_awaited(now, endpoint)
+            || 2 * held < self.peers[endpoint].windows[kind].load() * super::knob("HOLD", 1.0) as usize
+                && self.is_awaited(now, endpoint)
     }
 
     pub fn is_awaited(&self, now: Instant, endpoint: usize) -> bool {

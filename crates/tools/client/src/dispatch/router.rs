@@ -74,7 +74,7 @@ impl Router {
 
     fn can_fill(&self, links: usize) -> bool {
         let share = if self.layout.is_some() { 0.5 } else { 1.0 };
-        self.calls_per_s >= share * CALLS_PER_LINK_PER_S * links as f64
+        self.calls_per_s >= share * super::knob("CALLS", CALLS_PER_LINK_PER_S) * links as f64
     }
 
     fn adopt(&mut self, layout: Option<Arc<Layout>>, endpoints: &[Endpoint]) -> Option<Preference> {
