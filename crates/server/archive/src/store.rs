@@ -54,6 +54,7 @@ pub struct Store {
     objects: Objects,
     limit: Duration,
     delay: Duration,
+    buffer: Arc<tokio::sync::Mutex<Vec<u8>>>,
     pub(crate) directory: Option<PathBuf>,
     /// Set for a directory, each of whose calls takes a blocking thread.
     threads: Option<Arc<Semaphore>>,
@@ -74,6 +75,7 @@ impl Store {
             objects,
             limit,
             delay: Duration::ZERO,
+            buffer: Arc::default(),
             directory: None,
             threads: None,
             discards_tables: false,
@@ -130,6 +132,16 @@ impl Store {
     pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
         if self.discards_tables && name.ends_with(".parquet") {
             return Ok(true);
+        }
+        use crate::large_files::{create, mode};
+        if let Some(root) = &self.directory
+            && bytes.len() > 512 << 10
+            && (mode('d') || mode('w'))
+        {
+            let (path, mut buffer) = (root.join(name), self.buffer.clone().lock_owned().await);
+            let created =
+                compute(move || create(&path, &bytes, &mut buffer)).await.map_err(Error::unwritable)?;
+            return self.sync_name(name).await.map(|()| created);
         }
         self.put(name, bytes, PutMode::Create).await
     }

@@ -31,7 +31,17 @@ pub fn start_upload(archiver: &Arc<Archiver>, group: GroupId, upload: Upload) {
 }
 
 async fn run(archiver: &Archiver, group: GroupId, mut upload: Upload) -> Result<UploadOutcome, Error> {
-    let _permit = archiver.uploads.acquire().await.expect("it is never closed");
+    static STARTS: tokio::sync::Mutex<Vec<tokio::time::Instant>> = tokio::sync::Mutex::const_new(Vec::new());
+    if tollgate_archive::large_files::mode('s') {
+        let (mut starts, window) = (STARTS.lock().await, std::time::Duration::from_secs(10));
+        starts.retain(|it| it.elapsed() < window);
+        if let Some(&last) = starts.last() {
+            tokio::time::sleep_until(last + window / (2 * starts.len() as u32).max(40)).await;
+        }
+        starts.push(tokio::time::Instant::now());
+    }
+    let count = if tollgate_archive::large_files::mode('u') { 4 } else { 1 };
+    let _permit = archiver.uploads.acquire_many(count).await.expect("it is never closed");
     let stores = &archiver.archive.stores;
     // In an outage this spares reading the same pages from disk at every attempt.
     if upload.slice.pages_on_disk().next().is_some() {
