@@ -1,23 +1,31 @@
 //! Which blocks each write gets, and which files are emptied, used again or deleted.
 //!
 //! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
-//! be stamped first. So a file that has no live entry left is used again, and a log of steady size writes each byte once.
+//! be stamped first, or take a sync of its own. Deleting a file may hold up the disk for longer than writing it did. So a file
+//! that has no live entry left is used again (journal/decisions/disk-stalls.md).
 
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use super::{
     LogReader,
     sectors::{BLOCK_BYTES, LogFile, Stamp},
 };
 use crate::{
-    deleted, dir,
+    StorageOptions, deleted, dir,
     failure::{At, Result},
 };
 
-/// A growing file is stamped ahead for about this many writes, in the sync of one that comes before them. Payments wait
-/// for that sync, so it must stay short (journal/decisions/background-writes.md).
-const WRITES_AHEAD: u32 = 4;
-const BLOCKS_AHEAD: std::ops::RangeInclusive<u32> = 256..=2048;
+/// A growing file is stamped this far ahead, in the sync of an earlier write. That saves each write a second sync, but its
+/// blocks are written twice. So it is done at most once in [`WRITES_AHEAD`], which is enough only for small writes.
+const BLOCKS_AHEAD: u32 = 256;
+const WRITES_AHEAD: u64 = 64;
 /// A file is emptied once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
 /// Files are emptied, however much must be copied, while those in use are more than this many times the live size
@@ -35,6 +43,11 @@ pub struct Space {
     end: Option<(u32, u32)>,
     /// Other files, which no synced write needs.
     free: Vec<u32>,
+    /// When each file was last seen in use.
+    last_used: BTreeMap<u32, Instant>,
+    keep_free_for: Duration,
+    /// The first write that may stamp ahead again.
+    next_ahead: u64,
     /// The blank blocks that this process has written.
     blanks: u64,
 }
@@ -44,26 +57,39 @@ pub struct Room {
     pub number: u32,
     pub file: Arc<LogFile>,
     pub stamp: Stamp,
+    /// The blocks before this have synced stamps, and the write's first is among them.
+    pub stamped: u32,
 }
 
 impl Space {
     /// Without an `end`, the next write begins a file.
     pub fn new(
         folder: PathBuf,
-        file_bytes: u64,
+        options: &StorageOptions,
         stamped: BTreeMap<u32, u32>,
         last_file: u32,
         end: Option<(u32, u32)>,
     ) -> Self {
-        let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
-        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), blanks: 0 }
+        let file_blocks = (options.log_file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
+        Self {
+            folder,
+            file_blocks,
+            stamped,
+            last_file,
+            end,
+            free: Vec::new(),
+            last_used: BTreeMap::new(),
+            keep_free_for: options.keep_free_log_files_for,
+            next_ahead: 0,
+            blanks: 0,
+        }
     }
 
     pub fn blank_bytes(&self) -> u64 {
         self.blanks * BLOCK_BYTES as u64
     }
 
-    /// Finds stamped blocks for a write, with one more after them to prove the log's end. The caller must sync the file.
+    /// Finds blocks for a write, with a stamped one after them to prove the log's end. The caller must write and sync them.
     pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32) -> Result<Room> {
         let (number, first) = match self.end.filter(|&(_, end)| end + blocks < self.file_blocks) {
             Some(end) => end,
@@ -73,22 +99,32 @@ impl Space {
         self.end = Some((number, first + blocks));
 
         let stamped = self.stamped.get_mut(&number).expect("it is open");
-        let ahead = blocks.saturating_mul(WRITES_AHEAD).clamp(*BLOCKS_AHEAD.start(), *BLOCKS_AHEAD.end());
-        let (stamped_before, is_short) = (*stamped, *stamped < needed);
-        if is_short {
-            file.write_blanks(*stamped..needed)?;
+        let mut blank = |blocks: std::ops::Range<u32>| {
+            file.write_blanks(blocks.clone()).map(|()| self.blanks += blocks.len() as u64)
+        };
+        static OLD: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var("TG_BLANKS").is_ok());
+        if *stamped <= first || (*OLD && *stamped < needed) {
+            blank(*stamped..needed)?;
+            file.sync()?;
             *stamped = needed;
         }
-        let wanted = (needed + 2 * ahead).min(self.file_blocks);
+        let (stamp, synced) = (Stamp { write, first, end: first + blocks }, *stamped);
+        if synced < needed {
+            blank(stamp.end..needed)?;
+            *stamped = needed;
+        }
+        let wanted = (*stamped + BLOCKS_AHEAD).min(self.file_blocks);
+        let is_due = write >= self.next_ahead && *stamped < wanted.min(needed + BLOCKS_AHEAD / 4);
+        let ahead = (blocks * 4).clamp(256, 2048);
+        let old = (needed + 2 * ahead).min(self.file_blocks);
+        let (wanted, is_due) =
+            if *OLD { (old, *stamped < old.min(needed + ahead)) } else { (wanted, is_due) };
         // These only save time. If they do not fit on the disk, a write will find that out for itself.
-        if *stamped < wanted.min(needed + ahead) && file.write_blanks(*stamped..wanted).is_ok() {
-            *stamped = wanted;
+        if is_due && blank(*stamped..wanted).is_ok() {
+            (*stamped, self.next_ahead) = (wanted, write + WRITES_AHEAD);
         }
-        self.blanks += u64::from(*stamped - stamped_before);
-        if is_short {
-            file.sync()?;
-        }
-        Ok(Room { number, file, stamp: Stamp { write, first, end: first + blocks } })
+        Ok(Room { number, file, stamp, stamped: synced })
     }
 
     fn create(&mut self, log: &LogReader) -> Result<u32> {
@@ -98,21 +134,24 @@ impl Space {
         dir::sync(&self.folder).map(|()| self.last_file)
     }
 
-    /// Frees the files that are not among the `live` ones of a synced write, and deletes those that are too many.
+    /// Frees the files that are not among the `live` ones of a synced write, and deletes those that have long been unused.
     pub fn reclaim(&mut self, log: &LogReader, live: &BTreeMap<u32, u64>) -> Result<()> {
         // Checkpoints free several files at once, which the next writes will need.
-        let most_free = 2 + live.len() / 2;
+        let (most_free, now) = (2 + live.len() / 2, Instant::now());
+        self.last_used.extend(live.keys().map(|&file| (file, now)));
         let is_dead = |&file: &u32| !live.contains_key(&file) && !self.is_last(file);
         let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
         self.free.clear();
         for number in dead {
             let LogFile { file, path } = &*log.file(number).expect("it is open");
+            let is_recent = self.last_used.get(&number).is_some_and(|&used| now - used < self.keep_free_for);
             // A file that has been set aside must stay as it is.
-            if self.free.len() < most_free && file.metadata().at(path)?.nlink() == 1 {
+            if (is_recent || self.free.len() < most_free) && file.metadata().at(path)?.nlink() == 1 {
                 self.free.push(number);
                 continue;
             }
             self.stamped.remove(&number);
+            self.last_used.remove(&number);
             log.files.write().remove(&number);
             fs::remove_file(path).at(path)?;
             // If a power cut brings it back shortened, it is still only a free file.
@@ -144,7 +183,8 @@ mod tests {
     /// The file to empty, given the percentage of each that is live. The last is being written.
     fn to_empty(live: &[u64]) -> Option<u32> {
         let end = Some((live.len() as u32, 1));
-        let space = Space::new(PathBuf::new(), 100 << 12, BTreeMap::new(), 0, end);
+        let options = StorageOptions { log_file_bytes: 100 << 12, ..StorageOptions::default() };
+        let space = Space::new(PathBuf::new(), &options, BTreeMap::new(), 0, end);
         space.to_empty(&(1..).zip(live.iter().map(|it| it << 12)).collect())
     }
 
