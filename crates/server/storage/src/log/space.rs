@@ -1,24 +1,17 @@
 //! Which blocks each write gets, and which files are emptied, used again or deleted.
 //!
 //! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
-//! be stamped first, or take a sync of its own. Deleting a file may hold up the disk for longer than writing it did. So a file
-//! that has no live entry left is used again (journal/decisions/disk-stalls.md).
+//! be stamped first, or take a sync of its own. A thinly provisioned disk may also take new blocks several times more slowly than
+//! old ones (journal/decisions/disk-stalls.md). So a file that has no live entry left is used again.
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    os::unix::fs::MetadataExt,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
 
 use super::{
     LogReader,
     sectors::{BLOCK_BYTES, LogFile, Stamp},
 };
 use crate::{
-    StorageOptions, deleted, dir,
+    deleted, dir,
     failure::{At, Result},
 };
 
@@ -43,9 +36,6 @@ pub struct Space {
     end: Option<(u32, u32)>,
     /// Other files, which no synced write needs.
     free: Vec<u32>,
-    /// When each file was last seen in use.
-    last_used: BTreeMap<u32, Instant>,
-    keep_free_for: Duration,
     /// The first write that may stamp ahead again.
     next_ahead: u64,
     /// The blank blocks that this process has written.
@@ -65,24 +55,13 @@ impl Space {
     /// Without an `end`, the next write begins a file.
     pub fn new(
         folder: PathBuf,
-        options: &StorageOptions,
+        file_bytes: u64,
         stamped: BTreeMap<u32, u32>,
         last_file: u32,
         end: Option<(u32, u32)>,
     ) -> Self {
-        let file_blocks = (options.log_file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
-        Self {
-            folder,
-            file_blocks,
-            stamped,
-            last_file,
-            end,
-            free: Vec::new(),
-            last_used: BTreeMap::new(),
-            keep_free_for: options.keep_free_log_files_for,
-            next_ahead: 0,
-            blanks: 0,
-        }
+        let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
+        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), next_ahead: 0, blanks: 0 }
     }
 
     pub fn blank_bytes(&self) -> u64 {
@@ -134,24 +113,21 @@ impl Space {
         dir::sync(&self.folder).map(|()| self.last_file)
     }
 
-    /// Frees the files that are not among the `live` ones of a synced write, and deletes those that have long been unused.
+    /// Frees the files that are not among the `live` ones of a synced write, and deletes those that are too many.
     pub fn reclaim(&mut self, log: &LogReader, live: &BTreeMap<u32, u64>) -> Result<()> {
         // Checkpoints free several files at once, which the next writes will need.
-        let (most_free, now) = (2 + live.len() / 2, Instant::now());
-        self.last_used.extend(live.keys().map(|&file| (file, now)));
+        let most_free = 2 + live.len() / 2;
         let is_dead = |&file: &u32| !live.contains_key(&file) && !self.is_last(file);
         let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
         self.free.clear();
         for number in dead {
             let LogFile { file, path } = &*log.file(number).expect("it is open");
-            let is_recent = self.last_used.get(&number).is_some_and(|&used| now - used < self.keep_free_for);
             // A file that has been set aside must stay as it is.
-            if (is_recent || self.free.len() < most_free) && file.metadata().at(path)?.nlink() == 1 {
+            if self.free.len() < most_free && file.metadata().at(path)?.nlink() == 1 {
                 self.free.push(number);
                 continue;
             }
             self.stamped.remove(&number);
-            self.last_used.remove(&number);
             log.files.write().remove(&number);
             fs::remove_file(path).at(path)?;
             // If a power cut brings it back shortened, it is still only a free file.
@@ -183,8 +159,7 @@ mod tests {
     /// The file to empty, given the percentage of each that is live. The last is being written.
     fn to_empty(live: &[u64]) -> Option<u32> {
         let end = Some((live.len() as u32, 1));
-        let options = StorageOptions { log_file_bytes: 100 << 12, ..StorageOptions::default() };
-        let space = Space::new(PathBuf::new(), &options, BTreeMap::new(), 0, end);
+        let space = Space::new(PathBuf::new(), 100 << 12, BTreeMap::new(), 0, end);
         space.to_empty(&(1..).zip(live.iter().map(|it| it << 12)).collect())
     }
 
