@@ -60,6 +60,13 @@ impl Capture {
     }
 }
 
+/// How far a log may grow, if its checkpoint would also write these pages. That grows faster than the log does, so a checkpoint
+/// falls due just after the pages have been dropped (journal/decisions/disk-stalls.md).
+fn with_pages(allowance: f64, unwritten_bytes: u64) -> f64 {
+    const NEGLIGIBLE_BYTES: u64 = 1 << 20;
+    allowance + (2.0 * unwritten_bytes.saturating_sub(NEGLIGIBLE_BYTES) as f64).min(allowance / 4.0)
+}
+
 /// How long `bytes` may take at the given rate.
 pub(super) fn pace(bytes: usize, bytes_per_s: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64)
@@ -98,7 +105,8 @@ impl Checkpoints {
         let allowance = state.machine.size_bytes() as f64 * io.tuning.log_to_state_ratio;
         // Obsolete pages count too, or a shard that refuses payments for lack of disk would never free them.
         let freed_bytes = state.log_bytes.max(state.machine.obsolete_page_bytes());
-        let urgency = freed_bytes as f64 / allowance.max(io.tuning.min_checkpoint_log_bytes as f64);
+        let allowance = allowance.max(io.tuning.min_checkpoint_log_bytes as f64);
+        let urgency = freed_bytes as f64 / with_pages(allowance, state.machine.unwritten_page_bytes());
         // A quiet shard's log grows too slowly to free its history in time, so a lagging horizon makes a checkpoint due.
         // It must not lower the urgency, or a busy neighbour would take every turn while this log grew without bound.
         let horizon_lag_s = state.machine.horizon().0.saturating_sub(state.restart_horizon.0);
@@ -207,5 +215,24 @@ impl Checkpoints {
 
     pub fn stop_retaining(&mut self, now: Now) {
         self.retain_until = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log's MiB at which a checkpoint falls due, given the MiB of pages at each.
+    fn due_at(pages: impl Fn(u64) -> u64) -> u64 {
+        (0..200).find(|&log| (log << 20) as f64 >= with_pages((96 << 20).into(), pages(log) << 20)).unwrap()
+    }
+
+    #[test]
+    fn a_checkpoint_waits_for_pages_to_be_dropped_but_not_for_long() {
+        for phase in 0..12 {
+            let pages = |log| (log + phase) % 12 * 3 / 4;
+            assert!(pages(due_at(pages)) <= 1, "phase {phase}");
+        }
+        assert_eq!([due_at(|_| 0), due_at(|_| 24)], [96, 120]);
     }
 }
