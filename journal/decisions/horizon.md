@@ -37,7 +37,7 @@ reports to the directory, and a shard's "finished below" can never become false.
 Two details matter. The reports must cover the whole range of IDs, or the new shard of a split that has yet to report would be passed over. And the spool counts in the report, which keeps a new
 shard from sealing IDs whose payments still wait in its source's spool, with no message between the two.
 
-The price is that one shard without a majority, or one spool that cannot upload, stops every horizon. That costs 42 bytes for each payment meanwhile, and raises an alarm.
+The price is that one shard without a majority, or one spool that cannot upload, stops every horizon. That costs 42 bytes for each payment meanwhile, and raises an alarm. [The wait has since been limited](../fixed-bugs/stalled-shard-stops-horizons.md) to half an hour.
 
 Sealing and raising could have been two logged values. One is enough, since sealing twice is harmless.
 
@@ -94,7 +94,7 @@ A client's requests for one ID share a read, so a retry keeps the place of the a
 1. Each shard's leader reports to the directory the expiry below which it has **finished** with every payment. That is the lowest of its ledger
    time, the expiries of the payments that hold claims on it, and the expiries in its spool. A shard refuses expired Claims and Commits, so such a report stays true for good.
 2. The directory takes the lowest of all shards, subtracts `horizon_grace_s` (120 s, set with `tollgate configure`), and rounds down to a step of 64 s, or of 4 s if the grace is shorter
-   than 64 s. It sends this target with every answer to a report, and logs nothing.
+   than 64 s. It sends this target with every answer to a report, and logs nothing. If a lane has heard no higher one for 15 times the grace and 6 s more, its leaders [go by their own progress](../fixed-bugs/stalled-shard-stops-horizons.md#the-fix).
 3. A leader reads the IDs between its horizon and the target from its history, and **seals** them into the archive, at most about 262,000 to a file.
    A step is divided by the first eight bytes of the IDs, since a client could give millions of payments the same first four.
 4. When its whole range is sealed, and a majority of the shard's voters have seen each file, it logs the new horizon.

@@ -202,6 +202,7 @@
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)
 - [A node whose log was not read hung, and said that it was ready](stalled-log.md)
+- [One stalled shard stopped every shard's horizon](stalled-shard-stops-horizons.md)
 - [A working archive counted as out, as it did just after a start](start-counts-as-an-outage.md)
 - [A move never ended among starved nodes](starved-move.md)
 - [On a busy core, the public port read only about twenty batches a second](starved-public-port.md)

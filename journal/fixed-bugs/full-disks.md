@@ -6,7 +6,7 @@
 
 ## How it showed
 
-One shard lost its majority, [so no horizon moved](../open-bugs/stalled-shard-stops-horizons.md), and the nodes of another shard exited with "the disk is full". In another run, a repair copied a long spool to a node that was below its reserve, and killed it.
+One shard lost its majority, [so no horizon moved](../fixed-bugs/stalled-shard-stops-horizons.md), and the nodes of another shard exited with "the disk is full". In another run, a repair copied a long spool to a node that was below its reserve, and killed it.
 
 ## The cause
 

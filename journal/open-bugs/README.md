@@ -2,6 +2,7 @@
 
 - [After all clocks were ahead, payments expire at once](all-clocks-ahead.md)
 - [A payment that all its holders have lost cannot be brought back](all-holders-lose-an-entry.md)
+- [After a long stall, a shard's claims wait for the archive](claims-after-a-long-stall.md)
 - [Claims outlast 10 s when a node dies among slow disks or very starved nodes](claims-on-slow-machines.md)
 - [What ends a claim queued behind new work on narrow links](claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](claims-wait-for-a-snapshot.md)
@@ -18,5 +19,4 @@
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [Clients that share a proxy's connection are evicted together](shared-proxy-connection.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
-- [One stalled shard stops every shard's horizon](stalled-shard-stops-horizons.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)

@@ -46,7 +46,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 | 1 and 2, after an accepted loss | A replay [misjudges the last payments of the surviving log](../fixed-bugs/replay-undoes-acked-payments.md). |
 | 3, and a valid spend within 10 s | [Machines, links or the archive are slow](#claims-that-outlast-10-s), or a shard waits for a snapshot, for the archive or for a replay. |
 | 4: a status is given | A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../open-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
-| 5: other shards go on | A stalled shard [fills the others' disks](../open-bugs/stalled-shard-stops-horizons.md). |
+| 5: other shards go on | A stalled shard [fills the others' disks](../fixed-bugs/stalled-shard-stops-horizons.md). |
 | Payments go on while the archive is down | A shard [lacks a voter](../fixed-bugs/voter-and-store-down.md), [one voter](../fixed-bugs/one-reboot-in-an-outage.md) or [a majority](../fixed-bugs/reboot-in-an-outage.md) has rebooted (a majority needs [every store](../fixed-bugs/reboot-with-a-store-down.md)), two have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md), or an election has [overwritten an entry](../fixed-bugs/overwritten-in-an-outage.md), even if [only one store is down](../fixed-bugs/overwritten-with-a-store-down.md). |
 | Every accepted payment is kept | Every store [loses a file between two reads](../open-bugs/damage-between-reads.md), or the whole panel [mounts copies](../fixed-bugs/complete-copies.md) that are then thrown away. |
 | The audit balances | An accepted loss [keeps a payment without its parent](../fixed-bugs/restore-creates-money.md). |

@@ -23,7 +23,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A restore can leave more money than was minted](../fixed-bugs/restore-creates-money.md)
 - [Valid rivals have no winner for over 10 s on slow disks](../open-bugs/rivals-on-slow-disks.md)
 - [Clients that share a proxy's connection are evicted together](../open-bugs/shared-proxy-connection.md)
-- [One stalled shard stops every shard's horizon](../open-bugs/stalled-shard-stops-horizons.md)
+- [One stalled shard stops every shard's horizon](../fixed-bugs/stalled-shard-stops-horizons.md)
 - [A vouched clone forks the directory, and both sides confirm changes](../fixed-bugs/vouched-clone-forks-the-directory.md)
 
 ## Partly fixed

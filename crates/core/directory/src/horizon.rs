@@ -2,7 +2,7 @@
 //!
 //! Each shard's leader reports the expiry below which it has finished with every payment. Such a report stays true for
 //! good, so the directory logs nothing, and neither a late report nor a deposed leader can do harm. The target is the
-//! lowest of them, less a grace. While the directory or any shard is down, horizons only wait.
+//! lowest of them, less a grace. While the directory or any shard is down, it stands still.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,6 +17,15 @@ use crate::{Alarm, AlarmKind, ReplicaReport, ReplicaState};
 /// file. Longer steps would free history too seldom.
 const LONGEST_STEP_S: u32 = 64;
 const STUCK_AFTER: Duration = Duration::from_secs(3 * LONGEST_STEP_S as u64);
+
+/// The highest step of the horizon that is at least the grace below `finished`.
+pub fn horizon_behind(finished: Expiry, grace_s: u32, period_s: u32) -> Expiry {
+    let limit = finished.0.saturating_sub(grace_s);
+    let longest_step_s = grace_s.min(LONGEST_STEP_S).max(period_s);
+    let step =
+        ExpirySpan::containing(limit, period_s).take_while(|span| span.seconds <= longest_step_s).last();
+    Expiry(step.expect("a period is short enough").start)
+}
 
 pub(crate) struct HorizonTracker {
     /// The last report from each shard's leader, by the shard's first prefix.
@@ -62,11 +71,7 @@ impl HorizonTracker {
         let finished = shards.iter().map(|shard| shard.finished_below);
         let finished =
             if planted(Bug::HorizonOfFastest) { finished.max() } else { finished.min() }.unwrap_or_default();
-        let limit = finished.0.saturating_sub(grace_s);
-        let longest_step_s = grace_s.min(LONGEST_STEP_S).max(period_s);
-        let step =
-            ExpirySpan::containing(limit, period_s).take_while(|span| span.seconds <= longest_step_s).last();
-        self.target = self.target.max(Expiry(step.expect("a period is short enough").start));
+        self.target = self.target.max(horizon_behind(finished, grace_s, period_s));
 
         let lowest = shards.iter().map(|shard| shard.horizon).min().unwrap_or_default();
         if lowest > self.lowest_horizon || (lowest >= self.target && finished > self.finished_below) {

@@ -36,6 +36,7 @@ pub use agent::{Agent, AgentEvent};
 pub use command::{CommandError, CommandOutcome, CommandReply, DirectoryCommand, JoinInfo};
 pub use directory::Directory;
 pub use genesis::{Genesis, LayoutError, Restored};
+pub use horizon::horizon_behind;
 pub use message::{AddressedMessage, DirectoryMessage};
 pub use node::{NodeLifecycle, NodeProfile, NodeRecord, NodeRole};
 pub use report::{LaneReport, MemoryUsage, Origin, ReplicaReport, ReplicaState, RosterReport};

@@ -321,8 +321,7 @@ pub enum ShardReply {
     /// A reply to a Commit or a status read: the home's time is past the expiry, and the payment was not accepted. So
     /// it never will be.
     Expired,
-    /// The payment expires below the home's horizon. It has no claims anywhere, and only the archive knows whether it
-    /// was accepted.
+    /// The payment expires below the home's horizon. Only the archive knows whether it was accepted.
     TooOld,
     /// A Claim or a Commit cannot take an input. For a Commit, `input` is the position of the input at fault.
     Refused {

@@ -59,8 +59,8 @@ impl OldRequest {
     }
 }
 
-/// A ticket whose payment is below its home's horizon. Horizons wait for claims, so its claims have ended long ago, unless
-/// their shard has since gone back in time and an operator has accepted that.
+/// A ticket whose payment is below its home's horizon. Its claims have ended long ago, unless their shard was
+/// stalled for so long that the home stopped waiting for it.
 pub(crate) struct ForgottenTicket {
     pub payment: PaymentId,
     pub ticket: Ticket,
@@ -71,8 +71,10 @@ impl ForgottenTicket {
     pub fn resolve(self, answer: ArchiveAnswer) -> impl Iterator<Item = Write> {
         self.coins.into_iter().filter_map(move |coin| match answer {
             ArchiveAnswer::Accepted => Some(Write::Settle { coin }),
-            ArchiveAnswer::NeverAccepted => Some(Write::Release { coin, ticket: self.ticket }),
-            ArchiveAnswer::Unknown => None,
+            ArchiveAnswer::Unknown if !planted(Bug::ReleaseForgotten) => None,
+            ArchiveAnswer::NeverAccepted | ArchiveAnswer::Unknown => {
+                Some(Write::Release { coin, ticket: self.ticket })
+            }
         })
     }
 }

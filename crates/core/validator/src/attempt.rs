@@ -211,7 +211,7 @@ impl Attempt {
                 self.granted(input, watermark, world)
             }
             (_, ShardReply::Accepted, _) => self.accepted(world),
-            // Whatever claims this ticket was granted have ended already, or the horizon could not have passed.
+            // Only a shard that is far behind can have granted this ticket a claim, and it will resolve that itself.
             (_, ShardReply::TooOld, _) => {
                 self.stage = AttemptStage::Over;
                 world.emit(Effect::TooOld);

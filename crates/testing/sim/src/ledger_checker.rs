@@ -23,21 +23,21 @@ pub struct LedgerChecker {
     spenders: BTreeMap<CoinId, PaymentId>,
     /// The payments of which some client has been told `expired`.
     pub expired: BTreeSet<PaymentId>,
-    /// The highest horizon of any shard. Nothing below it may be accepted any more.
+    /// The highest horizon that waited for all shards. Nothing below it may be accepted any more.
     horizon: Expiry,
     /// The highest horizon that a shard has had while it had this range.
     horizons: Vec<(IdRange, Expiry)>,
 }
 
 impl LedgerChecker {
-    pub fn raise_horizon(&mut self, range: IdRange, to: Expiry) {
-        self.horizon = self.horizon.max(to);
+    pub fn raise_horizon(&mut self, range: IdRange, to: Expiry, common: Expiry) {
+        self.horizon = self.horizon.max(common);
         self.horizons.retain(|&(earlier, horizon)| earlier != range || horizon > to);
         self.horizons.push((range, to));
     }
 
     /// Whether the payment is below the horizon of its own home.
-    fn is_forgotten(&self, id: &PaymentId) -> bool {
+    pub fn is_forgotten(&self, id: &PaymentId) -> bool {
         self.horizons.iter().any(|(range, horizon)| range.contains(id) && id.expiry() < *horizon)
     }
 
@@ -59,7 +59,7 @@ impl LedgerChecker {
             return assert_eq!(*first, record, "{id} was accepted twice");
         }
         assert!(!self.expired.contains(&id), "{id} was accepted after a client was told that it had expired");
-        assert!(id.expiry() >= self.horizon, "{id} was accepted below a horizon");
+        assert!(id.expiry() >= self.horizon && !self.is_forgotten(&id), "{id} was accepted below a horizon");
         let payment = self.payment(id).clone();
         assert_eq!(record.outputs, payment.output_count(), "{id} is recorded wrongly");
         for Input { coin, owner, amount } in payment.inputs() {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::timeout;
 use tollgate_client::{Client, Timeouts};
-use tollgate_known_bug::known_bug_async;
 use tollgate_local::Spec;
 use tollgate_payment::{ClientRequest, ClientResponse, Expiry, PaymentId, PaymentStatus};
 
@@ -45,9 +44,6 @@ async fn a_stalled_shard_holds_back_no_other_shards_horizon() {
         let shards = cluster.admin(keeper).status().await.ok()?.shards;
         shards.iter().any(|shard| shard.horizon > killed_at).then_some(())
     };
-    known_bug_async("stalled-shard-stops-horizons", "no horizon has moved", async {
-        let moved = timeout(Duration::from_secs(15), eventually("a horizon", has_passed)).await;
-        assert!(moved.is_ok(), "no horizon has moved");
-    })
-    .await;
+    let moved = timeout(Duration::from_secs(15), eventually("a horizon", has_passed)).await;
+    assert!(moved.is_ok(), "no horizon has moved");
 }

@@ -5,9 +5,9 @@
 //! 2. It is at or below the shard's own ledger time, so a payment below it can never again be accepted here.
 //! 3. Nothing reads history below it, since replicas free those rows at different moments.
 //!
-//! The leader that raises it must keep two more invariants. The archive lists every accepted ID of the range below it.
-//! And it is at or below every shard's [`ShardState::finished_below`], so resolving a claim never needs a forgotten
-//! payment.
+//! The leader that raises it must keep one more: the archive holds and lists every accepted payment of the range below it.
+//! So the archive can end a claim whose payment the home has forgotten. That is seldom needed, since the horizon stays
+//! at or below every shard's [`ShardState::finished_below`] unless it has waited long for that.
 
 use tollgate_multiraft::disk::History;
 use tollgate_payment::{Expiry, PaymentId};
@@ -38,8 +38,26 @@ impl<H> ShardState<H> {
     pub fn finished_below(&self) -> Expiry {
         let claims = self.claims.iter().map(|(_, claim)| claim.holder.expiry());
         let claims = claims.filter(|_| !planted(Bug::HorizonPassesClaims));
+        claims.fold(self.uploaded_below(), Expiry::min)
+    }
+
+    fn uploaded_below(&self) -> Expiry {
         let spooled = self.spool.lowest_expiry().filter(|_| !planted(Bug::HorizonPassesSpool));
-        claims.chain(spooled).fold(self.first_open_expiry(), Expiry::min)
+        spooled.into_iter().fold(self.first_open_expiry(), Expiry::min)
+    }
+
+    /// Every payment of the range that expires below this is in the archive, or will never be accepted. A split's new shard
+    /// cannot say while some may be in its source's spool.
+    pub fn archived_below(&self) -> Option<Expiry> {
+        let can_say = self.horizon() >= self.totals.source_is_archived_at || planted(Bug::SealBeforeSource);
+        can_say.then(|| self.uploaded_below())
+    }
+
+    /// The horizon that will show a new shard that the spool's present payments are archived. Spools are trimmed in order,
+    /// and no horizon that waits for this shard passes the last of them before that.
+    pub(super) fn horizon_beyond_spool(&self) -> Expiry {
+        let own = self.spool.lowest_expiry().map(|_| Expiry(self.totals.last_expiry.0.saturating_add(1)));
+        self.totals.source_is_archived_at.max(own.unwrap_or_default())
     }
 
     pub(super) fn is_too_old(&self, payment: &PaymentId) -> bool {
