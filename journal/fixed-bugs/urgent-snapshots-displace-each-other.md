@@ -30,3 +30,10 @@ With the fourth shard's offer at 13 different times, it had a leader within 4.5 
 A second reviewer measured the wait that "Cost" names. Three or four senders hung, and then the disk of a displaced shard's sender recovered. At six different moments, its snapshot took between 1 and 26 s more to arrive.
 Nothing keeps the others from winning a free place again, so 30 s is no firm limit. That is now part of [the open bug of waiting for a snapshot](../open-bugs/claims-wait-for-a-snapshot.md), with a test that is expected to fail.
 That test shares its set-up with the one above, whose steps and assertions are the same.
+
+## The present rule
+
+Those were exceptions to exceptions, because a receiver could not tell a sound sender from one that hangs without giving it a place. It now asks for the first piece beforehand, and displaces a stalled fetch only with that in hand.
+One flag is left. A group that has been displaced displaces no urgent fetch that has received a piece, so the turns of slow senders end.
+
+`a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_hang` now passes, as do the earlier tests. A displaced group can still wait for two senders that hang in the middle of their copies, but only until those time out after 30 s.

@@ -1,9 +1,9 @@
 # A claim outlasts 10 s while its shard's majority waits for a large snapshot
 
 - **Outcome:** Partly fixed.
-- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, and `a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_hang` on bare Raft groups. Both are expected to fail.
+- **Test:** `a_claim_ends_while_its_majority_waits_for_a_large_snapshot` in the simulator, which is expected to fail.
 - **Cost:** None.
-- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s. If the same node is fetching two other such snapshots from nodes whose disks hang, the copy may also wait 30 s or more to begin.
+- **Still open:** If a shard's majority includes a replica that is too far behind for the log, the shard commits nothing until that replica has copied a snapshot. Claims last as long as the copy, which can be over 10 s.
 
 ## How it showed
 
@@ -20,7 +20,12 @@ The copy [no longer begins again](../fixed-bugs/checkpoint-restarts-snapshot.md)
 Keeping the log for longer would only move the limit, since the missed entries must cross the same link. A replica that is fetching could acknowledge new entries instead. But it could then hold the
 only copy of a committed entry without being able to lead, so elections and rejoining would need new arguments for their safety. Neither was built.
 
-The copy may also have to [wait for its turn](../fixed-bugs/urgent-snapshots-displace-each-other.md#review), if it has been displaced before.
+The copy [no longer waits for senders that hang](../fixed-bugs/urgent-snapshots-displace-each-other.md#the-present-rule).
+
+## The boundary
+
+The limit holds while the states that a node needs cross its link in under 10 s. The test's 40,000 coins cannot at 40 kB/s, and the checker's `big-snapshot` is built to need 16 s. So no scheduling of the copy passes either.
+Only acknowledging entries without the state would, and that weakens P1: an ack would rest on one whole replica.
 
 ## Review
 

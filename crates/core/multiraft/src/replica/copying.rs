@@ -4,7 +4,7 @@
 
 use raft::eraftpb::Message;
 use tollgate_probe::{Bug, planted, reached};
-use tollgate_topology::{GroupId, IdRange, NodeId, ReplicaId};
+use tollgate_topology::{GroupId, IdRange, ReplicaId};
 
 use super::snapshot::{Fetcher, URGENT};
 use super::{AppliedState, Replica, SavedReplica, start_raft};
@@ -167,8 +167,20 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.fetcher.take_piece(io, asked, read);
     }
 
-    pub fn yield_stalled_fetch(&mut self, io: &HostContext<D>, sender: NodeId, had_a_turn: bool) -> bool {
-        self.fetcher.yield_if_stalled(io, sender, had_a_turn)
+    pub fn ask_for_first_piece(
+        &mut self,
+        io: &mut HostContext<D>,
+        sender: ReplicaId,
+        header: &CheckpointHeader,
+    ) {
+        let index = header.position.index;
+        if self.needs(header) && self.fetcher.begin_trial(io.now, sender, index) {
+            self.send(io, sender, Payload::Fetch { index, cursor: Cursor::State(0) });
+        }
+    }
+
+    pub fn yield_fetch(&mut self, io: &HostContext<D>) {
+        self.fetcher.give_way(io);
     }
 
     /// Installs a complete snapshot, if it is still needed.

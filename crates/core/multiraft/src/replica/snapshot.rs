@@ -6,6 +6,8 @@
 //! log grows. Once it is in place, the replica starts Raft again on it, just as after a restart.
 //!
 //! An offer is *urgent* if the group cannot commit without a snapshot. The receiver then pulls as fast as it can.
+//! If its lane has no place for another fetch, it may take that of one which has stalled. But its own sender must first
+//! deliver a piece, so a sender whose disk hangs displaces nobody.
 
 use std::time::Duration;
 
@@ -28,10 +30,17 @@ pub(crate) const URGENT: &[u8] = b"!";
 pub(crate) struct Fetcher<M> {
     group: GroupId,
     fetch: Option<Fetch<M>>,
-    /// Its last fetch was urgent, and had to give way to another group's.
+    trial: Option<Trial>,
+    /// An urgent fetch has had to give way to another group's, and no snapshot has been installed since.
     was_displaced: bool,
-    /// That has happened to some fetch since it last installed a snapshot.
-    had_a_turn: bool,
+}
+
+/// A request for the first piece of an urgent snapshot that has no place yet.
+struct Trial {
+    sender: ReplicaId,
+    index: u64,
+    until: Now,
+    read: Option<(Piece, Option<Cursor>)>,
 }
 
 struct Fetch<M> {
@@ -50,8 +59,6 @@ struct Fetch<M> {
     is_out_of_room: bool,
     /// True if the last offer said that the group cannot commit until a snapshot is installed.
     is_urgent: bool,
-    /// The fetch before this one was urgent, and had to give way to another group's.
-    follows_displaced: bool,
     /// The piece to ask for next. Only pages are known in advance; any other piece names its successor.
     next: Option<Cursor>,
     asked: Vec<AskedPiece>,
@@ -98,7 +105,6 @@ impl<M> Fetch<M> {
             last_offer: now,
             is_out_of_room: false,
             is_urgent: false,
-            follows_displaced: false,
             next: Some(Cursor::State(0)),
             asked: Vec::new(),
             patience: ASK_AGAIN_AFTER,
@@ -145,7 +151,7 @@ fn room_for_snapshots<D: Disk>(io: &HostContext<D>) -> u64 {
 
 impl<M: StateMachine> Fetcher<M> {
     pub(super) fn new(group: GroupId) -> Self {
-        Self { group, fetch: None, was_displaced: false, had_a_turn: false }
+        Self { group, fetch: None, trial: None, was_displaced: false }
     }
 
     /// `None` unless a fetch is under way.
@@ -161,8 +167,28 @@ impl<M: StateMachine> Fetcher<M> {
         self.fetch.as_ref().is_some_and(|fetch| fetch.is_urgent)
     }
 
-    pub fn had_a_turn(&self) -> bool {
-        self.had_a_turn
+    pub fn was_displaced(&self) -> bool {
+        self.was_displaced
+    }
+
+    pub fn has_first_piece(&self, sender: ReplicaId, index: u64) -> bool {
+        self.trial.as_ref().is_some_and(|it| (it.sender, it.index) == (sender, index) && it.read.is_some())
+    }
+
+    /// Returns whether to ask for the first piece now.
+    pub(super) fn begin_trial(&mut self, now: Now, sender: ReplicaId, index: u64) -> bool {
+        let is_due = self.trial.is_none() && self.fetch.is_none();
+        if is_due {
+            self.trial = Some(Trial { sender, index, until: now + FETCH_TIMEOUT / 2, read: None });
+        }
+        is_due
+    }
+
+    /// Whether its fetch would give way to the urgent one of another group. If that group `was_displaced` itself, it may
+    /// waste no urgent fetch's pieces, or slow senders would displace each other for ever.
+    pub fn would_yield(&self, now: Now, was_displaced: bool) -> bool {
+        let keeps_place = |it: &Fetch<M>| was_displaced && it.is_urgent && it.bytes > 0;
+        self.fetch.as_ref().is_some_and(|it| it.is_stalled(now, FETCH_TIMEOUT) && !keeps_place(it))
     }
 
     pub(super) fn bytes(&self) -> Option<u64> {
@@ -210,10 +236,12 @@ impl<M: StateMachine> Fetcher<M> {
         machine: M,
     ) {
         tracing::info!(group = %self.group, from = %sender.node, "fetching a snapshot");
-        let mut fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
-        fetch.follows_displaced = std::mem::take(&mut self.was_displaced);
+        let fetch = Fetch::new(sender, header, machine, io.new_author(), io.token(), io.now);
         io.disk.submit(DiskJob::BeginCheckpoint(self.group, fetch.header.clone()));
         self.fetch = Some(fetch);
+        if let Some(Trial { sender, index, read: read @ Some(_), .. }) = self.trial.take() {
+            self.take_piece(io, (sender, index, Cursor::State(0)), read);
+        }
     }
 
     /// The rate limit protects payments from a copy that nothing waits for. It is lifted while they wait for this one.
@@ -246,32 +274,16 @@ impl<M: StateMachine> Fetcher<M> {
     }
 
     pub(super) fn tick<D: Disk>(&mut self, io: &HostContext<D>, lacks_room: bool) {
+        self.trial.take_if(|it| io.now > it.until);
         let must_stop = |it: &Fetch<M>| lacks_room && !it.is_urgent && !it.is_installing;
         if self.fetch.as_ref().is_some_and(|it| it.has_timed_out(io.now) || must_stop(it)) {
             self.abandon(io);
         }
     }
 
-    /// Gives up a stalled fetch for another group's urgent offer from `sender`, and says whether it did. Urgent snapshots
-    /// of one sender wait for the same disk, and would only displace each other for ever. So would those of three slow
-    /// senders, and an urgent fetch therefore does not give way twice in a row. The exception is the offer of a group that
-    /// has not `had_a_turn`, since its sender may be healthy.
-    pub(super) fn yield_if_stalled<D: Disk>(
-        &mut self,
-        io: &HostContext<D>,
-        sender: NodeId,
-        had_a_turn: bool,
-    ) -> bool {
-        let Some(fetch) = self.fetch.as_ref() else { return false };
-        let keeps_place =
-            fetch.is_urgent && (fetch.sender.node == sender || (fetch.follows_displaced && had_a_turn));
-        let must_yield = fetch.is_stalled(io.now, FETCH_TIMEOUT) && !keeps_place;
-        if must_yield {
-            self.was_displaced = fetch.is_urgent;
-            self.had_a_turn |= fetch.is_urgent;
-            self.abandon(io);
-        }
-        must_yield
+    pub(super) fn give_way<D: Disk>(&mut self, io: &HostContext<D>) {
+        self.was_displaced |= self.is_urgent();
+        self.abandon(io);
     }
 
     pub(super) fn take_piece<D: Disk>(
@@ -280,6 +292,12 @@ impl<M: StateMachine> Fetcher<M> {
         (from, index, cursor): (ReplicaId, u64, Cursor),
         read: Option<(Piece, Option<Cursor>)>,
     ) {
+        if let Some(trial) = &mut self.trial
+            && (trial.sender, trial.index, Cursor::State(0)) == (from, index, cursor)
+        {
+            (trial.read, trial.until) = (read, io.now + FETCH_TIMEOUT / 2);
+            return;
+        }
         let Some(fetch) = self.fetch.as_mut() else { return };
         if !fetch.awaits(from, index, cursor) {
             return;
@@ -347,12 +365,13 @@ impl<M: StateMachine> Fetcher<M> {
     /// `None` if the token is not that of its fetch.
     pub(super) fn finish_install(&mut self, token: u64) -> Option<(CheckpointHeader, M)> {
         let Fetch { header, machine, .. } = self.fetch.take_if(|fetch| fetch.token == token)?;
-        self.had_a_turn = false;
+        self.was_displaced = false;
         Some((header, machine))
     }
 
     /// After a restart the sender may have another checkpoint at the same index, cut into other pieces.
     pub(super) fn abandon_from<D: Disk>(&mut self, io: &HostContext<D>, restarted: NodeId) {
+        self.trial.take_if(|it| it.sender.node == restarted);
         if self.fetch.as_ref().is_some_and(|fetch| fetch.sender.node == restarted) && !self.is_installing() {
             reached("snapshot: the sender restarted");
             self.abandon(io);

@@ -1,6 +1,5 @@
 //! A node has one thread for its files, so on a slow disk each piece of a snapshot waits for other groups' checkpoints.
 
-use tollgate_known_bug::known_bug;
 use tollgate_multiraft::{Phase, ReplicaTuning};
 use tollgate_payment::Expiry;
 use tollgate_sim::DiskQueue;
@@ -169,9 +168,7 @@ fn a_displaced_snapshot_whose_sender_has_recovered_does_not_wait_for_two_that_ha
     cluster.at(sender).take(Input::Hang([false; 2]));
     let has_arrived = |it: &Cluster| it.holds('c', group, &long_word());
     cluster.run(CLAIM_LIMIT.as_secs_f32());
-    known_bug("claims-wait-for-a-snapshot", "the snapshot has not arrived", || {
-        assert!(has_arrived(&cluster), "the snapshot has not arrived");
-    });
+    assert!(has_arrived(&cluster), "the snapshot has not arrived");
     cluster.run(20.0);
     assert!(has_arrived(&cluster), "the others' timeouts have not let it in");
 }
