@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `a_client_with_three_full_streams_is_refused_no_old_status` and `look_ups_wait_while_all_of_a_clients_streams_together_have_too_many`. `a_client_with_ten_http_batches_is_refused_no_old_status` is expected to fail.
 - **Cost:** A lane may hold four times as many queries for the archive. A client with 65,536 unanswered look-ups on its streams has its next batch of look-ups delayed, with the payments in it and behind it.
-- **Still open:** A client that has about 130,000 requests about old payments waiting at one lane, sent over HTTP or as resubmissions, is told `archive_unavailable` for further ones although nothing has failed. Status queries on streams are slowed instead, unless eight or more clients send such floods together.
+- **Still open:** A client that has about 130,000 requests about old payments waiting at one node, as resubmissions or as calls that it has given up, is told `rate_limited` for further ones, although its token may have no rate limit. Status queries on streams are slowed instead, unless eight or more clients send such floods together.
 
 ## How it showed
 
@@ -31,3 +31,11 @@ A client that stops reading keeps its look-ups counted, and so up to half of the
 
 The two scaled tests are as strict: the bound, the load and the expected counts all grew by four, and the shares are the same.
 The stream's new test fails without the bound.
+
+## The answer, and the boundary
+
+The refusal used to be `archive_unavailable`, which was untrue, and the node's own bound counted it as a failed query. Both bounds now answer `rate_limited`, and the protocol lists this among the limits of a client.
+`a_client_with_too_many_old_statuses_is_told_that_and_not_that_the_archive_has_failed` guards that.
+
+The test that is left wants 163,840 queries taken, while `a_client_that_asks_without_end_leaves_room_for_another` wants just 131,072 of the same calls taken. It could pass only by raising the bound once more, in the lane and in the node.
+We did not, since no client would gain: an HTTP batch ends after 20 s, which is 40,000 reads, and each further query only holds memory.

@@ -29,17 +29,20 @@ pub enum ArchiveAnswer {
     NeverAccepted,
     /// No sealed file covers the ID, or the archive could not be read.
     Unknown,
+    /// The archive was not asked, since the client has its share of queries waiting.
+    TooMany,
 }
 
 impl ArchiveAnswer {
     fn response(self, is_submission: bool) -> ClientResponse {
-        let retry = retry_later(RetryReason::ArchiveUnavailable);
+        let is_excess = self == Self::TooMany;
+        let retry =
+            retry_later(if is_excess { RetryReason::RateLimited } else { RetryReason::ArchiveUnavailable });
         let (verdict, status) = match self {
             Self::Accepted => (Verdict::Accepted, PaymentStatus::Accepted),
-            Self::Unknown if !planted(Bug::TrustUncovered) => {
-                (Verdict::Retry(retry), PaymentStatus::Unavailable(retry))
-            }
-            Self::NeverAccepted | Self::Unknown => (Verdict::EXPIRED, PaymentStatus::Expired),
+            Self::NeverAccepted => (Verdict::EXPIRED, PaymentStatus::Expired),
+            Self::Unknown if planted(Bug::TrustUncovered) => (Verdict::EXPIRED, PaymentStatus::Expired),
+            Self::Unknown | Self::TooMany => (Verdict::Retry(retry), PaymentStatus::Unavailable(retry)),
         };
         if is_submission { ClientResponse::Submit(verdict) } else { ClientResponse::Status(status) }
     }
@@ -71,6 +74,7 @@ impl ForgottenTicket {
     pub fn resolve(self, answer: ArchiveAnswer) -> impl Iterator<Item = Write> {
         self.coins.into_iter().filter_map(move |coin| match answer {
             ArchiveAnswer::Accepted => Some(Write::Settle { coin }),
+            ArchiveAnswer::TooMany => None,
             ArchiveAnswer::Unknown if !planted(Bug::ReleaseForgotten) => None,
             ArchiveAnswer::NeverAccepted | ArchiveAnswer::Unknown => {
                 Some(Write::Release { coin, ticket: self.ticket })

@@ -318,7 +318,7 @@ impl Validator {
             let (payment, is_submission) = work.old_payment();
             let request = OldRequest { tag, client: *client, is_submission };
             if !self.archive_queries.ask(*number, request, payment) {
-                responses.push(request.answer(ArchiveAnswer::Unknown));
+                responses.push(request.answer(ArchiveAnswer::TooMany));
             }
         }
         let over = is_over || world.is_too_old || world.answer.is_some();
@@ -576,6 +576,18 @@ mod tests {
             });
         let [settle, release] = [Write::Settle { coin }, Write::Release { coin, ticket }].map(Op::Write);
         assert_eq!(ends, [vec![settle], vec![release], vec![]]);
+    }
+
+    #[test]
+    fn a_client_with_too_many_old_statuses_is_told_that_and_not_that_the_archive_has_failed() {
+        let mut validator = beside_one_shard();
+        while validator.output.responses.is_empty() {
+            validator.ask(Now::ZERO, 0, ClientId(1), ClientRequest::Status(PaymentId([1; 32])));
+            reply_to_all(&mut validator, Now::ZERO, ShardReply::TooOld);
+        }
+        let reason = validator.output.responses[0].1.retry().map(|retry| retry.reason);
+        assert_eq!(reason, Some(RetryReason::RateLimited));
+        assert!(validator.take_archive_queries().len() > 130_000);
     }
 
     #[test]

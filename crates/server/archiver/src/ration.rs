@@ -23,7 +23,7 @@ pub const READ_WITHIN: Duration = Duration::from_millis(2500);
 const STALLED_AFTER: Duration = READ_WITHIN;
 /// A read keeps its turn for at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
-/// For each party. It only bounds memory, since admission control and the lanes allow fewer.
+/// For each party. It bounds memory, and is over a minute of reads.
 const MAX_WAITING_READS: usize = 1 << 17;
 
 /// Runs a few reads at a time. The parties that want some take turns.
@@ -41,6 +41,10 @@ impl<P: Eq + Hash> ReadRation<P> {
             queues: PartyQueues::new(),
             successes: AtomicU64::new(0),
         }
+    }
+
+    pub fn has_room_for(&self, party: P) -> bool {
+        Arc::strong_count(&self.queues.of(party)) <= MAX_WAITING_READS
     }
 
     /// `None` if there is no room, or the read fails or takes too long.

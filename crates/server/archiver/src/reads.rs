@@ -24,6 +24,9 @@ pub fn start_query(
 ) {
     let (archive, archiver) = (&archiver.archive, archiver.clone());
     archive.spawn(async move {
+        if !archiver.reads.has_room_for(client) {
+            return archiver.lanes.give_archive_answer(lane, tag, ArchiveAnswer::TooMany);
+        }
         let read = archiver.reads.run(client, || look_up(&archiver.archive, payment));
         let answer = match archiver.look_ups.share((client, payment), read).await {
             Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
