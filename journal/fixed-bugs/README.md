@@ -85,6 +85,7 @@
 - [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](late-vouch.md)
 - [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
+- [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)

@@ -26,6 +26,6 @@ The validator asks the home for the status before it says `expiring`, since a de
 
 An independent reviewer followed the new refusal through the validator, by reading. A Commit that is told `expiring` is aborted at the home before any claim is released, and an accepted payment is recognised first.
 The rule reads only replicated state, and `expired` still comes only from the home's own ledger time. They found no double spend, false `expired` or divergence.
-The cost is wider than stated: [one payment carries a shard's lead to another](../open-bugs/lead-spreads.md).
+The cost is wider than stated: [one payment carries a shard's lead to another](../fixed-bugs/lead-spreads.md).
 
 The changed ledger test is as strict. The simulator's rule for `expiring` allows more than before, but only what the new refusal needs.

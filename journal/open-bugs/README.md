@@ -9,7 +9,6 @@
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
-- [One payment from a shard that is ahead makes its home refuse others](lead-spreads.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)

@@ -15,7 +15,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 ## Tried and failed
 
 - [A hung process that reaches only a new shard can still take its stand-in with it](../fixed-bugs/both-twins-exit-after-a-cut.md)
-- [One payment from a shard that is ahead makes its home refuse others](../open-bugs/lead-spreads.md)
+- [One payment from a shard that is ahead makes its home refuse others](../fixed-bugs/lead-spreads.md)
 - [A clock that no other node can outvote keeps a shard from catching up](../fixed-bugs/one-clock-of-three.md)
 - [An election that overwrites an entry stops a shard while one store is down](../fixed-bugs/overwritten-with-a-store-down.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](../fixed-bugs/partial-loss-destroys-money.md)

@@ -59,6 +59,7 @@ impl WallClocks {
                 slowest: self.own,
                 earliest: self.own,
                 latest: self.own,
+                fastest: self.own,
                 ..VoterClocks::default()
             };
         }
@@ -85,6 +86,7 @@ impl WallClocks {
             earliest: earliest.unwrap_or_default().min(of_cluster + CLOCK_TOLERANCE),
             latest: latest.unwrap_or(self.own),
             of_cluster,
+            fastest: heard.last().copied().unwrap_or(self.own),
         }
     }
 
@@ -156,7 +158,13 @@ mod tests {
             clocks.of_shard(now, (&Membership::founding((0..3).map(NodeId)), &[WitnessId(1)]), right + now);
         assert_eq!(
             read,
-            VoterClocks { slowest: right + now, earliest: wrong, latest: wrong, of_cluster: wrong }
+            VoterClocks {
+                slowest: right + now,
+                earliest: wrong,
+                latest: wrong,
+                of_cluster: wrong,
+                fastest: wrong
+            }
         );
     }
 

@@ -63,6 +63,10 @@ pub const LEDGER_TIME_SPEED: u32 = 10;
 pub const LONGEST_TIME_STEP: Duration = Duration::from_secs(5);
 /// How much further ahead than usual a payment may expire, at most, while the voters that answer disagree on the time.
 pub const MOST_CLOCK_DOUBT: Duration = Duration::from_secs(3600);
+/// A home takes no timestamp from another shard that is further than this past all its clocks. It is less than the default lifetime.
+pub const MOST_BORROWED_LEAD: Duration = Duration::from_secs(240);
+/// What `max_lifetime_s` has beyond this is added to that lead.
+pub const USUAL_MAX_LIFETIME: Duration = Duration::from_secs(3600);
 /// A leader counts a voter's wall clock for this long after it last heard from it.
 pub const CLOCK_READING_LIFE: Duration = Duration::from_secs(2);
 /// A leader that has seen its own clock jump ahead does not follow any such clock for this long.

@@ -469,6 +469,12 @@ impl Proposer {
             return Some(RetryReason::ExpiryTooFar);
         }
         let share = match write {
+            &Write::Commit { after, .. }
+                if self.timekeeper.is_far_behind(after) && after > state.watermark() =>
+            {
+                reached("time: an input's shard was too far ahead");
+                return Some(RetryReason::TooEarly);
+            }
             // Writes that end a claim are still admitted, so that no coin stays held for lack of disk space.
             Write::Claim { .. } | Write::Commit { .. } if self.capacity.is_disk_full => {
                 reached("spool: a payment refused for lack of disk");

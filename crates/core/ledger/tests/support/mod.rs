@@ -145,7 +145,7 @@ impl TestLeader {
         let [slowest, earliest, latest] = seconds.map(|seconds| Timestamp(seconds * 1_000_000));
         self.shard.read_clocks(
             self.now,
-            VoterClocks { slowest, earliest, latest, of_cluster: Timestamp::ZERO },
+            VoterClocks { slowest, earliest, latest, of_cluster: Timestamp::ZERO, fastest: latest },
             Duration::from_secs(3600),
         );
     }
