@@ -37,3 +37,12 @@ pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState, Tenure};
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;
+
+/// A switch for an experiment, from the environment.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $usual:expr) => {{
+        static IT: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var(concat!("TRIAL_", $name)).map_or($usual, |it| it.parse().unwrap()));
+        *IT
+    }};
+}

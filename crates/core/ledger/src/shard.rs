@@ -114,7 +114,7 @@ impl<H: History> Shard<H> {
         for request in requests {
             let would_pile_up =
                 || request.op.expects_reply() && !matches!(request.op, Op::Write(Write::Abort { .. }));
-            if self.is_stalled && self.proposer.is_some() && would_pile_up() {
+            if self.is_stalled && crate::trial!("S", 0) == 0 && self.proposer.is_some() && would_pile_up() {
                 self.refuse(from, &request);
                 continue;
             }
@@ -235,9 +235,9 @@ impl<H: History> Shard<H> {
         }
     }
 
-    /// Tells a leader how slow its node is, so that it does not take that for a queue.
-    pub fn set_slowness(&mut self, slowness: Duration) {
-        self.proposer.iter_mut().for_each(|proposer| proposer.drain.slowness = slowness);
+    /// Tells a leader how slow its node and its witnesses are, so that it does not take that for a queue.
+    pub fn set_slowness(&mut self, own: Duration, witness_delay: Duration) {
+        self.proposer.iter_mut().for_each(|proposer| proposer.drain.set_slowness(own, witness_delay));
     }
 
     /// Call it with [`Self::tick`]. A leader may return an upload, which must end in one [`Self::finish_upload`]. While

@@ -90,7 +90,7 @@ impl Task {
     /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
     pub fn may_finish(&self, now: Now, deadline: Duration) -> bool {
         matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time())
-            && now < self.began + deadline + TIME_TO_FINISH
+            && now < self.began + deadline + tollgate_ledger::trial!("T", 1) * TIME_TO_FINISH
     }
 }
 
@@ -190,7 +190,7 @@ impl TaskContext<'_> {
 
     fn waiting(&self, empty_handed: bool, seniority: Option<Ticket>, is_slowed: bool) -> Waiting {
         // Such an attempt goes on after its deadline, and should keep the claims that it has until then.
-        let extra = if is_slowed && !empty_handed { TIME_TO_FINISH } else { Duration::ZERO };
+        let extra = if is_slowed && !empty_handed { tollgate_ledger::trial!("T", 1) * TIME_TO_FINISH } else { Duration::ZERO };
         let limit = (self.deadline + extra).saturating_sub(self.now + TIME_FOR_REPLY).max(SHORTEST_WAIT);
         Waiting {
             empty_handed,

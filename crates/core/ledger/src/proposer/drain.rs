@@ -25,8 +25,8 @@ pub(crate) struct Drain {
     /// One for each tick of the window, and one from before it.
     samples: VecDeque<Sample>,
     is_standing: bool,
-    /// How slow this node is.
-    pub slowness: Duration,
+    /// How long a write would take with no queue.
+    write_time: Duration,
 }
 
 struct Sample {
@@ -36,6 +36,10 @@ struct Sample {
 }
 
 impl Drain {
+    pub fn set_slowness(&mut self, own: Duration, witness_delay: Duration) {
+        self.write_time = DELAYS_PER_WRITE * own + crate::trial!("W", 0) * witness_delay;
+    }
+
     pub fn note_applied(&mut self, bytes: usize) {
         self.applied_bytes += bytes as u64;
     }
@@ -43,7 +47,7 @@ impl Drain {
     pub fn tick(&mut self, now: Now, queued_bytes: usize) {
         let (applied_bytes, queued_bytes) = (self.applied_bytes, queued_bytes as u64);
         self.samples.push_back(Sample { at: now, applied_bytes, queued_bytes });
-        let window = LONGEST_WINDOW.min(WINDOW + DELAYS_PER_WRITE * self.slowness);
+        let window = (crate::trial!("L", 1) * LONGEST_WINDOW).min(WINDOW + self.write_time);
         while self.samples.get(1).is_some_and(|it| it.at + window <= now) {
             self.samples.pop_front();
         }
@@ -54,6 +58,6 @@ impl Drain {
     /// Whether a queue of this size is too long to take a write that starts a payment.
     pub fn is_backed_up(&self, queued_bytes: usize) -> bool {
         let lately = self.samples.front().map_or(0, |it| self.applied_bytes - it.applied_bytes);
-        self.is_standing && queued_bytes as u64 >= lately.max(LEAST_ROOM_BYTES)
+        self.is_standing && queued_bytes as u64 >= lately.max(LEAST_ROOM_BYTES * u64::from(crate::trial!("ROOM", 16)) / 16)
     }
 }

@@ -459,7 +459,7 @@ impl Proposer {
     fn refusal<H: History>(
         &self,
         state: &ShardState<H>,
-        PendingWrite { write, client, .. }: &PendingWrite,
+        PendingWrite { write, client, waiting, .. }: &PendingWrite,
         is_new: bool,
     ) -> Option<RetryReason> {
         // This is a retry and never a rejection: a delayed copy of the write may be admitted later.
@@ -498,7 +498,7 @@ impl Proposer {
             _ => 4,
         };
         let room = self.tuning.max_queued_bytes.min(MAX_QUEUED_ENTRIES * self.tuning.max_entry_bytes);
-        let is_backed_up = share == 1 && self.drain.is_backed_up(self.queue.bytes());
+        let is_backed_up = share == 1 && !(crate::trial!("G", 0) == 1 && waiting.seniority.is_some()) && self.drain.is_backed_up(self.queue.bytes());
         (is_new && (is_backed_up || self.queue.bytes() >= share * room)).then_some(RetryReason::Overloaded)
     }
 

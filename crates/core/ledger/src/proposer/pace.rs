@@ -32,7 +32,7 @@ impl LogPace {
     /// The reply to a dry run that nothing else stands in the way of. An attempt that passed while the log was hung
     /// would hold its other coins for nothing.
     pub fn pass(&self, now: Now) -> ShardReply {
-        if self.stalled_since.is_some_and(|since| since + LOG_HUNG_AFTER <= now) {
+        if self.stalled_since.is_some_and(|since| since + crate::trial!("H", 1) * LOG_HUNG_AFTER <= now) {
             ShardReply::Busy(RetryReason::Overloaded)
         } else if self.is_slow(now) {
             ShardReply::GrantedSlowly

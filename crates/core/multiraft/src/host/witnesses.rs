@@ -1,5 +1,7 @@
 //! The host's doors to the witnesses.
 
+use std::time::Duration;
+
 use tollgate_topology::{GroupId, NodeId, Now};
 use tollgate_witness_rules::{Abandonment, Asker, MarkReply, MarkRequest, Slot, StandIns, WitnessId};
 
@@ -54,6 +56,11 @@ impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub fn witnesses_of(&self, group: GroupId) -> Vec<WitnessId> {
         let state = self.replicas.get(&group).and_then(|replica| replica.state());
         state.map_or_else(Vec::new, |state| state.roster.ids().collect())
+    }
+
+    /// About how long a witness's sync takes.
+    pub fn witness_delay(&self) -> Duration {
+        self.io.witnesses.usual_delay()
     }
 
     pub fn witness_contacts(&self) -> Vec<WitnessContact> {

@@ -169,6 +169,13 @@ impl Contacts {
         }
     }
 
+    /// The median, over the witnesses, of the longest that each has lately taken to answer.
+    pub fn usual_delay(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.by_id.values().map(|contact| contact.slowest.0));
+        delays.sort_unstable();
+        delays.get(delays.len() / 2).copied().unwrap_or_default()
+    }
+
     pub fn statuses(&self, now: Now) -> impl Iterator<Item = WitnessContact> {
         self.by_id.iter().map(move |(&id, contact)| WitnessContact {
             id,

@@ -55,7 +55,7 @@ enum Case {
     SharedDisk(u64, u64),
 }
 
-fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
+pub(super) fn eight_shards(script: &mut AttackScript) -> Vec<GroupId> {
     let mut shards = Vec::from_iter(script.world.shards().map(|(id, _)| id));
     for _ in 0..2 {
         for shard in shards.clone() {

@@ -1,0 +1,95 @@
+//! Rings of rivals on slow disks, whose clients resend twice a second to any node, amid other payments.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::timeouts::CLAIM_LIMIT;
+
+use super::slow_machines::eight_shards;
+use super::{BusyDisks, TURN, coins, leader, now, run, slow_down_witnesses};
+use crate::attacks::resolver::merge;
+use crate::attacks::script::{AttackScript, SHARD};
+
+const LOAD_FOR: Duration = Duration::from_secs(15);
+const RESEND_AFTER: Duration = Duration::from_millis(500);
+
+/// Returns how long each lone payment took, and how long each ring had no winner. A death restarts those times.
+fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) -> [Vec<Duration>; 2] {
+    eight_shards(script);
+    let mut coins = coins(script, 4000);
+    slow_down_witnesses(script, 2 * sync_ms);
+    let (began, mut disks) = (now(script), BusyDisks::new(script, Duration::from_millis(sync_ms)));
+    let (mut open, mut due) = (Vec::<(Duration, Vec<Payment>)>::new(), VecDeque::new());
+    let mut times = [Vec::new(), Vec::new()];
+    while now(script) < began + LOAD_FOR || (!open.is_empty() && now(script) < began + 4 * LOAD_FOR) {
+        let time = now(script);
+        disks.turn(script);
+        if death.take_if(|after| began + *after <= time).is_some() {
+            script.crash(leader(script, SHARD).expect("nothing has failed yet"));
+            open.iter_mut().for_each(|(since, _)| *since = time);
+        }
+        if time < began + LOAD_FOR && script.world.rng.chance(0.6) {
+            let ring = coins.split_off(coins.len() - script.world.rng.pick(&[2, 3, 5]));
+            let pair = |at: usize| merge(vec![ring[at], ring[(at + 1) % ring.len()]]);
+            let group = match script.world.rng.chance(0.06) {
+                true => (0..ring.len()).map(pair).collect(),
+                false => vec![merge(ring)],
+            };
+            due.push_front((time, group.clone()));
+            open.push((time, group));
+        }
+        let is_decided =
+            |script: &AttackScript, group: &[Payment]| group.iter().any(|it| script.is_accepted(it.id()));
+        while let Some((_, group)) = due.pop_front_if(|(at, _)| *at <= time) {
+            if !is_decided(script, &group) {
+                for payment in &group {
+                    let server = script.world.any_running().expect("most nodes run");
+                    script.world.call(server, ClientRequest::Submit(payment.clone()));
+                }
+                due.push_back((time + RESEND_AFTER, group));
+            }
+        }
+        for (since, group) in open.extract_if(.., |(_, group)| is_decided(script, group)) {
+            times[usize::from(group.len() > 1)].push(time - since);
+        }
+        script.wait(TURN);
+    }
+    open.iter().for_each(|(since, group)| times[usize::from(group.len() > 1)].push(now(script) - *since));
+    if std::env::var("V").is_ok() {
+        let mut r = tollgate_flow::Refusals::default();
+        for l in script.world.servers.iter().flat_map(crate::server::Server::lanes) {
+            r += l.stats().refusals;
+        }
+        println!(
+            "{r:?} {:?}",
+            Vec::from_iter(script.world.steps_taken.iter().filter(|it| {
+                ["attempt", "proposer", "valid", "resol", "witnesses: a st"]
+                    .iter()
+                    .any(|p| it.0.starts_with(p))
+            }))
+        );
+    }
+    times
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn margins() {
+    for (sync_ms, death) in [250, 400].into_iter().flat_map(|ms| [(ms, None), (ms, Some(LOAD_FOR / 2))]) {
+        let runs: Vec<_> =
+            (0..3).into_par_iter().map(|seed| run(seed, |it| play(it, sync_ms, death))).collect();
+        let [lone, rings] = [0, 1].map(|kind| {
+            let mut times = Vec::from_iter(runs.iter().flat_map(|it| it[kind].clone()));
+            times.sort_unstable();
+            let late = times.iter().filter(|&&it| it > CLAIM_LIMIT).count();
+            format!(
+                "{:.1?}, {late} of {} late",
+                [50, 90, 100].map(|it| times[(times.len() - 1) * it / 100]),
+                times.len()
+            )
+        });
+        println!("{sync_ms} ms, death {death:?}: lone {lone}; rings {rings}");
+    }
+}
