@@ -136,6 +136,17 @@ fn a_log_of_steady_size_makes_no_new_files() {
 }
 
 #[test]
+fn a_log_that_grows_by_large_writes_writes_few_blocks_twice() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open_with(dir.path(), StorageOptions::default()).unwrap();
+    for index in 1..=100 {
+        node.log(vec![LogWrite::Append(shard(0), vec![entry(index, 1, 200_000)])]).unwrap();
+    }
+    let totals = node.storage.totals();
+    assert!(totals.log_blank_bytes < totals.log_written_bytes / 10, "{totals:?}");
+}
+
+#[test]
 fn a_torn_write_is_dropped_whole() {
     let (dir, mut random, mut model) =
         (tempdir().unwrap(), SmallRng::seed_from_u64(0), ExpectedLog::default());

@@ -29,6 +29,11 @@ fn child() {
         "set aside" => drop(set_aside(&data).unwrap()),
         "read while copied" => read_while_copied(&data),
         "use files again" => use_files_again(&data),
+        "outgrow the stamps" => {
+            let node = TestStorage::open_with(&data, StorageOptions::default()).unwrap();
+            println!("\nbegin");
+            node.log(vec![LogWrite::Append(shard(0), vec![entry(1, 1, 2 << 20)])]).unwrap();
+        }
         "log" => {
             let node = TestStorage::open_with(&data, StorageOptions::default()).unwrap();
             let append = |index, bytes| LogWrite::Append(shard(0), vec![entry(index, 1, bytes)]);
@@ -190,6 +195,20 @@ fn each_write_is_synced_before_the_next_begins() {
         }
     }
     assert!(overwrites > 20, "only {overwrites} writes used a file again");
+}
+
+/// The old stamps of its first blocks are all that would show a tear of the rest.
+#[test]
+fn the_part_of_a_write_that_has_no_stamps_is_synced_before_its_first_block_is_written() {
+    let printed = Shim::build().run("outgrow the stamps", tempdir().unwrap().path(), ("TRACE", 1));
+    let lines = printed.split_once("\nbegin\n").unwrap().1.lines().filter(|it| it.ends_with(".raftlog"));
+    let mut calls = Vec::from_iter(lines.map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        ["sync", ..] => "sync",
+        [_, offset, ..] if offset.parse::<u64>().unwrap() < 1 << 20 => "stamped",
+        _ => "new",
+    }));
+    calls.dedup();
+    assert_eq!(calls, ["new", "sync", "stamped", "sync"]);
 }
 
 fn use_files_again(data: &Path) {

@@ -2,7 +2,8 @@
 //!
 //! Each sector ends with a stamp, which names the write that it belongs to. A power cut leaves each sector either old or
 //! new. So another write's stamp inside a write proves a tear, and an older one after it proves the log's end. Damage destroys
-//! stamps, but does not bring older ones back. For that, a sector needs a stamp before it is written, so a file grows by blank sectors.
+//! stamps, but does not bring older ones back. A new sector has no older stamp, so it is either written blank first, or synced
+//! while the first block of its write still has one.
 //!
 //! An *offset* here counts only the data between the stamps.
 
@@ -136,8 +137,9 @@ impl LogFile {
         Ok(data)
     }
 
-    /// Writes `parts`, one after another, over the stamp's blocks. `sectors` is only a buffer.
-    pub fn write(&self, stamp: Stamp, parts: [&[u8]; 2], sectors: &mut Vec<u8>) -> Result<()> {
+    /// Writes `parts`, one after another, over the stamp's blocks. Only those before `stamped` have synced stamps.
+    /// `sectors` is only a buffer.
+    pub fn write(&self, stamp: Stamp, stamped: u32, parts: [&[u8]; 2], sectors: &mut Vec<u8>) -> Result<()> {
         let (encoded, mut data) = (stamp.encode(), io::Read::chain(parts[0], parts[1]));
         sectors.resize((stamp.end - stamp.first) as usize * BLOCK_BYTES, 0);
         for sector in sectors.as_chunks_mut::<SECTOR_BYTES>().0 {
@@ -148,7 +150,14 @@ impl LogFile {
             room.fill(0);
             end.copy_from_slice(&encoded);
         }
-        self.file.write_all_at(sectors, byte_of(stamp.first)).at(&self.path)
+        assert!(stamp.first < stamped, "nothing would show a tear");
+        let (head, tail) = sectors.split_at((stamped.min(stamp.end) - stamp.first) as usize * BLOCK_BYTES);
+        // The block after the write counts too, since it proves the log's end.
+        if stamped <= stamp.end {
+            self.file.write_all_at(tail, byte_of(stamped)).at(&self.path)?;
+            self.sync()?;
+        }
+        self.file.write_all_at(head, byte_of(stamp.first)).at(&self.path)
     }
 
     pub fn write_blanks(&self, blocks: Range<u32>) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Which blocks each write gets, and which files are emptied, used again or deleted.
 //!
 //! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
-//! be stamped first. So a file that has no live entry left is used again, and a log of steady size writes each byte once.
+//! be stamped first, or take a sync of its own. So a file that has no live entry left is used again.
 
 use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
 
@@ -14,10 +14,12 @@ use crate::{
     failure::{At, Result},
 };
 
-/// A growing file is stamped ahead for about this many writes, in the sync of one that comes before them. Payments wait
-/// for that sync, so it must stay short (journal/decisions/background-writes.md).
-const WRITES_AHEAD: u32 = 4;
-const BLOCKS_AHEAD: std::ops::RangeInclusive<u32> = 256..=2048;
+/// A growing file is stamped this far ahead, in the sync of an earlier write. That saves each write a second sync, but its
+/// blocks are written twice. So it is done at most once in [`WRITES_AHEAD`], and only if those were all small
+/// (journal/decisions/disk-stalls.md).
+const BLOCKS_AHEAD: u32 = 256;
+const WRITES_AHEAD: u64 = 64;
+const SMALL_WRITE_BLOCKS: u32 = 16;
 /// A file is emptied once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
 /// Files are emptied, however much must be copied, while those in use are more than this many times the live size
@@ -35,6 +37,8 @@ pub struct Space {
     end: Option<(u32, u32)>,
     /// Other files, which no synced write needs.
     free: Vec<u32>,
+    /// The first write that may stamp ahead again.
+    next_ahead: u64,
     /// The blank blocks that this process has written.
     blanks: u64,
 }
@@ -44,6 +48,8 @@ pub struct Room {
     pub number: u32,
     pub file: Arc<LogFile>,
     pub stamp: Stamp,
+    /// The blocks before this have synced stamps, and the write's first is among them.
+    pub stamped: u32,
 }
 
 impl Space {
@@ -56,14 +62,14 @@ impl Space {
         end: Option<(u32, u32)>,
     ) -> Self {
         let file_blocks = (file_bytes / BLOCK_BYTES as u64).min((u32::MAX / 2).into()) as u32;
-        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), blanks: 0 }
+        Self { folder, file_blocks, stamped, last_file, end, free: Vec::new(), next_ahead: 0, blanks: 0 }
     }
 
     pub fn blank_bytes(&self) -> u64 {
         self.blanks * BLOCK_BYTES as u64
     }
 
-    /// Finds stamped blocks for a write, with one more after them to prove the log's end. The caller must sync the file.
+    /// Finds blocks for a write, with a stamped one after them to prove the log's end. The caller must write and sync them.
     pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32) -> Result<Room> {
         let (number, first) = match self.end.filter(|&(_, end)| end + blocks < self.file_blocks) {
             Some(end) => end,
@@ -73,22 +79,29 @@ impl Space {
         self.end = Some((number, first + blocks));
 
         let stamped = self.stamped.get_mut(&number).expect("it is open");
-        let ahead = blocks.saturating_mul(WRITES_AHEAD).clamp(*BLOCKS_AHEAD.start(), *BLOCKS_AHEAD.end());
-        let (stamped_before, is_short) = (*stamped, *stamped < needed);
-        if is_short {
-            file.write_blanks(*stamped..needed)?;
+        let mut blank = |blocks: std::ops::Range<u32>| {
+            file.write_blanks(blocks.clone()).map(|()| self.blanks += blocks.len() as u64)
+        };
+        if *stamped <= first {
+            blank(*stamped..needed)?;
+            file.sync()?;
             *stamped = needed;
         }
-        let wanted = (needed + 2 * ahead).min(self.file_blocks);
+        let (stamp, synced) = (Stamp { write, first, end: first + blocks }, *stamped);
+        if synced < needed {
+            blank(stamp.end..needed)?;
+            *stamped = needed;
+        }
+        if blocks > SMALL_WRITE_BLOCKS {
+            self.next_ahead = write + WRITES_AHEAD;
+        }
+        let wanted = (*stamped + BLOCKS_AHEAD).min(self.file_blocks);
+        let is_due = write >= self.next_ahead && *stamped < wanted.min(needed + BLOCKS_AHEAD / 4);
         // These only save time. If they do not fit on the disk, a write will find that out for itself.
-        if *stamped < wanted.min(needed + ahead) && file.write_blanks(*stamped..wanted).is_ok() {
-            *stamped = wanted;
+        if is_due && blank(*stamped..wanted).is_ok() {
+            (*stamped, self.next_ahead) = (wanted, write + WRITES_AHEAD);
         }
-        self.blanks += u64::from(*stamped - stamped_before);
-        if is_short {
-            file.sync()?;
-        }
-        Ok(Room { number, file, stamp: Stamp { write, first, end: first + blocks } })
+        Ok(Room { number, file, stamp, stamped: synced })
     }
 
     fn create(&mut self, log: &LogReader) -> Result<u32> {
