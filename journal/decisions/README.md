@@ -34,6 +34,7 @@
 - [Damaged logs and torn writes](damaged-logs.md)
 - [Waiting for a claim whose validator is dead](dead-validators.md)
 - [The log and checkpoints on one disk](disk-io.md)
+- [Stalls of several seconds on one machine](disk-stalls.md)
 - [Checking the documents against the code](documents-audit.md)
 - [A node that knows better than its operator](doubts.md)
 - [Limits that no route can escape](every-route.md)

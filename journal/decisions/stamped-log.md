@@ -100,7 +100,7 @@ Damage to a checkpoint, a page, an entry or a block of history costs only the re
 [**drops** those replicas](../../crates/server/storage/src/salvage.rs): it sets their files and entries aside, and they wait for a snapshot. A dropped replica keeps its term and its vote.
 Small files, such as the node's identity and its view, hold their contents twice, and each has a [spare file](../../crates/server/storage/src/small_file.rs).
 
-All of a node's replicas share one log, and a round costs it one write and one sync. Each sector has the **stamp** of its write, and each write has an **outline** of
+All of a node's replicas share one log, and a round costs it one write and one sync, or [two while a busy log grows](disk-stalls.md). Each sector has the **stamp** of its write, and each write has an **outline** of
 the log, with every replica's vote. The outline is also copied to a file of its own. [A start decides](../../crates/server/storage/src/log/recovery.rs) by those:
 
 - A last write that has an older stamp inside it was torn by a crash. It was never acknowledged, and costs nothing.
