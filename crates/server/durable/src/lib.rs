@@ -13,7 +13,7 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-pub use self::uncached::{AlignedBytes, BLOCK_BYTES, write_uncached};
+pub use self::uncached::{AlignedBytes, BLOCK_BYTES, note_log_sync, write_uncached};
 
 /// Who may read a file, from the moment that it is created.
 #[derive(Debug, Clone, Copy)]

@@ -7,6 +7,8 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// A direct write's memory, offset and length must be multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
@@ -70,9 +72,20 @@ impl Write for AlignedBytes {
     }
 }
 
+static LOG_SYNC_US: AtomicU64 = AtomicU64::new(0);
+
+/// Adds to the moving average of the log's syncs.
+pub fn note_log_sync(took: Duration) {
+    LOG_SYNC_US.store((7 * LOG_SYNC_US.load(Relaxed) + took.as_micros() as u64) / 8, Relaxed);
+}
+
 /// Writes the whole blocks of `bytes` directly, if they are aligned and the file system can, and the rest through the
 /// cache. The file must still be synced.
 pub fn write_uncached(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    if std::env::var("TG_YIELD").is_ok() {
+        let is_slow = |_: &u32| LOG_SYNC_US.load(Relaxed) > 9_000;
+        (0..20).take_while(is_slow).for_each(|_| std::thread::sleep(Duration::from_millis(20)));
+    }
     let blocks = &bytes[..bytes.len() - bytes.len() % BLOCK_BYTES];
     let written = if !blocks.is_empty() && write_directly(file, offset, blocks)? { blocks.len() } else { 0 };
     file.write_all_at(&bytes[written..], offset + written as u64)
