@@ -65,13 +65,7 @@ impl PeerTable {
 }
 
 impl Hub {
-    pub fn new(
-        runtime: Handle,
-        config: MeshConfig,
-        own_ip: IpAddr,
-        identity: Identity,
-        handler: Arc<dyn Handler>,
-    ) -> Self {
+    pub fn new(runtime: Handle, config: MeshConfig, own_ip: IpAddr, identity: Identity, handler: Arc<dyn Handler>) -> Self {
         Self {
             identity,
             handler,

@@ -173,3 +173,4 @@ impl Drop for Mesh {
         self.hub.stop();
     }
 }
+#[rustfmt::skip] pub fn knob(name: &str, default: u64) -> u64 { static K: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| std::env::vars().filter(|it| it.0.starts_with("X_")).map(|(k, v)| (k, v.parse().unwrap())).collect()); K.iter().find(|it| it.0 == name).map_or(default, |it| it.1) } // KNOB

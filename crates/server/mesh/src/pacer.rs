@@ -124,11 +124,12 @@ impl Pacer {
             self.last_links = taken.len();
             let for_packets = self.packet_cost * mem::take(&mut self.unpaid_packets);
             let for_turn = (mem::take(&mut self.longest_turn) * TURNS_PER_ROUND).min(LONGEST_ROUND_FOR_TURN);
-            let for_entries =
-                if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+            let for_entries = if mem::take(&mut self.has_entries) { ROUND_WITH_ENTRIES } else { Duration::ZERO };
+            let for_entries = for_entries * crate::knob("X_ENT", 4000) as u32 / 4000; let for_turn = for_turn * crate::knob("X_TURN", 5) as u32 / 5; // KNOB
             self.last_cost = for_packets.max(for_turn).max(for_entries).min(LONGEST_ROUND);
             self.paid =
                 (self.paid.max(now.saturating_sub(MAX_CREDIT)) + self.last_cost).min(now + LONGEST_ROUND);
+            if let grid @ 1.. = crate::knob("X_ALIGN", 0) { let wall = (std::time::UNIX_EPOCH.elapsed().unwrap() - now + self.paid).as_micros() as u64; self.paid = (self.paid + Duration::from_micros(grid / 2)).saturating_sub(Duration::from_micros((wall + grid / 2) % grid)); } // KNOB
         }
     }
 
@@ -143,6 +144,7 @@ impl Pacer {
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
         let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
         let has_room = self.packet_cost * packets <= self.last_cost.min(LONGEST_ROUND_FOR_TURN);
+        let has_room = [false, has_room, true][crate::knob("X_EARLY", 1) as usize]; // KNOB
         let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
         self.take(taken, |class, _| class >= least);
     }

@@ -81,10 +81,7 @@ pub async fn assemble(
     let (credentials, saved_view) = (member.credentials.clone(), Arc::new(member.join_info.view.clone()));
     let name = member.identity.certificate().name;
     upkeep::check_profile(member.join_info.node, &config.profile(&name), &saved_view)?;
-    let links = Builder::new_current_thread()
-        .max_blocking_threads(process::limits::blocking_threads())
-        .enable_all()
-        .build()?;
+    let links = Builder::new_current_thread().max_blocking_threads(process::limits::blocking_threads()).enable_all().build()?;
     // The lanes use it until the process ends.
     let links: &Runtime = Box::leak(Box::new(links));
     let parts = Parts::build(config, threads, member, peer_listener, links.handle()).await?;
@@ -174,19 +171,11 @@ impl<'a> Parts<'a> {
             address: config.peer_address(),
             tuning: config.mesh,
         };
-        let mesh = Arc::new(Mesh::start_with_links_on(
-            links.clone(),
-            mesh,
-            peer_listener,
-            identity.clone(),
-            handler,
-        )?);
+        let mesh = Arc::new(Mesh::start_with_links_on(links.clone(), mesh, peer_listener, identity.clone(), handler)?);
         let (cluster, askers) = (ClusterId { ledger, epoch: genesis.epoch }, lanes.clone());
         let witnesses = {
             let _context = links.enter();
-            WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| {
-                askers.post_mark_reply(it)
-            })
+            WitnessClient::new(identity.clone(), config.peer_ip(), cluster, move |it| askers.post_mark_reply(it))
         };
         let meters = Arc::new(Meters::default());
         Ok(Self {

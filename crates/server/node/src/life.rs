@@ -28,13 +28,7 @@ const LINGER: Duration = Duration::from_millis(200);
 
 /// Runs a node, or a witness, until SIGTERM or SIGINT. The caller must then end the process.
 pub fn run(config: NodeConfig, on_ready: impl FnOnce()) -> Result<()> {
-    process::die_with_any_task(&[
-        NETWORK_THREAD,
-        FIRST_LANE_THREAD,
-        HANDSHAKE_THREAD,
-        API_THREAD,
-        ARCHIVE_THREAD,
-    ]);
+    process::die_with_any_task(&[NETWORK_THREAD, FIRST_LANE_THREAD, HANDSHAKE_THREAD, API_THREAD, ARCHIVE_THREAD]);
     process::allow_many_files();
     if let Some(cluster) = config.witness {
         return crate::as_witness::run(&config, cluster, on_ready);

@@ -137,19 +137,14 @@ impl World {
                         lane.set_wall_clock(wall_clock);
                         let mut output = LaneOutput::default();
                         lane.poll(now, &mut output);
-                        for effect in output.effects {
-                            match effect {
-                                LaneEffect::Upload(group, mut upload) => {
-                                    upload
-                                        .slice
-                                        .pages_on_disk()
-                                        .for_each(|(at, page)| *page = drive.borrow().page(group, at));
-                                    uploads.insert((number, group), upload);
-                                }
-                                LaneEffect::Seal(rows) => _ = seals.insert(number, rows),
-                                _ => {}
-                            }
-                        }
+for effect in output.effects { match effect {
+LaneEffect::Upload(group, mut upload) => {
+upload.slice.pages_on_disk().for_each(|(at, page)| *page = drive.borrow().page(group, at));
+uploads.insert((number, group), upload);
+}
+LaneEffect::Seal(rows) => _ = seals.insert(number, rows),
+_ => {}
+}}
                     }
                     Call::Work(queue) => _ = drive.borrow_mut().work(number, queue),
                 }

@@ -47,10 +47,7 @@ pub enum LaneEvent {
     Memory(MemoryUsage),
     /// No shard may grow on a disk that is nearly full, and none be copied to it. This lane's snapshots may write `snapshot_room`
     /// bytes until it is next told.
-    DiskSpace {
-        is_full: bool,
-        snapshot_room: Option<u64>,
-    },
+    DiskSpace { is_full: bool, snapshot_room: Option<u64> },
     /// Leaders hand over to followers on nodes that are clearly quicker.
     Slowness(Slowness),
     /// While this is set, the node's replicas count as slower than any others, and so lead only if no other can.
@@ -73,9 +70,7 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::MarkReply(reply) => self.host.take_mark_reply(now, reply),
             LaneEvent::Command(tag, command) => self.agent.command(now, tag, *command),
             LaneEvent::AskShard(tag, client, op) => self.validator.ask_shard(now, tag, client, *op),
-            LaneEvent::Inspect(tag, node, group) => {
-                self.outbox.push((node, LaneMessage::Inspect { group, asker, tag }))
-            }
+            LaneEvent::Inspect(tag, node, group) => self.outbox.push((node, LaneMessage::Inspect { group, asker, tag })),
             LaneEvent::Abandon(tag, node, resort) => {
                 self.outbox.push((node, LaneMessage::Abandon { lane: 0, asker, tag, resort: resort.into() }))
             }
@@ -92,9 +87,7 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.outbox.push((leader, LaneMessage::Witnessed(group, written)))
             }
             LaneEvent::ArchiveAnswer(tag, answer) => self.validator.take_archive_answer(tag, answer),
-            LaneEvent::SpoolRead(caller, place) => {
-                self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place)))
-            }
+            LaneEvent::SpoolRead(caller, place) => self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place))),
             LaneEvent::Memory(memory) => self.memory = memory,
             LaneEvent::DiskSpace { is_full, snapshot_room } => {
                 self.is_disk_full = is_full;
@@ -112,8 +105,7 @@ impl<D: Disk + History + 'static> Lane<D> {
     fn locate(&mut self, caller: LocateCaller, payment: PaymentId) {
         let route = self.validator.map().route(payment.prefix());
         let node = route.serving_node().or_else(|| route.membership.nodes().next());
-        self.outbox
-            .extend(node.map(|node| (node, LaneMessage::Locate { group: route.group, payment, caller })));
+        self.outbox.extend(node.map(|node| (node, LaneMessage::Locate { group: route.group, payment, caller })));
     }
 
     fn finish_seal(&mut self, now: Now, outcome: SealOutcome) {
@@ -134,4 +126,5 @@ impl<D: Disk + History + 'static> Lane<D> {
             _ => self.release(now, group, held, true),
         }
     }
+
 }

@@ -10,8 +10,8 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace,
-    ReplicaStats, SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
+    ArchiveAnswer, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace, ReplicaStats,
+    SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
 use tollgate_payment::PaymentId;
@@ -83,7 +83,7 @@ impl Lanes {
     }
 
     pub fn set_disk_full(&self, is_full: bool, snapshot_room: u64) {
-        let snapshot_room = Some(snapshot_room / self.0.len() as u64);
+let snapshot_room = Some(snapshot_room / self.0.len() as u64);
         self.tell_all(|| LaneEvent::DiskSpace { is_full, snapshot_room });
     }
 

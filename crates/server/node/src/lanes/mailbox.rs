@@ -7,8 +7,8 @@ use tollgate_admission::CheckedBatch;
 use tollgate_lane::LaneEvent;
 use tollgate_witness_rules::{MarkReply, MarkRequest, WitnessId};
 
-use super::mark_replies::AwaitedReplies;
 use super::{bell::Bell, input::LaneInput};
+use super::mark_replies::AwaitedReplies;
 
 /// The signature threads block while this many client requests are waiting for the lane. A lane that is busy
 /// finishing payments empties its mailbox less often, and so starts fewer. This is what paces an overloaded
@@ -56,7 +56,7 @@ impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let now = Instant::now();
-        if self.has_replication && now + ROUND_IS_NEAR < round {
+        if self.has_replication && now + ROUND_IS_NEAR * tollgate_mesh::knob("X_NEAR", 1000) as u32 / 1000 < round {
             return Some(Turn::Early);
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
@@ -118,7 +118,7 @@ impl Mailbox {
     /// Blocks while the lane is behind.
     pub fn post_requests(&self, requests: Vec<CheckedBatch>) {
         let mut mail = self.mail.lock();
-        while mail.requests >= MAX_WAITING_REQUESTS {
+        while mail.requests >= tollgate_mesh::knob("X_WAIT", MAX_WAITING_REQUESTS as u64) as usize {
             let modest =
                 requests.iter().filter(|it| !it.is_flood).map(|it| it.arrived + LONGEST_NON_FLOOD_WAIT);
             mail.overloaded_after =

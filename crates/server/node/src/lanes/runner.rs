@@ -15,8 +15,7 @@ use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues};
 use tollgate_archiver as archive;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
 use tollgate_lane::{
-    GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace,
-    ShardReply, Superseded,
+    GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace, ShardReply, Superseded,
 };
 use tollgate_mesh::{Round, SendOptions};
 use tollgate_multiraft::disk::Corrupt;
@@ -27,9 +26,7 @@ use tollgate_topology::{IdRange, Now};
 use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 use super::mailbox::{Mailbox, Turn};
-use super::{
-    bell::Bell, callers::Callers, input::LaneInput, open_requests::OpenRequests, shared::LaneShared,
-};
+use super::{bell::Bell, callers::Callers, input::LaneInput, open_requests::OpenRequests, shared::LaneShared};
 use crate::data_dir::die_of;
 
 /// Each entry costs every replica a sync. So a leader makes one between two rounds only if it is this far from both.
@@ -141,8 +138,7 @@ impl<'a> LaneRunner<'a> {
     /// The caller must send the `marks`, and then finish the round if it is returned, or else flush replication.
     pub fn take_turn(&mut self, turn: Turn, marks: &mut Vec<(WitnessId, MarkRequest)>) -> Option<Round<'a>> {
         let (mailbox, now) = (&self.shared.lanes.0[self.index], Instant::now());
-        let is_far =
-            |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
+        let is_far = |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
         self.turn(mailbox, turn == Turn::Round || self.round.as_ref().is_some_and(is_far));
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
@@ -164,8 +160,7 @@ impl<'a> LaneRunner<'a> {
                 batch.requests.iter().for_each(|request| self.lane.prefetch(&request.client_request));
             }
         }
-        let may_commit =
-            inputs.iter().any(|input| matches!(input, LaneInput::Event(LaneEvent::MarkReply(_))));
+        let may_commit = inputs.iter().any(|input| matches!(input, LaneInput::Event(LaneEvent::MarkReply(_))));
         inputs.extract_if(.., |input| !is_from_client(input)).for_each(|input| self.take(now, input));
         inputs.drain(..).for_each(|input| self.take(now, input));
         self.inputs = inputs;
@@ -187,21 +182,11 @@ impl<'a> LaneRunner<'a> {
             LaneInput::Event(event) => lane.handle(now, event),
             // It waited here while the lane was loading, and its caller has given up and may have acted on that.
             LaneInput::Command(_, reply) if reply.is_closed() => {}
-            LaneInput::Command(command, reply) => {
-                lane.handle(now, LaneEvent::Command(self.commands.add(reply), command))
-            }
-            LaneInput::Inspect(node, group, reply) => {
-                lane.handle(now, LaneEvent::Inspect(self.inspections.add(reply), node, group))
-            }
-            LaneInput::Abandon(node, resort, reply) => {
-                lane.handle(now, LaneEvent::Abandon(self.abandonments.add(reply), node, resort))
-            }
-            LaneInput::AskShard(client, op, reply) => {
-                lane.handle(now, LaneEvent::AskShard(self.shard_replies.add(reply), client, op))
-            }
-            LaneInput::Locate(payment, reply) => {
-                lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment))
-            }
+            LaneInput::Command(command, reply) => lane.handle(now, LaneEvent::Command(self.commands.add(reply), command)),
+            LaneInput::Inspect(node, group, reply) => lane.handle(now, LaneEvent::Inspect(self.inspections.add(reply), node, group)),
+            LaneInput::Abandon(node, resort, reply) => lane.handle(now, LaneEvent::Abandon(self.abandonments.add(reply), node, resort)),
+            LaneInput::AskShard(client, op, reply) => lane.handle(now, LaneEvent::AskShard(self.shard_replies.add(reply), client, op)),
+            LaneInput::Locate(payment, reply) => lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment)),
             LaneInput::ReadSpool { group, position, max_bytes, reply } => {
                 _ = reply.send(lane.spool_tail(group, position, max_bytes));
             }
@@ -255,9 +240,7 @@ impl<'a> LaneRunner<'a> {
             LaneEffect::Upload(group, upload) => archive::start_upload(archiver, group, upload),
             LaneEffect::Seal(rows) => archive::start_seal(archiver, rows),
             LaneEffect::Witness(request) => archive::start_witnessing(archiver, request),
-            LaneEffect::QueryArchive(tag, client, payment) => {
-                archive::start_query(archiver, self.index, (tag, client, payment))
-            }
+            LaneEffect::QueryArchive(tag, client, payment) => archive::start_query(archiver, self.index, (tag, client, payment)),
             LaneEffect::ReadSpool(read) => archive::start_spool_read(archiver, read),
             LaneEffect::LackedWitnesses => archiver.doubt(),
             LaneEffect::ViewChanged => self.shared.view.publish(self.lane.view()),

@@ -33,13 +33,8 @@ impl Sharing {
     pub fn new(lanes: usize) -> Self {
         // By parting, a single lane is only spared the reading of sockets.
         let (parts_above, joins_below) = if lanes == 1 { (0.7, 0.55) } else { (0.5, 0.2) };
-        Self {
-            layout: Layout::Shared,
-            loads: vec![0.0; lanes],
-            parts_above,
-            joins_below,
-            calm_for: Duration::ZERO,
-        }
+        let x = tollgate_mesh::knob("X_SHARE", 100) as f64 / 100.0; let (parts_above, joins_below) = (parts_above * x, joins_below * x); // KNOB
+        Self { layout: Layout::Shared, loads: vec![0.0; lanes], parts_above, joins_below, calm_for: Duration::ZERO }
     }
 
     /// Takes the time since the last call, each thread's CPU time in the turns that ended in it, and the age of the oldest under way.
@@ -52,9 +47,7 @@ impl Sharing {
         let (is_busy, is_calm) = (highest > self.parts_above, self.calm_for >= CALM_FOR);
         let (layout, scale) = match self.layout {
             Layout::Shared if is_busy => (Layout::Apart(lanes.min(2)), 0.5),
-            Layout::Apart(threads) if is_busy && threads < lanes => {
-                (Layout::Apart(lanes.min(2 * threads)), 0.5)
-            }
+            Layout::Apart(threads) if is_busy && threads < lanes => (Layout::Apart(lanes.min(2 * threads)), 0.5),
             Layout::Apart(..=2) if is_calm => (Layout::Shared, 1.0),
             Layout::Apart(threads) if is_calm => (Layout::Apart(threads.div_ceil(2)), 1.0),
             layout => (layout, 1.0),

@@ -3,8 +3,8 @@
 //! With [little to do](super::sharing), the first thread does it all. It reads the sockets whenever it would sleep, and the turns
 //! that it takes together share their packets and their sync. With more, the links get a thread, and in the end so does each lane.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -14,8 +14,8 @@ use tollgate_directory::Genesis;
 use tollgate_process as process;
 
 use super::bell::{Bell, FineTimer};
-use super::sharing::{Layout, Sharing};
 use super::{runner::LaneRunner, shared::LaneShared};
+use super::sharing::{Layout, Sharing};
 use crate::config::NETWORK_THREAD;
 
 /// The thread that runs the tasks of the links while it is shared.
@@ -98,12 +98,7 @@ impl LaneThreads {
     }
 
     /// Takes the turns that these lanes need now, and sends what they make. If none needs one, it returns when to look again.
-    fn take_turns(
-        &self,
-        thread: &'static LaneThread,
-        lanes: impl Iterator<Item = usize>,
-        reads: bool,
-    ) -> Option<Instant> {
+    fn take_turns(&self, thread: &'static LaneThread, lanes: impl Iterator<Item = usize>, reads: bool) -> Option<Instant> {
         let LaneShared { mesh, storage, responses, witnesses, .. } = self.shared;
         let began = Instant::now();
         let (mut due, mut until) = (Vec::new(), began + LONGEST_SLEEP);
@@ -127,9 +122,7 @@ impl LaneThreads {
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
-            with_lane(lane, &mut |runner| {
-                rounds.extend(runner.take_turn(turn, &mut marks).map(|it| it.finish(began.elapsed())))
-            });
+            with_lane(lane, &mut |runner| rounds.extend(runner.take_turn(turn, &mut marks).map(|it| it.finish(began.elapsed()))));
         }
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
         *usage = Usage { turn: None, busy: usage.busy + busy };
@@ -169,8 +162,7 @@ impl LaneThreads {
             for (index, mut usage) in self.threads.iter().map(|thread| thread.usage.lock()).enumerate() {
                 busy.push(std::mem::take(&mut usage.busy));
                 if let Some((lane, began)) = usage.turn {
-                    oldest =
-                        oldest.max((now.saturating_duration_since(began), (lane + count - index) % count));
+                    oldest = oldest.max((now.saturating_duration_since(began), (lane + count - index) % count));
                 }
             }
             let layout = sharing.review(now - std::mem::replace(&mut reviewed, now), &busy, oldest.0);
