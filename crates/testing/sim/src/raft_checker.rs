@@ -83,11 +83,11 @@ impl RaftChecker {
     }
 
     /// Looks at a lane that has just been polled.
-    pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
-        for ReplicaStatus { group: id, route, phase, applied, .. } in lane.statuses() {
+    pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>, statuses: &[ReplicaStatus]) {
+        for &ReplicaStatus { group: id, ref route, ref phase, applied, .. } in statuses {
             let Some(route) = route else { continue };
             if self.groups.get(&id).is_none_or(|group| applied > group.applied) {
-                self.advance(&route, applied);
+                self.advance(route, applied);
             }
             let group = self.groups.get_mut(&id).expect("it was just added");
             if applied == group.applied {
@@ -98,7 +98,7 @@ impl RaftChecker {
                 );
             }
             // A voter that has forgotten may elect a second leader. That one must commit nothing.
-            if phase == Phase::Leading {
+            if *phase == Phase::Leading {
                 let first = *group.leaders.entry(route.term).or_insert(node);
                 assert!(first == node, "{first} and {node} both led {id} in term {}", route.term);
             }

@@ -378,8 +378,8 @@ impl Witnessing {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
             None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
             None => {
-                let needed = self.out_of_reach((contacts, now), roster).unwrap_or(roster);
-                self.stalled_by(now).or(is_unfit.then_some(needed)).map(|it| contacts.why_no_quorum(now, it))
+                let needed = is_unfit.then(|| self.out_of_reach((contacts, now), roster).unwrap_or(roster));
+                self.stalled_by(now).or(needed).map(|it| contacts.why_no_quorum(now, it))
             }
         };
         WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait }

@@ -5,11 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_lane::Lane;
+use tollgate_multiraft::ReplicaStatus;
 use tollgate_topology::{GroupId, LogHash, NodeId, WitnessId};
 use tollgate_witness_rules::{Mark, MarkNumber, Record, Roster};
 
-use crate::disk::SimDisk;
 use crate::raft_checker::RaftChecker;
 
 #[derive(Default)]
@@ -52,10 +51,10 @@ impl WitnessChecker {
         }
     }
 
-    /// Looks at a lane that has just been polled. A group's first state is for its source to mark.
-    pub fn watch(&mut self, node: NodeId, lane: &Lane<SimDisk>) {
-        for status in lane.statuses() {
-            let (group, Some(witnessing)) = (status.group, status.witnessing) else { continue };
+    /// Looks at the replicas of a lane that has just been polled. A group's first state is for its source to mark.
+    pub fn watch(&mut self, node: NodeId, statuses: &[ReplicaStatus]) {
+        for status in statuses {
+            let (group, Some(witnessing)) = (status.group, &status.witnessing) else { continue };
             let first = *self.hashes.entry((group, status.applied)).or_insert(status.applied_hash);
             assert!(first == status.applied_hash, "{node} has applied another history of {group}");
             let known =
@@ -63,7 +62,7 @@ impl WitnessChecker {
             if status.applied == known.0 {
                 assert_eq!(witnessing.roster, known.1, "{node} has another roster of {group} at {}", known.0);
             } else if status.applied > known.0 {
-                *known = (status.applied, witnessing.roster);
+                *known = (status.applied, witnessing.roster.clone());
                 assert!(
                     self.chosen.get(&group).is_some_and(|it| it.position.index >= status.applied),
                     "entry {} of {group} was applied before a quorum of witnesses had synced its mark",
