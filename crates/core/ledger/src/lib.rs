@@ -18,6 +18,7 @@ mod spool;
 mod state;
 mod step;
 mod table;
+mod tenure;
 mod trace;
 mod tuning;
 
@@ -33,7 +34,8 @@ pub use spool::{
     Divergence, Spool, SpoolCut, SpoolFront, SpoolLimits, SpoolPlace, SpoolSlice, SpoolStart, SpoolStats,
     Upload, UploadOutcome, UploadTuning,
 };
-pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState, Tenure};
+pub use state::{OpeningState, OpeningTotals, ShardAudit, ShardState};
+pub use tenure::Tenure;
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;

@@ -67,7 +67,7 @@ impl<H: History> Shard<H> {
         Self::of(ShardState::new(range, tag_key, history), tuning)
     }
 
-    pub(crate) fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
+    pub fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
         state.spool.set_limits(tuning.spool);
         Self {
             state,

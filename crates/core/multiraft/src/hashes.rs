@@ -7,8 +7,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_topology::{Incarnation, LogHash};
 
+use crate::codec::{decode, encode};
 use crate::disk::Entry;
-use crate::io::{decode, encode};
 
 /// It begins an entry's context, after [`STAMPED`].
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -190,7 +190,7 @@ impl<D: Disk> raft::Storage for RaftLog<D> {
             self.checkpoint_wanted.set(true);
             return Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable));
         };
-        let mut snapshot = Snapshot { data: crate::io::encode(header).into(), ..Snapshot::default() };
+        let mut snapshot = Snapshot { data: crate::codec::encode(header).into(), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (header.position.term, header.position.index);
         metadata.set_conf_state(conf_state(&header.membership));

@@ -9,8 +9,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use parking_lot::Mutex;
 
 use crate::memory::Charge;
-use crate::server::STREAM_WINDOW_BYTES;
 
+/// A stream can send this much in a round trip, which is 34,000 ordinary payments a second at 50 ms.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// About what the library needs to queue one frame.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 const PREFACE_BYTES: usize = 24;

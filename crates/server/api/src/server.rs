@@ -20,7 +20,7 @@ use tower::ServiceExt;
 
 use crate::account::{Account, ClientQuotas, Refused};
 use crate::anonymous::{Allowance, AllowanceSpent, AnonymousPool, MeteredSocket};
-use crate::backlog::Backlog;
+use crate::backlog::{Backlog, STREAM_WINDOW_BYTES};
 use crate::linger::{Linger, UnreadBody};
 use crate::memory::{ConnectionMemory, MemoryPool};
 use crate::quota::{Quota, Share, keep_until_end_of};
@@ -30,8 +30,6 @@ const MAX_HEADER_BYTES: u32 = 16 << 10;
 const MAX_REQUESTS_PER_CONNECTION: u32 = 256;
 /// Every connection may have a buffer of this size, which is not counted.
 const FRAME_BYTES: u32 = 64 << 10;
-/// A stream can send this much in a round trip, which is 34,000 ordinary payments a second at 50 ms.
-pub(crate) const STREAM_WINDOW_BYTES: u32 = 512 << 10;
 /// The windows of several streams, so that one stalled stream does not block the others on its connection.
 const CONNECTION_WINDOW_BYTES: u32 = 16 * STREAM_WINDOW_BYTES;
 const PING_PERIOD: Duration = Duration::from_secs(20);

@@ -22,9 +22,10 @@ use tollgate_multiraft::disk::CheckpointHeader;
 use tollgate_topology::GroupId;
 
 use crate::{
-    CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION, dir,
+    dir,
     failure::{At, Failure, Result},
     history::{CheckpointAge, CheckpointAges},
+    layout::{CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION},
     pages::PageSet,
     sealed::{SealedFile, Writer},
     small_file,

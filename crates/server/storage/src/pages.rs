@@ -22,8 +22,9 @@ use parking_lot::{Condvar, Mutex};
 use tollgate_topology::GroupId;
 
 use crate::{
-    FORMAT_VERSION, dir,
+    dir,
     failure::{At, Failure, Result, unless_damaged},
+    layout::FORMAT_VERSION,
     sealed::{SealedFile, Writer},
 };
 

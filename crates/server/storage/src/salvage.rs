@@ -13,9 +13,10 @@ use tollgate_multiraft::disk::{Entry, StoredGroup};
 use tollgate_topology::GroupId;
 
 use crate::{
-    FORMAT_VERSION, HISTORY, SPOOL, aside, checkpoints, dir,
+    aside, checkpoints, dir,
     failure::{At, Failure, Result, unless_damaged},
     history,
+    layout::{FORMAT_VERSION, HISTORY, SPOOL},
     log::{LogReader, LogWriter},
     pages::Pages,
     sealed::{Writer, encode},

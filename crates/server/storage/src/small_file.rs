@@ -16,8 +16,9 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    FORMAT_VERSION, dir,
+    dir,
     failure::{At, Failure, FailureKind, Result, unless_damaged},
+    layout::FORMAT_VERSION,
     sealed::{MAGIC, encode},
 };
 

@@ -6,7 +6,8 @@ use futures::future::try_join_all;
 use tollgate_payment::{Ledger, PublicKey};
 use tollgate_topology::FineRange;
 
-use crate::{Books, Coins, Limits, Result, Source, Tally, Unspent, Violation, spawn};
+use crate::tasks::spawn;
+use crate::{Books, Coins, Limits, Result, Source, Tally, Unspent, Violation};
 
 /// Checks that each spend since the latest export has its coin, and that the coins that are left add up.
 pub async fn audit_books(source: &Source, scratch: &Path, limits: Limits) -> Result<Books> {

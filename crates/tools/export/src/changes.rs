@@ -14,8 +14,9 @@ use crate::issuers::check_terms;
 use crate::manifest::{Frontier, Highest, Manifest, Place, Run};
 use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
+use crate::tasks::spawn;
 use crate::walk::Walk;
-use crate::{Error, Result, Source, Totals, Violation, spawn};
+use crate::{Error, Result, Source, Totals, Violation};
 
 /// In each share, so that one segment is checked while others are on their way.
 const STREAMS_AT_ONCE: usize = 3;

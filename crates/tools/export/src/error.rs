@@ -2,7 +2,7 @@
 
 use tollgate_payment::{CoinId, PaymentId};
 
-use crate::{Tally, show_time};
+use crate::Tally;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -50,4 +50,10 @@ pub enum Violation {
     Unbalanced { found: Tally, expected: Tally },
     #[error("the latest export and its changes do not have the coins that the payments leave")]
     WrongExport,
+}
+
+/// A timestamp as text, for people.
+pub fn show_time(unix_micros: u64) -> String {
+    let time = std::time::UNIX_EPOCH + std::time::Duration::from_micros(unix_micros);
+    humantime::format_rfc3339_micros(time).to_string()
 }

@@ -11,7 +11,8 @@ use crate::changes::{Changes, Sorter, Step};
 use crate::manifest::{Manifest, Run, rows_in};
 use crate::merge::Merge;
 use crate::run::{RunWriter, Sink};
-use crate::{Error, Limits, Result, Source, Tally, spawn};
+use crate::tasks::spawn;
+use crate::{Error, Limits, Result, Source, Tally};
 
 /// A killed worker loses no more of a merge than about this many rows for each task.
 const MAX_SHARE_ROWS: u64 = 1 << 26;

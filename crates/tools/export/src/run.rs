@@ -8,7 +8,8 @@ use tollgate_topology::FineRange;
 
 use crate::manifest::{CoinFile, Run};
 use crate::stores::Stores;
-use crate::{Error, Limits, Result, spawn};
+use crate::tasks::spawn;
+use crate::{Error, Limits, Result};
 
 /// Where runs are written, and under which stamp.
 #[derive(Clone)]

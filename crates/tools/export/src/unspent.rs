@@ -18,7 +18,8 @@ use crate::merge::Merge;
 use crate::run::{RunWriter, Sink};
 use crate::source::Leg;
 use crate::stores::Stores;
-use crate::{Error, Limits, Result, Source, Tally, Totals, spawn};
+use crate::tasks::spawn;
+use crate::{Error, Limits, Result, Source, Tally, Totals};
 
 /// The ledger at one time. Cloning is cheap, and many ranges may be read at once.
 #[derive(Clone)]

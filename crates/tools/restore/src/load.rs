@@ -9,7 +9,7 @@ use tokio::runtime::Handle;
 use tollgate_archive::{Accepted, Opening, OpeningShard, Store, StreamCursor, compute};
 use tollgate_directory::Genesis;
 use tollgate_export::{Limits, Source, Totals, Unspent};
-use tollgate_ledger::{OpeningState, OpeningTotals, Shard, Tenure};
+use tollgate_ledger::{LedgerTuning, OpeningState, OpeningTotals, Shard, Tenure};
 use tollgate_multiraft::FoundingGroup;
 use tollgate_multiraft::disk::{Author, Disk, DiskJob, HistoryRecord};
 use tollgate_payment::Expiry;
@@ -144,7 +144,7 @@ impl Loader {
         };
         source.visit_payments(range, opening.ids_after + 1..=opening.time, remember).await?;
 
-        let shard = state.finish();
+        let shard = Shard::of(state.finish(), LedgerTuning::default());
         let audit = shard.state().audit();
         let found =
             OpeningShard { carried: archived.position, ids, coins: audit.coins, amount: audit.unspent };

@@ -7,7 +7,7 @@ use tollgate_payment::{Expiry, Input, PaymentId};
 use tollgate_topology::Timestamp;
 
 use super::{ShardState, Totals};
-use crate::{LedgerTuning, Shard, Spool};
+use crate::{Spool, Tenure};
 
 /// All of that state but its coins and its accepted IDs.
 pub struct OpeningTotals {
@@ -17,7 +17,7 @@ pub struct OpeningTotals {
     pub horizon: Expiry,
     pub minted: u128,
     pub redeemed: u128,
-    pub tenure: super::Tenure,
+    pub tenure: Tenure,
 }
 
 pub struct OpeningState<H>(ShardState<H>);
@@ -48,7 +48,7 @@ impl<H: History> OpeningState<H> {
         history.insert(*author, id, record);
     }
 
-    pub fn finish(self) -> Shard<H> {
-        Shard::of(self.0, LedgerTuning::default())
+    pub fn finish(self) -> ShardState<H> {
+        self.0
     }
 }

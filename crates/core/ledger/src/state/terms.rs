@@ -6,36 +6,10 @@
 //! 2. A shard's tenure never goes back, and a split's new shard inherits it.
 //! 3. A mint or a redemption is accepted only from the tenure's issuer, with a timestamp above the tenure's start.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_payment::{Ledger, Payment, PublicKey, RetryReason, Rotation};
-use tollgate_topology::Timestamp;
+use tollgate_payment::{Payment, RetryReason};
 
 use super::ShardState;
-use crate::ShardReply;
-
-/// A shard's knowledge of who may mint.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Tenure {
-    /// That of the rotation.
-    pub number: u32,
-    /// `None` is the founding issuer.
-    pub issuer: Option<PublicKey>,
-    /// `None` while the rotation is under way, when nobody may mint.
-    pub since: Option<Timestamp>,
-}
-
-impl Default for Tenure {
-    fn default() -> Self {
-        Self { number: 0, issuer: None, since: Some(Timestamp::ZERO) }
-    }
-}
-
-impl Tenure {
-    pub fn of(ledger: &Ledger, Rotation { appointment, since_us, .. }: &Rotation) -> Self {
-        let issuer = Some(appointment.issuer).filter(|issuer| *issuer != ledger.issuer);
-        Self { number: appointment.number, issuer, since: since_us.map(Timestamp) }
-    }
-}
+use crate::{ShardReply, Tenure};
 
 impl<H> ShardState<H> {
     pub(super) fn set_tenure(&mut self, tenure: Tenure) -> ShardReply {

@@ -7,26 +7,12 @@
 //! their voters once more. A voter that knows of a higher start says so, and the process exits alone. Safety does not depend on
 //! any of this, so the wait is bounded: those other groups may have no majority.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
-
 use tollgate_probe::reached;
-use tollgate_topology::{GroupId, NodeId};
 
 use super::MultiRaft;
 use crate::StateMachine;
 use crate::disk::Disk;
 use crate::timeouts::CHECK_STANDING_FOR;
-
-pub(crate) struct StandingCheck {
-    /// The groups whose replicas here send nothing meanwhile.
-    pub silent: BTreeSet<GroupId>,
-    /// Only answers to this request count, since a hung process wakes to find old ones.
-    pub round: u64,
-    pub answered: BTreeSet<(GroupId, NodeId)>,
-    /// Counted in ticks, so that a pause does not use it up.
-    pub waited: Duration,
-}
 
 impl<M: StateMachine, D: Disk> MultiRaft<M, D> {
     pub(super) fn tick_standing(&mut self) {

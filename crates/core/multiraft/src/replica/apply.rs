@@ -8,9 +8,10 @@ use tollgate_witness_rules::{Roster, Seat};
 
 use super::Replica;
 use crate::StateMachine;
+use crate::codec::{decode, encode};
 use crate::disk::{Disk, Entry, Position};
 use crate::hashes::Stamp;
-use crate::io::{HostContext, decode, encode};
+use crate::io::HostContext;
 use crate::starts::ReplicaStarts;
 use crate::timeouts::ALIVE_FOR;
 

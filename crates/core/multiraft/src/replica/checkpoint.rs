@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, Now, ReplicaId};
 use super::AppliedState;
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
-use crate::io::HostContext;
+use crate::io::{AwaitedBy, HostContext};
 use crate::log::RaftLog;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 
@@ -29,17 +29,6 @@ struct Capture {
     stage: CaptureStage,
     /// When the next piece would be due at full speed, in case the checkpoint becomes urgent meanwhile.
     soonest: Now,
-}
-
-/// A lane writes one checkpoint at a time, so whoever needs any checkpoint waits for the one being written.
-#[derive(Default, Clone, Copy, PartialEq)]
-pub(crate) enum AwaitedBy {
-    #[default]
-    Nobody,
-    /// Another checkpoint, which is urgent. This one goes at the highest rate.
-    Checkpoint,
-    /// A group that cannot commit until a pinned replica here has installed its snapshot. No limit on the rate applies.
-    Payments,
 }
 
 #[derive(PartialEq)]

@@ -170,7 +170,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
-    /// Whether it sends nothing, while its process [checks its standing](crate::host::StandingCheck).
+    /// Whether it sends nothing, while its process [checks its standing](crate::io::StandingCheck).
     pub(super) fn is_silent(&self, io: &HostContext<D>) -> bool {
         !self.has_joined() && io.standing.as_ref().is_some_and(|it| it.silent.contains(&self.group))
     }

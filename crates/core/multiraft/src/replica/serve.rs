@@ -8,8 +8,9 @@ use tollgate_topology::{ChangeKind, GroupChange, NodeId, Now, Position, ReplicaI
 use super::leadership::{Heard, Leadership};
 use super::moves::{MoveStep, Mover};
 use super::{GroupEntry, Lifecycle, Replica};
+use crate::codec::encode;
 use crate::disk::Disk;
-use crate::io::{HostContext, encode};
+use crate::io::HostContext;
 use crate::{ReplicaTuning, StateMachine};
 
 /// With each `max_uncommitted_entries` that are under way, a leader waits a tick longer between entries, up to this many. If it

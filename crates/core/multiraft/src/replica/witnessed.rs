@@ -7,8 +7,9 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{Now, ReplicaId, WitnessId};
 
 use super::{GroupEntry, Replica};
+use crate::codec::encode;
 use crate::disk::Disk;
-use crate::io::{HostContext, encode};
+use crate::io::HostContext;
 use crate::message::{MessageBody, Payload};
 use crate::timeouts::ALIVE_FOR;
 use crate::witnessing::{Answer, LogView};

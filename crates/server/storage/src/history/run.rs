@@ -17,8 +17,8 @@ use super::{
     row::{HistoryKey, HistoryRow, expiry, prefix},
 };
 use crate::{
-    FORMAT_VERSION,
     failure::{Result, unless_damaged},
+    layout::FORMAT_VERSION,
     sealed::{BODY_OFFSET, SealedFile, Writer},
 };
 

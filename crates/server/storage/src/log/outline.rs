@@ -14,8 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{index::Groups, record::ALIGNMENT, sectors::Stamp};
 use crate::{
-    OUTLINES,
     failure::{At, Result},
+    layout::OUTLINES,
 };
 
 /// The length of the body, and its CRC.
