@@ -13,8 +13,8 @@ use crate::raft_checker::RaftChecker;
 
 #[derive(Default)]
 pub struct WitnessChecker {
-    /// Each group's last applied entry, and its roster there.
-    applied: BTreeMap<GroupId, (u64, Roster)>,
+    /// Each group's last applied entry, with its roster and the log's hash there.
+    applied: BTreeMap<GroupId, (u64, Roster, LogHash)>,
     /// The hash of the log wherever a replica has stopped applying.
     hashes: BTreeMap<(GroupId, u64), LogHash>,
     /// The highest mark that a majority of its roster has ever synced, and that its sender's own term ranks.
@@ -55,14 +55,18 @@ impl WitnessChecker {
     pub fn watch(&mut self, node: NodeId, statuses: &[ReplicaStatus]) {
         for status in statuses {
             let (group, Some(witnessing)) = (status.group, &status.witnessing) else { continue };
-            let first = *self.hashes.entry((group, status.applied)).or_insert(status.applied_hash);
+            let mut first_hash =
+                || *self.hashes.entry((group, status.applied)).or_insert(status.applied_hash);
+            let known = self
+                .applied
+                .entry(group)
+                .or_insert_with(|| (status.applied, witnessing.roster.clone(), first_hash()));
+            let first = if status.applied == known.0 { known.2 } else { first_hash() };
             assert!(first == status.applied_hash, "{node} has applied another history of {group}");
-            let known =
-                self.applied.entry(group).or_insert_with(|| (status.applied, witnessing.roster.clone()));
             if status.applied == known.0 {
                 assert_eq!(witnessing.roster, known.1, "{node} has another roster of {group} at {}", known.0);
             } else if status.applied > known.0 {
-                *known = (status.applied, witnessing.roster.clone());
+                *known = (status.applied, witnessing.roster.clone(), first);
                 assert!(
                     self.chosen.get(&group).is_some_and(|it| it.position.index >= status.applied),
                     "entry {} of {group} was applied before a quorum of witnesses had synced its mark",
