@@ -9,7 +9,7 @@ use tollgate_topology::{GroupId, Incarnation, Membership, ReplicaId, Slowness};
 use tollgate_witness_rules::WitnessId;
 
 use crate::disk::{Cursor, Piece, Position};
-use crate::replica::HashedPosition;
+use crate::hashes::HashedPosition;
 use crate::starts::{ReplicaStarts, Start};
 
 /// The index of a heartbeat's reply whose sender is syncing an entry. `raft` neither sets nor reads that field.

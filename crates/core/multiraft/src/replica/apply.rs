@@ -1,44 +1,17 @@
 //! Applying committed entries: the machine's own, splits, and changes of membership.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use tollgate_probe::reached;
-use tollgate_topology::{Incarnation, Member, Membership, NodeId, ReplicaId};
-use tollgate_witness_rules::{Roster, Seat};
+use tollgate_topology::{Member, Membership, ReplicaId};
+use tollgate_witness_rules::Roster;
 
-use super::Replica;
+use super::{GroupEntry, Replica};
 use crate::StateMachine;
 use crate::codec::{decode, encode};
 use crate::disk::{Disk, Entry, Position};
 use crate::hashes::Stamp;
 use crate::io::HostContext;
-use crate::starts::ReplicaStarts;
 use crate::timeouts::ALIVE_FOR;
-
-/// An entry that is about the group itself. It travels in the entry's context, after the [`Stamp`].
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) enum GroupEntry {
-    Split {
-        at: u32,
-        /// The leader's table. These starts join the new shard without asking their partners.
-        starts: ReplicaStarts,
-    },
-    /// The new shard of the open split has committed an entry.
-    CloseSplit,
-    AddLearner {
-        node: NodeId,
-        during: Incarnation,
-        replaces: Option<ReplicaId>,
-    },
-    /// If the learner replaces a voter, this makes the membership joint.
-    Promote(ReplicaId),
-    /// A joint membership can only lose its leaving voter, and then it is no longer joint.
-    Remove(ReplicaId),
-    /// The learner is to replace this voter instead.
-    Retarget(ReplicaId),
-    /// Begins a roster, whose number is this entry's index.
-    Witnesses(Vec<Seat>),
-}
 
 /// A leader's debug log has the times of one entry in this many.
 const LOG_ONE_IN: u64 = 8;

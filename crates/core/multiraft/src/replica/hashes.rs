@@ -8,11 +8,9 @@ use tollgate_topology::{LogHash, Position};
 use super::Replica;
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::hashes::HashedPosition;
 use crate::io::HostContext;
 use crate::witnessing::LogView;
-
-/// An entry of the sender's log, which goes with a Raft message.
-pub(crate) type HashedPosition = (Position, LogHash);
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// `None` if the entry is not in the log, or lies before the last applied one.

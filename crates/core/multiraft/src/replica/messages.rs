@@ -5,11 +5,12 @@ use raft::{SnapshotStatus, StateRole};
 use tollgate_probe::{Bug, planted};
 use tollgate_topology::{IdRange, Now, Position, ReplicaId, Slowness};
 
+use super::Replica;
 use super::election::Lateness;
 use super::leadership::CAUGHT_UP_ENTRIES;
-use super::{HashedPosition, Replica};
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::hashes::HashedPosition;
 use crate::io::HostContext;
 use crate::message::{ACKNOWLEDGEMENT_FOLLOWS, Envelope, Payload, RaftMessage};
 use crate::starts::Start;

@@ -11,7 +11,7 @@ use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{ChangeKind, GroupChange, GroupId, Member, Now, ReplicaId};
 
 use super::AppliedState;
-use super::apply::GroupEntry;
+use super::GroupEntry;
 use super::leadership::{Heard, Leadership};
 use crate::disk::Disk;
 use crate::io::HostContext;

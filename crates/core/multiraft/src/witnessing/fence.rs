@@ -18,7 +18,7 @@ use super::canvass::Canvass;
 use super::{Answer, Contacts, LogView};
 use crate::StateMachine;
 use crate::disk::Disk;
-use crate::replica::HashedPosition;
+use crate::hashes::HashedPosition;
 use crate::timeouts::{LONGEST_READING, PAUSE_BETWEEN_READINGS};
 
 #[derive(Default)]

@@ -6,8 +6,9 @@ use tollgate_witness_rules::{Leader, Mark, Roster, WitnessId};
 
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::hashes::HashedPosition;
 use crate::raft_node::RaftNode;
-use crate::replica::{AppliedState, GroupEntry, HashedPosition};
+use crate::replica::{AppliedState, GroupEntry};
 
 pub(crate) struct LogView<'a, M, D: Disk> {
     raft: &'a RaftNode<D>,

@@ -41,8 +41,9 @@ pub(crate) use self::startup::Startup;
 pub use self::status::{WitnessContact, WitnessWait, WitnessingStatus};
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::hashes::HashedPosition;
 use crate::raft_node::RaftNode;
-use crate::replica::{AppliedState, HashedPosition};
+use crate::replica::AppliedState;
 use crate::timeouts::{REPORT_REFUSAL_AFTER, STALLED_AFTER};
 
 /// A replica's Raft, and its state unless it is uninitialized.

@@ -11,8 +11,7 @@ use tollgate_topology::Position;
 use super::LogView;
 use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk};
-use crate::hashes::Stamp;
-use crate::replica::HashedPosition;
+use crate::hashes::{HashedPosition, Stamp};
 
 pub(crate) enum Verdict {
     Take,
