@@ -88,6 +88,20 @@ Each is an attack, which `tollgate-sim --attack NAME` runs. `tests/witnessed` ha
 | Only a removed replica knows of its removal | `removed-alone` | None is known |
 | A reverted witness and an old disk, with a holder in reach | `holder-in-reach` | `start-unasked` |
 
+The finer scripts catch a planted bug for each of the faults that have none above, and for the review's other faults about witnesses.
+
+| fault | planted bug |
+| --- | --- |
+| A new shard has two trios | `inherit-last-roster`. Neither the attack nor the first script caught it, since their laggards applied the split before the later roster arrived. A new script delivers both in one turn. |
+| A true `abandon` spends a coin twice | `seal-unmustered`, `lead-through-abandon` |
+| A mark cannot know its last serial | `bound-applied-only` |
+| Retirement misses a quorum | `omit-successor`. The restore's own part is outside the simulator, and `family` leaves out each of its rules. |
+| A rebuild deletes the winner | `rebuild-unmarked` |
+| A replica cannot read its witnesses | `ask-old-roster-only` |
+| Only a removed replica knows of its removal | `ignore-told-commit` |
+| A replica is set aside for contradicting a witness | `set-aside-fenced` |
+| A revoked token goes on paying | `split-forgets-revoked`, which a test of the ledger catches |
+
 ## The 20 bugs that witnesses were to remove
 
 | bug | attack on a cluster with witnesses |

@@ -10,6 +10,7 @@
 //! A later start takes part again, since this may be the true history, and the other may be gone. But it stops where another
 //! replica would be deleted or take a snapshot.
 
+use tollgate_probe::{Bug, planted};
 use tollgate_topology::Membership;
 
 use super::Replica;
@@ -26,7 +27,9 @@ pub(super) enum Fork {
 
 impl<M: StateMachine, D: Disk> Replica<M, D> {
     pub(super) fn has_forked(&self) -> bool {
-        self.fork == Fork::Stopped || self.state().is_some_and(|state| state.machine.has_forked())
+        self.fork == Fork::Stopped
+            || self.state().is_some_and(|state| state.machine.has_forked())
+            || (planted(Bug::SetAsideFenced) && self.witnessing.fence(&self.raft).is_some())
     }
 
     /// Whether it must be neither deleted nor replaced.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
-use tollgate_probe::reached;
+use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::{NodeId, ReplicaId};
 
 use super::{GroupEntry, Replica};
@@ -52,6 +52,9 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
                 StateRole::Leader if self.alone_in_term == term => {
                     let index = self.raft.persisted_index();
                     self.raft.step(Message { index, ..answer(MessageType::MsgAppendResponse) });
+                    if planted(Bug::RebuildUnmarked) {
+                        self.raft.commit_marked(index);
+                    }
                     if let Some(context) = self.raft.last_pending_read() {
                         self.raft.step(Message {
                             context: context.into(),

@@ -112,7 +112,8 @@ impl<'a, M: StateMachine, D: Disk> LogView<'a, M, D> {
             position = Position { term: entry.term, index: entry.index };
             match GroupEntry::of(&entry) {
                 Some(GroupEntry::Witnesses(seats)) if entry.index > roster.number => {
-                    successor = Some(Roster { number: entry.index, seats });
+                    successor =
+                        Some(Roster { number: entry.index, seats }).filter(|_| !planted(Bug::OmitSuccessor));
                 }
                 Some(GroupEntry::Split { at, .. }) => range.last = at - 1,
                 None if !entry.data.is_empty() && !planted(Bug::BoundAppliedOnly) => writes.push(entry.data),

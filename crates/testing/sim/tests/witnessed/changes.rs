@@ -55,6 +55,25 @@ fn a_new_shard_has_the_roster_of_its_split_on_every_node() {
 }
 
 #[test]
+fn a_laggard_that_has_stored_a_later_roster_gives_the_new_shard_the_earlier_one() {
+    let (mut cluster, upper) = (Cluster::form(), SHARD.new_shard_at(8));
+    cluster.only("ab123456", "123456");
+    cluster.order('a', SHARD, ChangeKind::Split(8));
+    cluster.run(1.0);
+    cluster.order_witnesses('a', SHARD, "456");
+    cluster.until(|cluster| cluster.carries("successor: Some"));
+    cluster.only("abc123456", "");
+    // The laggard gets the split and the later roster in one turn.
+    cluster.in_flight = std::mem::take(&mut cluster.stopped);
+    let roster_at_c = |cluster: &Cluster| Some(cluster.status('c', upper)?.witnessing?.roster);
+    cluster.until(|cluster| {
+        cluster.hold_back("MsgSnapshot");
+        roster_at_c(cluster).is_some()
+    });
+    assert_eq!(roster_at_c(&cluster).unwrap().seats[0].id.0, 1);
+}
+
+#[test]
 fn a_move_ends_though_only_the_removed_replica_has_heard_of_that() {
     let mut cluster = Cluster::form();
     cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('b')), to: node('d') });
