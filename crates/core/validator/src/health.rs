@@ -98,6 +98,11 @@ impl Period {
     pub fn reach(&mut self, sent: Now) {
         self.reached = self.reached.max(sent);
     }
+
+    /// Whether the latest of those writes met no standing delay, if there is one.
+    pub fn was_quick(&self, now: Now) -> Option<bool> {
+        (self.reached > Now::ZERO).then(|| now <= self.reached + STANDING_DELAY)
+    }
 }
 
 impl ShardHealth {

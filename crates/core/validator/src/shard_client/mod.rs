@@ -7,8 +7,9 @@
 mod batches;
 mod calls;
 mod recall;
+mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
@@ -53,6 +54,8 @@ pub(crate) struct ShardClient<T> {
     batches: Batches,
     probes: Vec<(NodeId, Dispatch)>,
     healths: BTreeMap<GroupId, ShardHealth>,
+    /// The shards whose last write was quick, however long ago.
+    quick: BTreeSet<GroupId>,
     /// In ID order, and nearly always empty.
     limits: Vec<ShardLimit>,
     /// Statistics of the batch of replies that is being processed.
@@ -77,10 +80,10 @@ struct ShardLimit {
 
 impl<T: Copy> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
-        let (probes, healths, limits, replies) = Default::default();
+        let (probes, healths, quick, limits, replies) = Default::default();
         let mut batches = Batches::default();
         batches.follow(&map);
-        Self { map, calls: Calls::new(), batches, probes, healths, limits, replies, news: false }
+        Self { map, calls: Calls::new(), batches, probes, healths, quick, limits, replies, news: false }
     }
 
     pub fn map(&self) -> &RangeMap {
@@ -194,7 +197,7 @@ impl<T: Copy> ShardClient<T> {
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
-        call.losses = 0;
+        (call.losses, call.is_scout) = (0, false);
     }
 
     #[inline]
@@ -276,9 +279,15 @@ impl<T: Copy> ShardClient<T> {
             return Some(outstanding.purpose);
         }
         if *reply != ShardReply::Elsewhere {
-            let SingleCall { sent, owed_since, copied, parked, .. } = *outstanding;
+            let SingleCall { sent, owed_since, copied, parked, is_scout, .. } = *outstanding;
             let kind = RequestKind::of(&outstanding.request.op);
-            self.count_reply(now, reply, kind, (!copied).then_some(sent), owed_since.filter(|_| !parked));
+            self.count_reply(
+                now,
+                reply,
+                kind,
+                (!copied || is_scout).then_some(sent),
+                owed_since.filter(|_| !parked),
+            );
             return Some(self.calls.remove(call));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
@@ -297,6 +306,11 @@ impl<T: Copy> ShardClient<T> {
         self.news |= health.leaderless;
         if health.is_down(now) {
             self.limits.retain(|limit| limit.range.first != group.first());
+        }
+        match self.replies.was_quick(now) {
+            Some(true) => _ = self.quick.insert(group),
+            Some(false) => _ = self.quick.remove(&group),
+            None => {}
         }
         health.heard(&std::mem::take(&mut self.replies));
     }
@@ -430,6 +444,7 @@ impl<T: Copy> ShardClient<T> {
         }
         if ticked {
             self.watch_shards(now, &owed);
+            self.send_scouts(now, wanted);
             self.recall(now);
             self.log_oldest_call(now);
             self.calls.shrink();
