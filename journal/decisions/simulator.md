@@ -113,3 +113,17 @@ A seed is about 27 simulated seconds, 300 accepted payments and 25 faults. It to
 `tollgate-sim --seeds 0..20000 --threads 12` at ed249cf took 9.5 minutes and 0.22 s of CPU a seed, with the machine's
 load above 100. It accepted 5.9 million payments through 493,000 faults. One seed stalled, 59 were excused from
 progress, and in 2,326 the first split or move came only after the faults had ended.
+
+With witnesses a seed had grown to 140,000 events, and 100,000 seeds to 18 hours of CPU. We guessed at hashing and at zeroing large tables, and the profile showed
+neither. A third of the time went into the checkers, which each asked a lane for its replicas' statuses after every poll.
+
+These are two runs of `--seeds 100..200`, with all four builds side by side on a busy machine. All had the same fingerprint.
+
+| build | CPU a seed, s | gain by itself |
+| --- | --- | --- |
+| 3f0624d5 | 0.71, 0.64 | |
+| The statuses are taken once, and test no quorum unless the replica is unfit (ad78144d) | 0.50, 0.42 | 32% |
+| The hash of the last applied entry is kept out of the large map (2dce7aef) | 0.49, 0.41 | 3% |
+| `scripts/many-seeds`: the profile `dist` with profile-guided optimisation, which we did not time apart | 0.35, 0.32 | 25% |
+
+The script's two builds take 20 minutes of CPU, so CI does without it. What remains is flat: the core takes about half, the simulator's own code a sixth, and the allocator a tenth, mostly in cache misses.
