@@ -145,6 +145,13 @@ fn a_group_changes_its_trio() {
     needs(VotesWithoutReading, NEW_TRIO, &[], Waits);
 }
 
+/// A leader may seat a spare at any time, since it cannot tell a dead witness from a slow one.
+#[test]
+#[ignore = "takes minutes"]
+fn a_spare_stands_in_while_a_replica_forgets() {
+    assert_holds(Case { changes: 1, replaced_witnesses: 1, faults: &[OldestDisk], ..SAFETY }, &[]);
+}
+
 #[test]
 fn a_replica_moves() {
     needs(CommitsBeforeOwnEntry, MOVE, &[], Waits);
