@@ -41,6 +41,7 @@ We also expected two rules to be needed that are not. A mark need not stop at a 
 - The product confirms a commit that it hears of by reading the witnesses. `group` compares hashes there instead.
 - `ranks` seals each roster anew, and `group` has the term that comes with a commit. No model has both, as the product does.
 - `ranks` and `numbers` are joined by argument. In `group`, three terms with a forgetful witness are searched in full only with no payment, and otherwise after five given steps.
+- A spare is a change of one witness. With a payment and a replica on an old disk, that holds in 27 million states. With a witness on an old disk too, the search ran out of memory at 20 GB.
 - Five witnesses, the copies in the archive, and the rule that only a minority may be on other disks. The simulator has all three.
 - A split has no elections in it, and `group` has one change of trio. An election is one step, and progress means that one fair schedule succeeds. That is how the models missed `half-known-trio`, below.
 
