@@ -108,14 +108,18 @@ impl MemberSlowness {
         self.as_leader.retain(|_, (_, heard)| now <= *heard + SLOW_LEADER_MEMORY);
     }
 
-    /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
-    /// that is not answering counts as slow, or the planner could choose a dead one, or a slow one that a new leader has yet to hear from.
+    /// For a leader, the voters to which the planner must not give the leadership, perhaps including itself. One that is not answering
+    /// counts as slow, since the directory takes seconds to miss a dead node, and meanwhile finds it the idlest.
     pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
+        let mut fit = self.quick_voters(leader, own);
+        fit.retain(|&id| id == leader.id || leader.is_answering(id));
+        leader.membership.voters().filter(|id| !fit.contains(id)).map(|id| id.node).collect()
+    }
+
+    /// The voters that have stated their slowness, and would not be clearly slower leaders than the quickest.
+    fn quick_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<ReplicaId> {
         let membership = leader.membership;
-        let expected = |id: ReplicaId| match id == leader.id {
-            true => Some(own),
-            false => self.expected(id.node).filter(|_| leader.is_answering(id)),
-        };
+        let expected = |id: ReplicaId| if id == leader.id { Some(own) } else { self.expected(id.node) };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
         // A handover takes several commits, and then the successor gets the whole backlog. While commits are slow, one that is
         // any slower than the leader may never work that off.
@@ -130,7 +134,7 @@ impl MemberSlowness {
         };
         let is_slow =
             |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);
-        membership.voters().filter(is_slow).map(|id| id.node).collect()
+        membership.voters().filter(|id| !is_slow(id)).collect()
     }
 
     /// Returns the follower, of those that have its whole log, to which the winner of an election should hand over. It tries once a term.
@@ -158,7 +162,7 @@ impl MemberSlowness {
         self.expire(io.now, leader.as_ref().map(|&(_, own)| own));
         // A spell that is over is no reason to leave, though it is still one to be given nothing.
         let leader = leader.map(|(leader, stated)| (leader, io.present_slowness.unwrap_or(stated)));
-        let successors =
+        let mut successors =
             leader.as_ref().map_or_else(Vec::new, |(it, own)| self.quicker_followers(group, it, *own));
         let Some((leader, own)) = leader.filter(|_| !successors.is_empty()) else {
             self.slower_since = None;
@@ -169,8 +173,10 @@ impl MemberSlowness {
         if io.now < due || leader.raft.is_changing() {
             return None;
         }
+        // A follower that falls behind for a moment does not restart the wait, since a starved leader sees many such moments.
+        successors.retain(|&id| leader.is_answering(id) && leader.is_caught_up(id));
         // The choice is random, so that a node with many shards does not give them all to one other.
-        let successor = *successors.choose(&mut io.random).expect("there is one");
+        let successor = *successors.choose(&mut io.random)?;
         let (own_us, its_us) = (own.0, self.expected(successor.node).map(|it| it.0));
         tracing::info!(%group, to = %successor.node, own_us, its_us, "handing over to a quicker node");
         reached("slowness: leadership handed over");
@@ -185,8 +191,8 @@ impl MemberSlowness {
         leader: &Leadership<D>,
         own: Slowness,
     ) -> Vec<ReplicaId> {
-        let (slow, membership) = (self.slow_voters(leader, own), leader.membership);
-        if !slow.contains(&leader.id.node) {
+        let (quick, membership) = (self.quick_voters(leader, own), leader.membership);
+        if quick.contains(&leader.id) {
             return Vec::new();
         }
         let is_costly = group == GroupId::DIRECTORY || membership.is_moving();
@@ -194,7 +200,7 @@ impl MemberSlowness {
         let gains = |its| own.is_clearly_above(its) && Duration::from(own) > Duration::from(its) + least_gain;
         let staying = membership.voters().filter(|&id| Some(id) != membership.leaving);
         staying
-            .filter(|&id| !slow.contains(&id.node) && leader.is_caught_up(id))
+            .filter(|id| quick.contains(id))
             .filter(|id| self.expected(id.node).is_some_and(gains))
             .collect()
     }

@@ -47,6 +47,20 @@ fn a_leader_that_is_six_times_as_slow_leaves_within_a_second() {
 }
 
 #[test]
+fn a_slow_leader_that_hears_its_followers_only_in_bursts_still_leaves() {
+    with_members(|script, [first, second, third]| {
+        set_slowness(script, first, 6 * USUAL_US, 6 * USUAL_US);
+        for _ in 0..4 {
+            [second, third].into_iter().for_each(|follower| script.cut_one_way(follower, first));
+            script.wait(Duration::from_millis(300));
+            script.link_only(&[(first, second), (first, third), (second, third)]);
+            script.wait(Duration::from_millis(200));
+        }
+        assert!(!script.leads(first));
+    });
+}
+
+#[test]
 fn the_quicker_follower_succeeds_a_silent_leader() {
     for (slow, quick) in [(1, 2), (2, 1)] {
         with_members(|script, members| {
