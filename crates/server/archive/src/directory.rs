@@ -1,11 +1,14 @@
-//! The two calls on a directory that cost too much through `object_store`: creating a large file, and reading a range.
+//! The calls on a directory that cost too much through `object_store`: creating a large file, and those of a look-up.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use bytes::Bytes;
+use rustix::buffer::spare_capacity;
+use rustix::io::{pread, retry_on_intr};
 use tollgate_durable::{Draft, Readers, write_uncached};
 
 pub(crate) const LARGE_BYTES: usize = 1 << 20;
@@ -25,14 +28,21 @@ pub(crate) fn create(path: &Path, bytes: &[u8]) -> io::Result<bool> {
     }
 }
 
-/// As much of the range as the file has, or `None` if there is no such file.
-pub(crate) fn read_range(path: &Path, range: Range<u64>) -> io::Result<Option<Bytes>> {
-    let mut file = match File::open(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        file => file?,
-    };
-    let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
-    file.seek(SeekFrom::Start(range.start))?;
-    file.take(range.end - range.start).read_to_end(&mut bytes)?;
-    Ok(Some(bytes.into()))
+/// As much of the range as the file has.
+pub(crate) fn read_range(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+    let (file, length) = (File::open(path)?, (range.end - range.start) as usize);
+    let mut bytes = Vec::with_capacity(length);
+    while bytes.len() < length {
+        let offset = range.start + bytes.len() as u64;
+        if retry_on_intr(|| pread(&file, spare_capacity(&mut bytes), offset))? == 0 {
+            break;
+        }
+    }
+    Ok(bytes.into())
+}
+
+/// The file's inode, time and size. It is opened, since a network file system may otherwise answer from its cache.
+pub(crate) fn stamp(path: &Path) -> io::Result<String> {
+    let file = File::open(path)?.metadata()?;
+    Ok(format!("{} {} {} {}", file.ino(), file.mtime(), file.mtime_nsec() / 1000, file.len()))
 }

@@ -17,6 +17,7 @@ use tollgate_archive_rules::names;
 use crate::connections::{Connections, on_new_connections};
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
+use crate::short_calls::ShortCalls;
 use crate::{Error, Result, Traffic, archive::compute, cache::Cache, directory, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
@@ -59,6 +60,7 @@ pub struct Store {
     pub(crate) directory: Option<PathBuf>,
     /// Set for a directory, each of whose calls takes a blocking thread.
     threads: Option<Arc<Semaphore>>,
+    short_calls: Arc<ShortCalls>,
     pub(crate) discards_tables: bool,
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
@@ -79,6 +81,7 @@ impl Store {
             delay: Duration::ZERO,
             directory: None,
             threads: None,
+            short_calls: Arc::default(),
             discards_tables: false,
             doublings,
             traffic: Arc::default(),
@@ -280,8 +283,8 @@ impl Store {
         self.traffic.lock().reads += 1;
         let part = match self.directory.as_ref().map(|root| root.join(name)) {
             Some(path) => {
-                let read = self.call(|_| compute(move || directory::read_range(&path, range)));
-                self.timed(name, read).await?.map_err(Error::unreadable)?.map(|bytes| (bytes, None))
+                let read = self.read_briefly(name, move || directory::read_range(&path, range));
+                read.await?.map(|bytes| (bytes, None))
             }
             None => self.get_range_of_object(name, range).await?,
         };
@@ -318,6 +321,26 @@ impl Store {
         self.traffic.lock().reads += 1;
         let object = self.read(name, |objects| async move { objects.head(&path).await }).await?;
         Ok(object.map(|it| format!("{} {}", it.e_tag.unwrap_or_default(), it.last_modified.timestamp())))
+    }
+
+    /// Like [`Self::stamp`], but cheaper in a directory. It is in no fixed form, so it must not be stored.
+    pub(crate) async fn quick_stamp(&self, name: &str) -> Result<Option<String>> {
+        let Some(path) = self.directory.as_ref().map(|root| root.join(name)) else {
+            return self.stamp(name).await;
+        };
+        self.traffic.lock().reads += 1;
+        self.read_briefly(name, move || directory::stamp(&path)).await
+    }
+
+    async fn read_briefly<T: Send + 'static>(
+        &self,
+        name: &str,
+        read: impl FnOnce() -> std::io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>> {
+        match self.timed(name, self.call(|_| self.short_calls.clone().run(read))).await? {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            outcome => outcome.map(Some).map_err(Error::unreadable),
+        }
     }
 
     /// The names of all objects below `folder`, in no order.

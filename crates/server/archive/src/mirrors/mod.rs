@@ -116,7 +116,7 @@ impl Mirror {
         if !archive.store.is_directory() {
             return Ok(());
         }
-        if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
+        if archive.store.quick_stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
             return Ok(());
         }
         // The true store may be back before the next check, which would then keep what was read from this one.
@@ -185,7 +185,7 @@ impl Mirrors {
         let archive = store.opened().ok_or(Error::Untrusted)?;
         let probe = archive.leave_probe(node, slot).await?;
         // In this order, a copy that is mounted in between is never taken for the store of that identity.
-        let stamp = archive.store.stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
+        let stamp = archive.store.quick_stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
         let identity = archive.identity().await?;
         // A store that hangs must not keep this one from being confirmed.
         let others = self.stores.iter().filter(|other| other.number != store.number);
