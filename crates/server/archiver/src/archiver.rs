@@ -22,11 +22,11 @@ const UPLOADS_AT_ONCE: usize = 4;
 /// Each reads an index of 16 KiB at a time.
 const WITNESSING_AT_ONCE: usize = 64;
 /// This makes 2,000 reads a second at most.
-const READS_AT_ONCE: usize = 16;
+const READS_AT_ONCE: u32 = 16;
 /// Each asks a payment's home where it is, and mostly waits for the answer.
-const LOCATES_AT_ONCE: usize = 64;
+const LOCATES_AT_ONCE: u32 = 64;
 /// Each reads a page from disk, on the thread that writes checkpoints.
-const PAGE_READS_AT_ONCE: usize = 2;
+const PAGE_READS_AT_ONCE: u32 = 2;
 
 pub struct Archiver {
     pub(crate) settings: ArchiverSettings,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::party_queues::PartyQueues;
 
@@ -21,23 +21,28 @@ use crate::party_queues::PartyQueues;
 pub const READ_WITHIN: Duration = Duration::from_millis(2500);
 /// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
 const STALLED_AFTER: Duration = READ_WITHIN;
-/// A read keeps its turn for at least this long.
+/// A read counts as taking at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It bounds memory, and is over a minute of reads.
 const MAX_WAITING_READS: usize = 1 << 17;
 
 /// Runs a few reads at a time. The parties that want some take turns.
 pub struct ReadRation<P> {
-    turns: Arc<Semaphore>,
+    at_once: u32,
+    turns: Semaphore,
+    /// When the reads so far would have ended, if each had taken its shortest turn.
+    due: Mutex<Instant>,
     queues: PartyQueues<P>,
     successes: AtomicU64,
 }
 
 impl<P: Eq + Hash> ReadRation<P> {
     /// Allows 125 reads a second for each one `at_once`.
-    pub fn new(at_once: usize) -> Self {
+    pub fn new(at_once: u32) -> Self {
         Self {
-            turns: Arc::new(Semaphore::new(at_once)),
+            at_once,
+            turns: Semaphore::new(at_once as usize),
+            due: Instant::now().into(),
             queues: PartyQueues::new(),
             successes: AtomicU64::new(0),
         }
@@ -56,7 +61,7 @@ impl<P: Eq + Hash> ReadRation<P> {
         self.run_for(SHORTEST_TURN, party, read)
     }
 
-    /// Like [`Self::run`], for a cheaper read, which need not keep its turn as long.
+    /// Like [`Self::run`], for a cheaper read, which counts as a shorter turn.
     pub async fn run_for<T, F: Future<Output = Option<T>>>(
         &self,
         shortest_turn: Duration,
@@ -66,25 +71,35 @@ impl<P: Eq + Hash> ReadRation<P> {
         let queue = Some(self.queues.of(party)).filter(|it| Arc::strong_count(it) <= MAX_WAITING_READS)?;
         let mut wait_for_turn = pin!(async {
             let _first = queue.lock().await;
-            self.turns.clone().acquire_owned().await.expect("it is never closed")
+            let turn = self.turns.acquire().await.expect("it is never closed");
+            self.keep_pace(shortest_turn).await;
+            turn
         });
-        let turn = loop {
+        let _turn = loop {
             let successes = self.successes.load(Relaxed);
             match timeout(STALLED_AFTER, &mut wait_for_turn).await {
-                Ok(turn) => break Arc::new(turn),
+                Ok(turn) => break turn,
                 Err(_) if self.successes.load(Relaxed) == successes => return None,
                 Err(_) => {}
             }
         };
-        let (kept, shortest) = (turn.clone(), sleep(shortest_turn));
-        tokio::spawn(async move {
-            shortest.await;
-            drop(kept);
-        });
         // It is made only now, and boxed, so that a read which waits takes little memory.
         let answer = timeout(READ_WITHIN, Box::pin(read())).await.ok()??;
         self.successes.fetch_add(1, Relaxed);
         Some(answer)
+    }
+
+    /// Reads may be one turn ahead of the pace. Only those beyond that need a timer, which costs a thread's waking.
+    async fn keep_pace(&self, shortest_turn: Duration) {
+        let now = Instant::now();
+        let due = {
+            let mut due = self.due.lock();
+            *due = now.max(*due) + shortest_turn / self.at_once;
+            *due
+        };
+        if due > now + SHORTEST_TURN {
+            sleep_until(due - SHORTEST_TURN).await;
+        }
     }
 }
 
@@ -115,7 +130,16 @@ impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
 mod tests {
     use std::cell::Cell;
 
+    use tokio::time::sleep;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_take_no_time_are_still_rationed() {
+        let (ration, began) = (ReadRation::new(16), Instant::now());
+        futures::future::join_all((0..2016).map(|_| ration.run((), async || Some(())))).await;
+        assert_eq!(began.elapsed().as_millis(), 1000);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn under_overload_every_read_is_delayed_and_none_is_refused() {
@@ -148,7 +172,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn reads_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
-        let (ration, began) = (ReadRation::new(1), tokio::time::Instant::now());
+        let (ration, began) = (ReadRation::new(1), Instant::now());
         futures::future::join_all((0..200).map(|_| ration.run((), std::future::pending::<Option<()>>))).await;
         assert!(began.elapsed() <= STALLED_AFTER + READ_WITHIN, "{:?}", began.elapsed());
     }
