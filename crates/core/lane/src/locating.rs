@@ -20,6 +20,14 @@ pub enum RecordPlace {
     Unlisted,
 }
 
+/// Which replica of the home is asked.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum HomeReplica {
+    Leader,
+    /// This node's replica of the shard. If it has none, the answer is [`RecordPlace::Unlisted`].
+    Here(GroupId),
+}
+
 /// Where the answer to a [`crate::LaneMessage::Locate`] goes.
 #[derive(Debug, Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LocateCaller {

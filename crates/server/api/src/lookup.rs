@@ -1,5 +1,5 @@
-//! The look-ups that read a whole payment. Each begins with a status query, so it is admitted and charged as one, and
-//! an invented ID goes no further.
+//! The look-ups that read a whole payment. Each is charged as one status query, and makes one unless this node knows
+//! the payment to be accepted. So an invented ID causes no read of a record.
 //!
 //! `look_up_payment` is the only way from a route to a payment's record, so it is where a
 //! token that is limited to some owners is refused the payments of others.
@@ -11,7 +11,7 @@ use tollgate_payment::{
     RetryReason, SignedPayment, owners_in,
 };
 
-use crate::{Caller, Denied, Scope, Service};
+use crate::{Caller, Denied, RecordRead, Scope, Service};
 
 const UNREADABLE: Retry = Retry::new(RetryReason::ArchiveUnavailable, 200);
 const UNCONFIRMED: Retry = Retry::new(RetryReason::NoMajority, 200);
@@ -26,22 +26,36 @@ impl dyn Service {
             Err(Denied::Unconfirmed) => return Ok(PaymentLookup::Unavailable(UNCONFIRMED)),
             caller => caller?,
         };
-        let record = match self.ask_one(caller, ClientRequest::Status(id)).await {
-            ClientResponse::Status(PaymentStatus::Accepted) => self.clone().record(caller.client, id).await,
-            ClientResponse::Status(PaymentStatus::NotFound) => return Ok(PaymentLookup::NotFound),
-            ClientResponse::Status(PaymentStatus::Expired) => return Ok(PaymentLookup::Expired),
-            ClientResponse::Status(PaymentStatus::MaybeLost { for_good }) => {
-                return Ok(PaymentLookup::MaybeLost { for_good });
-            }
-            ClientResponse::Status(PaymentStatus::Unavailable(retry)) => {
-                return Ok(PaymentLookup::Unavailable(retry));
-            }
-            other => unreachable!("{other:?} answers another request"),
+        let read = match self.find_accepted(caller, id).await {
+            Ok(read) => read,
+            Err(answer) => return Ok(answer),
         };
-        let Some(record) = record else { return Ok(PaymentLookup::Unavailable(UNREADABLE)) };
+        let Some(record) = read.await else { return Ok(PaymentLookup::Unavailable(UNREADABLE)) };
         let visible = self.visible_owners(token)?;
         let may_see = visible.is_empty() || owners_in(&record.signed).any(|owner| visible.contains(&owner));
         if may_see { Ok(PaymentLookup::Accepted(record)) } else { Err(Denied::OtherOwner) }
+    }
+
+    /// The read of an accepted payment, or else the answer.
+    async fn find_accepted(
+        self: &Arc<Self>,
+        caller: Caller,
+        id: PaymentId,
+    ) -> Result<RecordRead, PaymentLookup> {
+        if let Some(read) = self.accepted_here(caller, id).await {
+            return Ok(read);
+        }
+        let status = match self.ask_one(caller, ClientRequest::Status(id)).await {
+            ClientResponse::Status(status) => status,
+            other => unreachable!("{other:?} answers another request"),
+        };
+        match status {
+            PaymentStatus::Accepted => Ok(self.clone().record(caller.client, id)),
+            PaymentStatus::NotFound => Err(PaymentLookup::NotFound),
+            PaymentStatus::Expired => Err(PaymentLookup::Expired),
+            PaymentStatus::MaybeLost { for_good } => Err(PaymentLookup::MaybeLost { for_good }),
+            PaymentStatus::Unavailable(retry) => Err(PaymentLookup::Unavailable(retry)),
+        }
     }
 
     /// Looks up a coin by its ID alone. Shards keep no owners, so the owner and the amount are first read from the

@@ -102,15 +102,20 @@ pub trait Service: Send + Sync + 'static {
         Box::pin(async { None })
     }
 
-    /// Finds a payment that is known to be accepted, within seconds. `None` means only that it cannot be read now.
-    fn record(
-        self: Arc<Self>,
-        _client: ClientId,
-        _payment: PaymentId,
-    ) -> BoxFuture<'static, Option<PaymentRecord>> {
+    /// Finds a payment that is known to be accepted.
+    fn record(self: Arc<Self>, _client: ClientId, _payment: PaymentId) -> RecordRead {
+        Box::pin(async { None })
+    }
+
+    /// The same read, if this node knows by itself that the payment is accepted. It then counts as a look-up.
+    /// `None` says nothing of the payment, and leaves any refusal to a status query.
+    fn accepted_here(&self, _caller: Caller, _payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
         Box::pin(async { None })
     }
 }
+
+/// Gives a whole payment within seconds. `None` means only that it cannot be read now.
+pub type RecordRead = BoxFuture<'static, Option<PaymentRecord>>;
 
 /// Takes answers back to one stream or request, from any thread. Clones are equal, and hash alike.
 #[derive(Debug, Clone)]

@@ -2,8 +2,8 @@
 
 use futures::future::BoxFuture;
 use tollgate_lane::{
-    ArchiveAnswer, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SpoolTail, UploadOutcome,
-    WitnessRequest,
+    ArchiveAnswer, HomeReplica, LocateCaller, RecordPlace, ReplicaStats, SealOutcome, SpoolTail,
+    UploadOutcome, WitnessRequest,
 };
 use tollgate_payment::PaymentId;
 use tollgate_topology::GroupId;
@@ -16,8 +16,8 @@ pub trait ArchivingLanes: Send + Sync {
     /// `None` if this node has no replica of the shard, has yet to load it, or has only an uninitialized one.
     fn read_spool(&self, group: GroupId, position: u64, max_bytes: u64) -> BoxFuture<'_, Option<SpoolTail>>;
 
-    /// Asks the payment's home where its record is. The caller needs a timeout.
-    fn locate(&self, payment: PaymentId) -> BoxFuture<'_, Option<RecordPlace>>;
+    /// Asks a replica of the payment's home where its record is. The caller needs a timeout.
+    fn locate(&self, payment: PaymentId, whom: HomeReplica) -> BoxFuture<'_, Option<RecordPlace>>;
 
     fn finish_upload(&self, group: GroupId, outcome: UploadOutcome);
     fn finish_seal(&self, group: GroupId, outcome: SealOutcome);

@@ -40,7 +40,7 @@ pub use self::location::ArchiveLocation;
 pub use self::node_archive::{ARCHIVE_THREAD, NodeArchive};
 pub use self::peers::{ArchiveCall, Peers, SpoolQuery};
 pub use self::reads::start_query;
-pub use self::records::{find_record, start_spool_read};
+pub use self::records::{find_record, locate_here, read_record, start_spool_read};
 pub use self::seal::start_seal;
 pub use self::settings::ArchiverSettings;
 pub use self::upload::{start_upload, start_witnessing};

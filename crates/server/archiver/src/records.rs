@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::timeout;
 use tollgate_archive::{Accepted, Lookup, Record};
-use tollgate_lane::{RecordPlace, SpoolRead};
+use tollgate_lane::{HomeReplica, RecordPlace, SpoolRead};
 use tollgate_payment::{PaymentId, PaymentRecord};
-use tollgate_topology::ClientId;
+use tollgate_topology::{ClientId, Route};
 
 use crate::archiver::Archiver;
 use crate::node_archive::NodeArchive;
@@ -22,16 +22,43 @@ const LOCATE_WITHIN: Duration = Duration::from_millis(500);
 /// Fetching a payment decodes only its own row. An old one has taken a whole turn already, for its status.
 const FETCH_TURN: Duration = Duration::from_millis(2);
 
+/// Where the payment is, if a replica on this node has applied it. It is then accepted, and no other node need be asked.
+pub async fn locate_here(archiver: &Archiver, client: ClientId, payment: PaymentId) -> Option<RecordPlace> {
+    let is_here = |route: &&Route| route.membership.nodes().any(|node| node == archiver.settings.node);
+    let group = Some(archiver.view.borrow().shards.route(payment.prefix())).filter(is_here)?.group;
+    let place = locate(archiver, client, payment, HomeReplica::Here(group)).await;
+    place.filter(|place| *place != RecordPlace::Unlisted)
+}
+
+async fn locate(
+    archiver: &Archiver,
+    client: ClientId,
+    payment: PaymentId,
+    whom: HomeReplica,
+) -> Option<RecordPlace> {
+    let ask = || async { timeout(LOCATE_WITHIN, archiver.lanes.locate(payment, whom)).await.ok()? };
+    archiver.locates.run(client, ask).await
+}
+
+/// For a payment that is known to be accepted.
 pub async fn find_record(
     archiver: Arc<Archiver>,
     client: ClientId,
     payment: PaymentId,
 ) -> Option<PaymentRecord> {
-    let locate = || async { timeout(LOCATE_WITHIN, archiver.lanes.locate(payment)).await.ok()? };
-    let place = match archiver.locates.run(client, locate).await? {
-        RecordPlace::Spool(record) => return Some(record),
-        place => place,
-    };
+    let place = locate(&archiver, client, payment, HomeReplica::Leader).await?;
+    read_record(archiver, client, payment, place).await
+}
+
+pub async fn read_record(
+    archiver: Arc<Archiver>,
+    client: ClientId,
+    payment: PaymentId,
+    place: RecordPlace,
+) -> Option<PaymentRecord> {
+    if let RecordPlace::Spool(record) = place {
+        return Some(record);
+    }
     let archive = archiver.archive.clone();
     let task = async move {
         archiver.reads.run_for(FETCH_TURN, client, || read_from(&archiver.archive, place, payment)).await

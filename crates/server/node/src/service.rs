@@ -4,18 +4,18 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Instant;
 
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
 use tollgate_admission::{Admission, TaggedRequest};
-use tollgate_api::{Caller, Denied, Replier, Reservation, Service, Watermark};
+use tollgate_api::{Caller, Denied, RecordRead, Replier, Reservation, Service, Watermark};
 use tollgate_archiver::feed::{self, Feed};
-use tollgate_archiver::{Archiver, find_record};
+use tollgate_archiver::{Archiver, find_record, locate_here, read_record};
 use tollgate_directory::{NodeRole, View};
 use tollgate_feed::{FeedBatch, FeedError, FeedRequest};
 use tollgate_lane::{Op, Read, ShardReply, Write};
 use tollgate_mesh::Grid;
 use tollgate_operator::{Readiness, Tokens};
-use tollgate_payment::{ClientRequest, Ledger, PaymentId, PaymentRecord, PublicKey, Retry, RetryReason};
+use tollgate_payment::{ClientRequest, Ledger, PaymentId, PublicKey, Retry, RetryReason};
 use tollgate_topology::{ClientId, NodeId, Scope, Scopes};
 
 use crate::catching_up::{NodeStage, Progress};
@@ -50,13 +50,15 @@ impl PublicService {
         }
     }
 
-    /// It is charged to the caller as one look-up.
-    async fn ask_shard(&self, caller: Caller, op: Op) -> Option<ShardReply> {
+    /// Charges the caller for one look-up, and returns whether it may be answered.
+    fn admit_look_up(&self, caller: Caller) -> bool {
         let look_up = [(0, ClientRequest::Status(PaymentId([0; 32])))];
         let excess = self.access.keyring().rate_limit(caller.client).and_then(|limit| limit.charge(&look_up));
-        if excess.is_some() || self.why_not_now(caller).is_some() {
-            return None;
-        }
+        excess.is_none() && self.why_not_now(caller).is_none()
+    }
+
+    async fn ask_shard(&self, caller: Caller, op: Op) -> Option<ShardReply> {
+        self.admit_look_up(caller).then_some(())?;
         self.lanes.ask_shard(caller.client, op).await
     }
 }
@@ -116,12 +118,17 @@ impl Service for PublicService {
         self.access.authenticate(bearer_token)
     }
 
-    fn record(
-        self: Arc<Self>,
-        client: ClientId,
-        payment: PaymentId,
-    ) -> BoxFuture<'static, Option<PaymentRecord>> {
+    fn record(self: Arc<Self>, client: ClientId, payment: PaymentId) -> RecordRead {
         Box::pin(find_record(self.archiver.clone(), client, payment))
+    }
+
+    fn accepted_here(&self, caller: Caller, payment: PaymentId) -> BoxFuture<'_, Option<RecordRead>> {
+        Box::pin(async move {
+            self.why_not_now(caller).is_none().then_some(())?;
+            let place = locate_here(&self.archiver, caller.client, payment).await?;
+            let read = read_record(self.archiver.clone(), caller.client, payment, place);
+            self.admit_look_up(caller).then(|| read.boxed())
+        })
     }
 
     fn watermark(&self, caller: Caller, id: PaymentId) -> BoxFuture<'_, Option<Watermark>> {

@@ -15,7 +15,7 @@ use tollgate_witness_rules::{LastResort, MarkReply};
 use super::Lane;
 use crate::clocks::Machine;
 use crate::witnesses::{HeldOutcome, WitnessRequest};
-use crate::{LaneMessage, LocateCaller, RecordPlace, SealOutcome};
+use crate::{HomeReplica, LaneMessage, LocateCaller, RecordPlace, SealOutcome};
 
 /// A `u64` that comes first is a tag, which pairs a question with its answer.
 pub enum LaneEvent {
@@ -32,7 +32,7 @@ pub enum LaneEvent {
     /// Passes an operator's statement to a node.
     Abandon(u64, NodeId, LastResort),
     /// Asks the payment's home where its record is.
-    Locate(u64, PaymentId),
+    Locate(u64, PaymentId, HomeReplica),
     /// It is ignored unless this lane leads the group. The directory's orders are handled the same way.
     Order(GroupChange),
     /// Gives away every leadership, and takes none from now on.
@@ -83,7 +83,9 @@ impl<D: Disk + History + 'static> Lane<D> {
             LaneEvent::Abandon(tag, node, resort) => {
                 self.outbox.push((node, LaneMessage::Abandon { lane: 0, asker, tag, resort: resort.into() }))
             }
-            LaneEvent::Locate(tag, payment) => self.locate(LocateCaller { asker, tag }, payment),
+            LaneEvent::Locate(tag, payment, whom) => {
+                self.locate(now, LocateCaller { asker, tag }, payment, whom)
+            }
             LaneEvent::Order(order) => self.host.order(now, order),
             LaneEvent::HandOver => {
                 self.stopping = true;
@@ -96,6 +98,9 @@ impl<D: Disk + History + 'static> Lane<D> {
                 self.outbox.push((leader, LaneMessage::Witnessed(group, written)))
             }
             LaneEvent::ArchiveAnswer(tag, answer) => self.validator.take_archive_answer(tag, answer),
+            LaneEvent::SpoolRead(caller, place) if caller.asker == asker => {
+                self.receive(now, asker.node, LaneMessage::Located(caller, place))
+            }
             LaneEvent::SpoolRead(caller, place) => {
                 self.outbox.push((caller.asker.node, LaneMessage::Located(caller, place)))
             }
@@ -113,7 +118,10 @@ impl<D: Disk + History + 'static> Lane<D> {
         }
     }
 
-    fn locate(&mut self, caller: LocateCaller, payment: PaymentId) {
+    fn locate(&mut self, now: Now, caller: LocateCaller, payment: PaymentId, whom: HomeReplica) {
+        if let HomeReplica::Here(group) = whom {
+            return self.receive(now, self.me.node, LaneMessage::Locate { group, payment, caller });
+        }
         let route = self.validator.map().route(payment.prefix());
         let node = route.serving_node().or_else(|| route.membership.nodes().next());
         self.outbox

@@ -188,7 +188,7 @@ async fn get_record(
     Ok(Json(match service.look_up_payment(bearer_token(&headers), id).await? {
         PaymentLookup::Accepted(record) => RecordReply::Accepted {
             id,
-            encoded: hex::encode(record.signed),
+            encoded: const_hex::encode(record.signed),
             timestamp_us: record.timestamp_us.to_string(),
         },
         PaymentLookup::NotFound => RecordReply::NotFound { id },

@@ -10,7 +10,7 @@ use tollgate_directory::{
     Alarm, CommandError, CommandOutcome, DirectoryCommand, DirectoryMessage, MemoryUsage, Traffic,
 };
 use tollgate_lane::{
-    ArchiveAnswer, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace,
+    ArchiveAnswer, HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, LocateCaller, Op, RecordPlace,
     ReplicaStats, SealOutcome, ShardReply, SpoolTail, UploadOutcome, WitnessRequest, Write,
 };
 use tollgate_operator::AdminLanes;
@@ -199,10 +199,12 @@ impl ArchivingLanes for Lanes {
         })
     }
 
-    fn locate(&self, payment: PaymentId) -> BoxFuture<'_, Option<RecordPlace>> {
-        Box::pin(async move {
-            self.call(self.index_of(payment.0[2]), |reply| LaneInput::Locate(payment, reply)).await.ok()
-        })
+    fn locate(&self, payment: PaymentId, whom: HomeReplica) -> BoxFuture<'_, Option<RecordPlace>> {
+        let lane = self.index_of(match whom {
+            HomeReplica::Leader => payment.0[2],
+            HomeReplica::Here(group) => group.lane_key(),
+        });
+        Box::pin(async move { self.call(lane, |reply| LaneInput::Locate(payment, whom, reply)).await.ok() })
     }
 
     fn finish_upload(&self, group: GroupId, outcome: UploadOutcome) {

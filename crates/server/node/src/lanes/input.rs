@@ -3,7 +3,9 @@
 use tokio::sync::oneshot;
 use tollgate_admission::CheckedBatch;
 use tollgate_directory::{CommandOutcome, DirectoryCommand};
-use tollgate_lane::{Inspection, LaneEvent, LaneMessage, LaneStats, Op, RecordPlace, ShardReply, SpoolTail};
+use tollgate_lane::{
+    HomeReplica, Inspection, LaneEvent, LaneMessage, LaneStats, Op, RecordPlace, ShardReply, SpoolTail,
+};
 use tollgate_multiraft::disk::DiskDone;
 use tollgate_payment::PaymentId;
 use tollgate_topology::{ClientId, GroupId, NodeId};
@@ -25,7 +27,7 @@ pub enum LaneInput {
     },
     AskShard(ClientId, Box<Op>, oneshot::Sender<Option<ShardReply>>),
     Stats(oneshot::Sender<LaneStats>),
-    Locate(PaymentId, oneshot::Sender<RecordPlace>),
+    Locate(PaymentId, HomeReplica, oneshot::Sender<RecordPlace>),
 }
 
 impl LaneInput {

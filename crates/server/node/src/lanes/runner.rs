@@ -220,8 +220,8 @@ impl<'a> LaneRunner<'a> {
             LaneInput::AskShard(client, op, reply) => {
                 lane.handle(now, LaneEvent::AskShard(self.shard_replies.add(reply), client, op))
             }
-            LaneInput::Locate(payment, reply) => {
-                lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment))
+            LaneInput::Locate(payment, whom, reply) => {
+                lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment, whom))
             }
             LaneInput::ReadSpool { group, position, max_bytes, reply } => {
                 _ = reply.send(lane.spool_tail(group, position, max_bytes));
