@@ -8,11 +8,13 @@ mod coverage;
 mod epoch;
 pub mod names;
 mod opening;
+mod sealed_part;
 mod stream;
 
 pub use coverage::{AcceptedId, Coverage, ExpirySpan, expiry};
 pub use epoch::{Epoch, EpochCut, Predecessor, Root};
 pub use opening::{Hole, Losses, Opening, OpeningShard};
+pub use sealed_part::{Lookup, SealedPart};
 pub use stream::{
     Accepted, MAX_SEGMENT_BYTES, MAX_SEGMENT_PAYMENTS, Record, Segment, SegmentHeader, Split, StreamCursor,
 };

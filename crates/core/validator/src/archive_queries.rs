@@ -14,8 +14,8 @@ use tollgate_topology::ClientId;
 use crate::attempt::retry_later;
 
 /// The most queries that may be with the archive. A client may have only as many as are still free, which leaves room
-/// for others. The node holds streams' look-ups back by the same rule at half of this, so those are slowed and not refused.
-const MAX_QUERIES: usize = 1 << 18;
+/// for others. The node holds streams' look-ups back by the same rule at a quarter of this, so those are slowed and not refused.
+const MAX_QUERIES: usize = 1 << 19;
 /// With less room than this, queries are refused at random, and the more often the less there is. With a sharp limit,
 /// each answer's place would go to the query that a client sends on getting that answer, and never to a retry.
 const SHORT_OF_ROOM: u64 = 2048;
@@ -134,12 +134,12 @@ mod tests {
         let mut fill = |client| {
             numbers
                 .by_ref()
-                .take(400_000)
+                .take(800_000)
                 .filter(|&it| queries.ask(it, of(client), PaymentId([0; 32])))
                 .count()
         };
-        assert_eq!([fill(1), fill(2), fill(1)], [131_072, 65_536, 0]);
-        (0..1_200_000).for_each(|number| _ = queries.finish(number));
+        assert_eq!([fill(1), fill(2), fill(1)], [262_144, 131_072, 0]);
+        (0..2_400_000).for_each(|number| _ = queries.finish(number));
         assert_eq!(queries.by_client.largest(), None);
     }
 
@@ -156,9 +156,7 @@ mod tests {
     fn a_client_with_ten_http_batches_is_refused_no_old_status() {
         let mut queries = ArchiveQueries::default();
         let refused = (0..10 << 14).filter(|&it| !queries.ask(it, of(1), PaymentId([0; 32]))).count();
-        tollgate_known_bug::known_bug("many-old-statuses-at-one-lane", "were refused", || {
-            assert_eq!(refused, 0, "old statuses were refused")
-        });
+        assert_eq!(refused, 0, "old statuses were refused");
     }
 
     /// Four times as much is asked as the archive can answer, and new queries always come right after the answers.
@@ -166,7 +164,7 @@ mod tests {
     fn under_overload_a_retry_has_about_the_chance_of_a_new_query() {
         let (mut queries, mut numbers, mut admitted) = (ArchiveQueries::default(), 0.., [0; 2]);
         let mut with_archive = std::collections::VecDeque::new();
-        for _ in 0..16 * 20_000 {
+        for _ in 0..32 * 20_000 {
             with_archive.extend(queries.unsent.drain(..));
             for (number, ..) in with_archive.drain(..with_archive.len().min(8)) {
                 queries.finish(number);

@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
-use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, ExpirySpan, StreamCursor, expiry, names};
+use tollgate_archive_rules::{
+    Accepted, AcceptedId, Coverage, Epoch, ExpirySpan, Lookup, SealedPart, StreamCursor, expiry, names,
+};
 use tollgate_payment::PaymentId;
 use tollgate_topology::FineRange;
 
@@ -19,28 +22,32 @@ const ORIGIN_READS_AT_ONCE: usize = 8;
 /// The position and serial at which a segment starts, and its name.
 pub(crate) type ListedSegment = ((u64, u64), String);
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lookup {
-    /// A sealed file lists the ID. [`Archive::fetch`] gives the payment and its timestamp.
-    Accepted(AcceptedId),
-    /// A sealed file covers this ID and does not list it. This is final.
-    NeverAccepted,
-    /// No sealed file covers this ID, which proves nothing.
-    Unknown,
-}
-
 impl Archive {
-    /// Looks the ID up in the sealed files. With warm caches that takes one ranged read, and with cold ones at most
-    /// eight listings and three reads.
+    /// Looks the ID up in the sealed files.
     pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
+        Ok(self.sealed_part(id).await?.map_or(Lookup::Unknown, |part| part.lookup(id)))
+    }
+
+    /// The part of a sealed file that covers the ID, if any does. With warm caches that takes one ranged read, and with cold
+    /// ones at most eight listings and three reads.
+    pub async fn sealed_part(&self, id: &PaymentId) -> Result<Option<SealedPart>> {
         let _permit = self.lookups.try_acquire().map_err(|_| Error::Busy)?;
         let Some(coverage) = self.coverage_of(id).await? else {
-            return self.check_present().await.map(|()| Lookup::Unknown);
+            return self.check_present().await.map(|()| None);
         };
         // The name was made from the coverage, and a file is refused unless its header gives that name.
         assert!(coverage.covers(id));
-        let row = self.find_row(&self.sealed_indexes, &names::sealed(&coverage), &id.0).await?;
-        Ok(row.map_or(Lookup::NeverAccepted, Lookup::Accepted))
+        let name = names::sealed(&coverage);
+        let index = self.index_for::<AcceptedId>(&self.sealed_indexes, &name, &id.0).await?;
+        let rows = match index.group_for(&id.0) {
+            Some(group) => group.decode(&name, self.read_group(&name, group).await?)?,
+            None => Vec::new(),
+        };
+        let later_epochs = self.lineage.iter().take_while(|epoch| epoch.number != coverage.epoch);
+        let (first, next) = index.first_keys_around(&id.0);
+        let (later_from, ids) =
+            (later_epochs.map(Epoch::ids_from).min(), (first.map(PaymentId), next.map(PaymentId)));
+        Ok(Some(SealedPart::new(coverage, later_from, ids, rows)))
     }
 
     pub(crate) async fn coverage_of(&self, id: &PaymentId) -> Result<Option<Coverage>> {
@@ -124,15 +131,15 @@ impl Archive {
         if let Some(name) = folders().find_map(|folder| last_before(&self.segment_names.get(&folder)?))
             && self.segment_indexes.get(&name).is_none_or(|index| serial <= index.header.end.serial)
         {
-            match self.find_row::<Accepted>(&self.segment_indexes, &name, &key).await {
+            match self.find_payment(&name, &key).await {
                 Ok(None) | Err(Error::Missing { .. }) => {}
                 row => return Ok(row?.filter(|payment| payment.id == *id)),
             }
         }
         for folder in folders() {
             if let Some(name) = last_before(&self.list_segments(&folder).await?) {
-                let row = self.find_row(&self.segment_indexes, &name, &key).await?;
-                return Ok(row.filter(|payment: &Accepted| payment.id == *id));
+                let row = self.find_payment(&name, &key).await?;
+                return Ok(row.filter(|payment| payment.id == *id));
             }
         }
         Ok(None)
@@ -174,27 +181,32 @@ impl Archive {
         Ok(home(&origins, id, serial))
     }
 
-    async fn find_row<R: Row>(
+    async fn find_payment(&self, name: &str, key: &Key) -> Result<Option<Accepted>> {
+        let index = self.index_for::<Accepted>(&self.segment_indexes, name, key).await?;
+        let Some(group) = index.group_for(key) else { return Ok(None) };
+        group.find(name, self.read_group(name, group).await?, key)
+    }
+
+    async fn index_for<R: Row>(
         &self,
         cache: &Cache<Index<R::Header>>,
         name: &str,
         key: &Key,
-    ) -> Result<Option<R>> {
+    ) -> Result<Arc<Index<R::Header>>> {
         // Every answer reads the file, so that a lost one is noticed whichever ID is asked for. If no row group can
         // have the key, only the index is left to read.
-        let index = match cache.get(name).filter(|index| index.group_for(key).is_some()) {
-            Some(index) => index,
-            None => {
-                let index = Arc::new(self.read_index::<R>(name).await?.ok_or_else(|| Error::missing(name))?);
-                // Each group also has its column lengths on the heap.
-                let bytes = size_of_val(&*index) + index.groups.capacity() * (size_of::<Group>() + 32);
-                cache.insert(name, index.clone(), bytes);
-                index
-            }
-        };
-        let Some(group) = index.group_for(key) else { return Ok(None) };
-        let bytes = self.store.get_range(name, group.range()).await?.ok_or_else(|| Error::missing(name))?;
-        group.find(name, bytes, key)
+        if let Some(index) = cache.get(name).filter(|index| index.group_for(key).is_some()) {
+            return Ok(index);
+        }
+        let index = Arc::new(self.read_index::<R>(name).await?.ok_or_else(|| Error::missing(name))?);
+        // Each group also has its column lengths on the heap.
+        let bytes = size_of_val(&*index) + index.groups.capacity() * (size_of::<Group>() + 32);
+        cache.insert(name, index.clone(), bytes);
+        Ok(index)
+    }
+
+    async fn read_group(&self, name: &str, group: &Group) -> Result<Bytes> {
+        self.store.get_range(name, group.range()).await?.ok_or_else(|| Error::missing(name))
     }
 }
 

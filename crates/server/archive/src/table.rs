@@ -83,6 +83,13 @@ impl<H> Index<H> {
         self.groups[..self.groups.partition_point(|group| group.first_key <= *key)].last()
     }
 
+    /// The first keys of [that group](Self::group_for) and of the next.
+    pub fn first_keys_around(&self, key: &Key) -> (Option<Key>, Option<Key>) {
+        let (until, after) =
+            self.groups.split_at(self.groups.partition_point(|group| group.first_key <= *key));
+        (until.last().map(|group| group.first_key), after.first().map(|group| group.first_key))
+    }
+
     /// The numbers of the groups that can have keys from `first` to `last`, even if keys repeat.
     pub fn groups_between(&self, first: &Key, last: &Key) -> Range<usize> {
         let start = self.groups.partition_point(|group| group.first_key < *first).saturating_sub(1);

@@ -3,17 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, watch};
 use tokio::task::JoinHandle;
-use tollgate_archive::{Lookup, Mirror, Traffic};
+use tollgate_archive::{Mirror, Traffic};
 use tollgate_directory::{Alarm, AlarmKind, View};
 use tollgate_lane::ReplicaStats;
-use tollgate_payment::{PaymentId, Rotation};
+use tollgate_payment::Rotation;
 use tollgate_storage::Storage;
 use tollgate_topology::{ClientId, NodeId};
 
 use crate::health::ArchiveFigures;
-use crate::ration::{ReadRation, SharedReads};
+use crate::old_ids::Query;
+use crate::ration::ReadRation;
 use crate::routine::RoutinePace;
 use crate::{lanes::ArchivingLanes, node_archive::NodeArchive, peers::Peers, settings::ArchiverSettings};
 
@@ -41,7 +42,8 @@ pub struct Archiver {
     pub(crate) witnessing: Semaphore,
     pub(crate) reads: ReadRation<ClientId>,
     pub(crate) locates: ReadRation<ClientId>,
-    pub(crate) look_ups: SharedReads<(ClientId, PaymentId), Option<Lookup>>,
+    pub(crate) queries: mpsc::UnboundedSender<Query>,
+    pub(crate) new_queries: Mutex<mpsc::UnboundedReceiver<Query>>,
     /// For other nodes too, whose own rations would add up.
     pub(crate) spool_reads: ReadRation<NodeId>,
     /// The same, for the pages of spools that are on disk.
@@ -60,6 +62,7 @@ impl Archiver {
         storage: Storage,
     ) -> Self {
         let has_bucket = archive.locations.iter().any(|it| !it.is_directory());
+        let (queries, new_queries) = mpsc::unbounded_channel();
         Self {
             settings,
             pace: if has_bucket { RoutinePace::BUCKETS } else { RoutinePace::DIRECTORIES },
@@ -72,7 +75,8 @@ impl Archiver {
             witnessing: Semaphore::new(WITNESSING_AT_ONCE),
             reads: ReadRation::new(READS_AT_ONCE),
             locates: ReadRation::new(LOCATES_AT_ONCE),
-            look_ups: SharedReads::new(),
+            queries,
+            new_queries: new_queries.into(),
             spool_reads: ReadRation::new(READS_AT_ONCE),
             page_reads: ReadRation::new(PAGE_READS_AT_ONCE),
             export_lag: None.into(),

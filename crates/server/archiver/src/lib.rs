@@ -16,6 +16,7 @@ mod known_stores;
 mod lanes;
 mod location;
 mod node_archive;
+mod old_ids;
 mod party_queues;
 mod peers;
 mod ration;
@@ -50,6 +51,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
     for number in 0..archiver.archive.stores.stores().len() {
         archiver.spawn(sharing::keep_confirming(archiver.clone(), number, genesis.clone()));
     }
+    archiver.spawn(reads::answer_queries(archiver.clone()));
     if !archiver.archive.discards() {
         archiver.spawn(verify::run(archiver.clone()));
         archiver.spawn(scrub::run(archiver.clone()));

@@ -10,9 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::party_queues::PartyQueues;
@@ -20,7 +19,7 @@ use crate::party_queues::PartyQueues;
 /// The longest that a read may take once it has its turn.
 pub const READ_WITHIN: Duration = Duration::from_millis(2500);
 /// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
-const STALLED_AFTER: Duration = READ_WITHIN;
+pub const STALLED_AFTER: Duration = READ_WITHIN;
 /// A read counts as taking at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It bounds memory, and is over a minute of reads.
@@ -48,8 +47,8 @@ impl<P: Eq + Hash> ReadRation<P> {
         }
     }
 
-    pub fn has_room_for(&self, party: P) -> bool {
-        Arc::strong_count(&self.queues.of(party)) <= MAX_WAITING_READS
+    pub fn at_once(&self) -> usize {
+        self.at_once as usize
     }
 
     /// `None` if there is no room, or the read fails or takes too long.
@@ -103,29 +102,6 @@ impl<P: Eq + Hash> ReadRation<P> {
     }
 }
 
-/// Lets a question that is asked again wait for the read which it has in the queue already.
-///
-/// A client gives up an attempt after a few seconds, and the node is not told. If each attempt had a read of its own, a
-/// backlog of those few seconds would grow to its limit, and every answer would come too late for as long as clients retried.
-pub struct SharedReads<K, T>(Mutex<HashMap<K, Arc<OnceCell<T>>>>);
-
-impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
-    pub fn new() -> Self {
-        Self(Mutex::default())
-    }
-
-    /// The caller must wait for the end.
-    pub async fn share(&self, question: K, read: impl Future<Output = T>) -> T {
-        let answer = self.0.lock().entry(question).or_default().clone();
-        let first = async || {
-            let answer = read.await;
-            self.0.lock().remove(&question);
-            answer
-        };
-        *answer.get_or_init(first).await
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
@@ -155,19 +131,6 @@ mod tests {
         };
         let finished = futures::future::join_all((0..200).map(ask)).await.into_iter().flatten().count();
         assert_eq!((finished, begun.get()), (200, 200));
-    }
-
-    /// The backlog takes 16 s, and each caller asks again whenever it has waited for 4 s.
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_ends_although_its_callers_give_up_and_ask_again() {
-        let reads = Arc::new((ReadRation::new(1), SharedReads::new()));
-        let attempt = |question: u32| {
-            let reads = reads.clone();
-            tokio::spawn(async move { reads.1.share(question, reads.0.run((), async || Some(()))).await })
-        };
-        let ask = async |question| while timeout(Duration::from_secs(4), attempt(question)).await.is_err() {};
-        let all = timeout(Duration::from_secs(30), futures::future::join_all((0..2000).map(ask)));
-        assert!(all.await.is_ok(), "every answer comes after its caller has given up");
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
-use tollgate_archive::{Accepted, Error, Lookup, Mirrors};
+use tollgate_archive::{Accepted, Error, Lookup, Mirrors, SealedPart};
 use tollgate_lane::ArchiveAnswer;
 use tollgate_payment::PaymentId;
 use tollgate_topology::ClientId;
@@ -12,6 +12,7 @@ use tollgate_topology::ClientId;
 use crate::archiver::Archiver;
 use crate::health::{FailedRead, ReadKind};
 use crate::node_archive::NodeArchive;
+use crate::old_ids::{self, Query};
 use crate::ration::{READ_WITHIN, SHORTEST_TURN};
 
 const REPEAT_FAILED_EVERY: Duration = Duration::from_secs(1);
@@ -22,20 +23,18 @@ pub fn start_query(
     lane: usize,
     (tag, client, payment): (u64, ClientId, PaymentId),
 ) {
-    let (archive, archiver) = (&archiver.archive, archiver.clone());
-    archive.spawn(async move {
-        if !archiver.reads.has_room_for(client) {
-            return archiver.lanes.give_archive_answer(lane, tag, ArchiveAnswer::TooMany);
+    _ = archiver.queries.send(Query { lane, tag, client, payment });
+}
+
+pub(super) async fn answer_queries(archiver: Arc<Archiver>) {
+    let answer = |Query { lane, tag, .. }, answer| {
+        if answer != ArchiveAnswer::TooMany {
+            archiver.archive.health.note_query(answer != ArchiveAnswer::Unknown);
         }
-        let read = archiver.reads.run(client, || look_up(&archiver.archive, payment));
-        let answer = match archiver.look_ups.share((client, payment), read).await {
-            Some(Lookup::Accepted(_)) => ArchiveAnswer::Accepted,
-            Some(Lookup::NeverAccepted) => ArchiveAnswer::NeverAccepted,
-            Some(Lookup::Unknown) | None => ArchiveAnswer::Unknown,
-        };
-        archiver.archive.health.note_query(answer != ArchiveAnswer::Unknown);
         archiver.lanes.give_archive_answer(lane, tag, answer);
-    });
+    };
+    let queries = &mut *archiver.new_queries.lock().await;
+    old_ids::serve(queries, &archiver.reads, |payment| look_up(&archiver.archive, payment), answer).await
 }
 
 /// A node that has just started has yet to confirm its stores, and a read should wait for that and not fail.
@@ -48,24 +47,25 @@ async fn confirmed(archive: &NodeArchive) -> &Mirrors {
 }
 
 /// For an ID that is known to be below the horizon, so that a sealed file must cover it. `None` if the archive does not say.
-async fn look_up(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
-    let lookup = look_up_as(archive, payment, ReadKind::OldId).await?;
+async fn look_up(archive: &NodeArchive, payment: PaymentId) -> Option<SealedPart> {
+    let part = look_up_as(archive, payment, ReadKind::OldId).await?;
     // A cluster that discards its payments has no sealed files, and that is no fault.
-    if lookup == Lookup::Unknown && !archive.discards() {
+    if part.is_none() && !archive.discards() {
         let why = format!("no sealed file covers {payment}");
         archive.health.note_failed_read(FailedRead { payment, kind: ReadKind::OldId, why })
     }
-    Some(lookup).filter(|lookup| *lookup != Lookup::Unknown)
+    part
 }
 
 /// For an ID that may not have been sealed yet. `None` if the archive fails.
 pub(super) async fn look_up_any(archive: &NodeArchive, payment: PaymentId) -> Option<Lookup> {
-    look_up_as(archive, payment, ReadKind::AnyId).await
+    let part = look_up_as(archive, payment, ReadKind::AnyId).await?;
+    Some(part.map_or(Lookup::Unknown, |part| part.lookup(&payment)))
 }
 
-async fn look_up_as(archive: &NodeArchive, payment: PaymentId, kind: ReadKind) -> Option<Lookup> {
-    let lookup = confirmed(archive).await.lookup(&payment).await;
-    lookup.inspect_err(|error| note_error(archive, payment, kind, error)).ok()
+async fn look_up_as(archive: &NodeArchive, payment: PaymentId, kind: ReadKind) -> Option<Option<SealedPart>> {
+    let part = confirmed(archive).await.sealed_part(&payment).await;
+    part.inspect_err(|error| note_error(archive, payment, kind, error)).ok()
 }
 
 /// `None` if the archive fails, and `Some(None)` if it does not have the payment yet.

@@ -29,7 +29,7 @@ use tollgate_topology::NodeId;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;
-use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
+use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result, SealedPart};
 
 /// How long a read waits for one store before it asks the next as well.
 const NEXT_STORE_AFTER: Duration = Duration::from_millis(250);
@@ -251,7 +251,12 @@ impl Mirrors {
 
     /// See [`Archive::lookup`].
     pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
-        self.on_first(|store| store.lookup(id), |it| *it != Lookup::Unknown).await
+        Ok(self.sealed_part(id).await?.map_or(Lookup::Unknown, |part| part.lookup(id)))
+    }
+
+    /// See [`Archive::sealed_part`].
+    pub async fn sealed_part(&self, id: &PaymentId) -> Result<Option<SealedPart>> {
+        self.on_first(|store| store.sealed_part(id), Option::is_some).await
     }
 
     /// See [`Archive::fetch`].

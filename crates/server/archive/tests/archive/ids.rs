@@ -5,7 +5,11 @@ use tollgate_topology::IdRange;
 
 use crate::support::*;
 
-on_both_stores!(absence_counts_only_where_a_file_covers_it, a_source_shard_and_its_halves_may_all_seal);
+on_both_stores!(
+    absence_counts_only_where_a_file_covers_it,
+    a_source_shard_and_its_halves_may_all_seal,
+    a_part_answers_rightly_for_its_own_ids_and_for_no_others
+);
 
 fn rows(prefix: u32, count: u64) -> Vec<AcceptedId> {
     let row = |n| AcceptedId { id: id(prefix, 2 * n, EXPIRY), serial: n, outputs: n as u16 % 2049 };
@@ -51,5 +55,28 @@ async fn a_source_shard_and_its_halves_may_all_seal(site: &TestArchive) {
     }
     for row in [rows(1, 5), rows(HALF, 5)].concat() {
         assert_eq!(archive.lookup(&row.id).await.unwrap(), Lookup::Accepted(row));
+    }
+}
+
+async fn a_part_answers_rightly_for_its_own_ids_and_for_no_others(site: &TestArchive) {
+    let (archive, accepted) = (site.open().await, rows(2, 5000));
+    archive.seal(IdRange { first: 1, last: 3 }, EXPIRY..EXPIRY + PERIOD, accepted.clone()).await.unwrap();
+    let mut parts = Vec::new();
+    // One ID before the first row group, and one in each of the three.
+    for number in [0, 100, 5000, 9999] {
+        parts.push(archive.sealed_part(&id(2, number, EXPIRY)).await.unwrap().unwrap());
+    }
+    let answers =
+        |id| Vec::from_iter(parts.iter().map(|it| it.lookup(&id)).filter(|it| *it != Lookup::Unknown));
+    for row in accepted {
+        assert_eq!(answers(row.id), [Lookup::Accepted(row)]);
+        assert_eq!(answers(id(2, 2 * row.serial - 1, EXPIRY)), [Lookup::NeverAccepted]);
+        assert_eq!(answers(id(2, 2 * row.serial, EXPIRY + PERIOD - 1)), [Lookup::NeverAccepted]);
+    }
+    for at_an_end in [id(1, 0, EXPIRY), id(3, u64::MAX, EXPIRY)] {
+        assert_eq!(answers(at_an_end), [Lookup::NeverAccepted]);
+    }
+    for uncovered in [id(0, 2, EXPIRY), id(4, 2, EXPIRY), id(2, 2, EXPIRY - 1), id(2, 2, EXPIRY + PERIOD)] {
+        assert_eq!(answers(uncovered), []);
     }
 }

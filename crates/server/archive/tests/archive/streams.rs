@@ -152,6 +152,8 @@ async fn an_epoch_keeps_its_predecessor_only_up_to_the_cut(site: &TestArchive) {
     assert_eq!(new.fetch(&dropped.id, 9).await.unwrap(), None);
     assert_eq!(new.lookup(&dropped.id).await.unwrap(), Lookup::Unknown);
     assert_eq!(new.lookup(&id(1, 9, EXPIRY - 1)).await.unwrap(), Lookup::NeverAccepted);
+    let neighbours = new.sealed_part(&id(1, 10, EXPIRY - 1)).await.unwrap().unwrap();
+    assert_eq!(neighbours.lookup(&dropped.id), Lookup::Unknown);
 }
 
 /// Nodes will make these calls from spawned tasks, so it is enough that this compiles.
