@@ -6,7 +6,7 @@
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use axum::body::{Body, HttpBody};
-use axum::http::{Request, header::CONTENT_TYPE};
+use axum::http::{Request, Version, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -104,6 +104,9 @@ impl<'a> Account<'a> {
         }
         let request = match &mut *owner {
             Some(owner) => {
+                if asked.version() == Version::HTTP_2 && payer.is_some_and(|it| it.client != owner.client) {
+                    self.memory.set_shared();
+                }
                 if payer.is_some() && owner.last_token.as_deref() != token {
                     owner.last_token = token.map(String::from);
                 }

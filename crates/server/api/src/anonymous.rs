@@ -247,11 +247,15 @@ pub(crate) struct MeteredSocket {
     pub socket: TcpStream,
     pub allowance: Arc<Allowance>,
     pub linger: Linger,
+    pub drained: Arc<CancellationToken>,
 }
 
 impl AsyncRead for MeteredSocket {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
-        let Self { socket, allowance, .. } = self.get_mut();
+        let Self { socket, allowance, drained, .. } = self.get_mut();
+        if drained.is_cancelled() {
+            return Poll::Pending;
+        }
         if allowance.is_lifted() {
             return Pin::new(socket).poll_read(cx, buf);
         }

@@ -4,9 +4,11 @@
 //! keeps alive the whole buffer into which it was read. But all that it keeps has arrived since the slowest body last
 //! had nothing waiting. So that is what a connection is charged, at its highest, since the table never shrinks.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::task::{Context, Poll};
+use std::{collections::BTreeSet, pin::Pin, sync::Arc};
 
 use parking_lot::Mutex;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 use crate::memory::Charge;
 
@@ -38,6 +40,8 @@ pub(crate) struct BodyProgress {
     /// No more than a window can be waiting. So once that much has been read, nothing from before this position is.
     window_began: usize,
     read_of_window: usize,
+    /// Made when the body first has to wait, which few do.
+    drained: Option<Pin<Box<WaitForCancellationFutureOwned>>>,
 }
 
 impl Backlog {
@@ -66,7 +70,13 @@ impl Backlog {
         state.bodies_begun += 1;
         let key = (state.poll_began, state.bodies_begun);
         state.bodies.insert(key);
-        BodyProgress { backlog: self.clone(), key, window_began: state.received, read_of_window: 0 }
+        BodyProgress {
+            backlog: self.clone(),
+            key,
+            window_began: state.received,
+            read_of_window: 0,
+            drained: None,
+        }
     }
 }
 
@@ -78,8 +88,11 @@ impl BodyProgress {
         }
     }
 
-    pub fn note_nothing_waiting(&mut self) {
+    /// Call it when the body has nothing waiting. It is ready if no more will come, since the connection is being drained.
+    pub fn poll_cut_off(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         self.advance(None);
+        let token = || CancellationToken::clone(&self.backlog.0.lock().charge.memory().drained);
+        self.drained.get_or_insert_with(|| Box::pin(token().cancelled_owned())).as_mut().poll(cx)
     }
 
     /// Moves to this position, or else to the present one.

@@ -5,6 +5,9 @@
 //! largest connection. So a client that holds less than an equal share is never harmed. Refusing more would not do:
 //! what a client has sent and does not read stays for as long as its connection.
 //!
+//! A connection on which a proxy carries several clients is *drained* first: it is no longer read, so it cannot grow, but the
+//! requests that have arrived are answered. Those that are being drained hold the limit once more at most.
+//!
 //! The number of connections is shared out in the same way, so that there is always room for one more.
 
 use std::time::{Duration, Instant};
@@ -33,6 +36,8 @@ struct PoolState {
     /// The bodies and responses of all connections, closed ones too, whose payments may still be undecided. The rest
     /// goes with its connection, and must not count here: no quota bounds it, so one client could have all others refused.
     payload_bytes: usize,
+    /// What each connection that is being drained held when that began.
+    draining: HashMap<u64, usize>,
     warned_at: Option<Instant>,
 }
 
@@ -42,7 +47,9 @@ struct OpenConnection {
     /// Known only for a connection that has an owner.
     address: Option<IpAddr>,
     bytes: usize,
+    is_shared: bool,
     evicted: CancellationToken,
+    drained: Arc<CancellationToken>,
 }
 
 /// One connection's account in the pool.
@@ -50,6 +57,8 @@ struct OpenConnection {
 pub(crate) struct ConnectionMemory {
     pool: MemoryPool,
     number: u64,
+    /// Cancelled once the connection is no longer read.
+    pub drained: Arc<CancellationToken>,
 }
 
 /// Bytes that count against a connection until this is dropped.
@@ -83,12 +92,17 @@ impl MemoryPool {
     pub fn open(&self) -> Membership {
         let (mut state, evicted) = (self.0.lock(), CancellationToken::new());
         state.opened += 1;
-        let number = state.opened;
-        state.open.insert(
-            number,
-            OpenConnection { owner: None, address: None, bytes: 0, evicted: evicted.clone() },
-        );
-        Membership { memory: ConnectionMemory { pool: self.clone(), number }, evicted }
+        let memory = ConnectionMemory { pool: self.clone(), number: state.opened, drained: Arc::default() };
+        let connection = OpenConnection {
+            owner: None,
+            address: None,
+            bytes: 0,
+            is_shared: false,
+            evicted: evicted.clone(),
+            drained: memory.drained.clone(),
+        };
+        state.open.insert(memory.number, connection);
+        Membership { memory, evicted }
     }
 }
 
@@ -110,12 +124,19 @@ impl PoolState {
     fn evict(&mut self) {
         let by_client = Holdings::from_iter(self.open.values().map(|it| (it.owner, it.bytes)));
         let largest = self.open.iter().max_by_key(|(_, it)| (by_client.of(it.owner), it.bytes));
-        let (&number, &OpenConnection { owner, bytes, .. }) =
+        let (&number, &OpenConnection { owner, bytes, is_shared, .. }) =
             largest.expect("some connection holds the bytes");
         if self.may_warn() {
             tracing::warn!(client = ?owner, bytes, "closing a connection, because clients hold too much memory");
         }
-        self.close(number);
+        let may_drain =
+            self.draining.is_empty() || self.draining.values().sum::<usize>() + bytes <= self.limit;
+        if is_shared && may_drain {
+            self.draining.insert(number, bytes);
+            self.remove(number).inspect(|connection| connection.drained.cancel());
+        } else {
+            self.close(number);
+        }
     }
 
     /// If clients own more than `limit` of these connections, the one that has the most of them loses its oldest.
@@ -150,16 +171,23 @@ impl PoolState {
     }
 
     fn close(&mut self, number: u64) {
-        if let Some(connection) = self.open.remove(&number) {
-            self.open_bytes -= connection.bytes;
-            connection.evicted.cancel();
-        }
+        self.draining.remove(&number);
+        self.remove(number).inspect(|connection| connection.evicted.cancel());
+    }
+
+    fn remove(&mut self, number: u64) -> Option<OpenConnection> {
+        self.open.remove(&number).inspect(|connection| self.open_bytes -= connection.bytes)
     }
 }
 
 impl ConnectionMemory {
     pub fn set_owner(&self, client: ClientId) {
         self.pool.0.lock().open.entry(self.number).and_modify(|it| it.owner = Some(client));
+    }
+
+    /// Call it once a second client has used the connection.
+    pub fn set_shared(&self) {
+        self.pool.0.lock().open.entry(self.number).and_modify(|it| it.is_shared = true);
     }
 
     /// Call it once the connection has an owner. It closes another if clients now own too many, in all or at this address.
@@ -245,6 +273,23 @@ mod tests {
         drop(all);
         let state = pool.0.lock();
         assert_eq!((state.open.len(), state.open_bytes, state.payload_bytes), (0, 0, 0));
+    }
+
+    #[test]
+    fn shared_connections_are_drained_while_those_together_are_within_the_limit() {
+        let pool = MemoryPool::new(100);
+        let _others = [1, 2, 3].map(|client| hold(&pool, client, 25));
+        let overfill = || {
+            let (member, mut charge) = hold(&pool, 4, 0);
+            member.memory.set_shared();
+            charge.grow_to(40);
+            member
+        };
+        let fate = |it: &Membership| (it.memory.drained.is_cancelled(), it.evicted.is_cancelled());
+        let shared = [(); 3].map(|()| overfill());
+        assert_eq!(shared.each_ref().map(fate), [(true, false), (true, false), (false, true)]);
+        drop(shared);
+        assert_eq!(fate(&overfill()), (true, false));
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl Meter {
     }
 }
 
-/// Whether a request's body failed because its client had no room for it.
+/// Whether a request's body failed because its client or its connection had no room for it.
 pub(crate) fn is_over_quota(error: &(dyn Error + 'static)) -> bool {
     iter::successors(Some(error), |&error| error.source()).any(|error| error.is::<Status>())
 }
@@ -132,8 +132,9 @@ impl HttpBody for MeteredRequest {
             self.meter.prepay(self.body.size_hint().lower().min(MAX_BATCH_BYTES as u64) as usize)?;
         }
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(cx) else {
-            self.progress.iter_mut().for_each(BodyProgress::note_nothing_waiting);
-            return Poll::Pending;
+            ready!(self.progress.as_mut().map_or(Poll::Pending, |progress| progress.poll_cut_off(cx)));
+            let closing = Status::unavailable("this connection is closing; send the request again");
+            return Poll::Ready(Some(Err(axum::Error::new(closing))));
         };
         let frame = frame.transpose()?;
         let bytes = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);

@@ -279,8 +279,12 @@ impl ConnectionContext {
     async fn serve(self, socket: TcpStream, from: IpAddr, allowance: Arc<Allowance>, _share: Share<IpAddr>) {
         let _ = socket.set_nodelay(true);
         let (unread, member) = (UnreadBody::default(), self.memory.open());
-        let socket =
-            MeteredSocket { socket, allowance: allowance.clone(), linger: Linger::new(unread.clone()) };
+        let socket = MeteredSocket {
+            socket,
+            allowance: allowance.clone(),
+            linger: Linger::new(unread.clone()),
+            drained: member.memory.drained.clone(),
+        };
         let connection = async {
             let Some(tls) = &self.tls else {
                 return self.serve_http(socket, from, &allowance, &unread, &member.memory).await;
@@ -341,6 +345,7 @@ impl ConnectionContext {
             _ = served => return,
             () = activity.idle_for(self.limits.idle_timeout) => {}
             () = allowance.spent.cancelled() => {}
+            () = memory.drained.cancelled() => {}
             () = account.until_lapsed() => {}
             () = self.stopping.cancelled() => {}
         }

@@ -3,7 +3,6 @@
 use axum::{body::Body, http::Request};
 use futures::{SinkExt, StreamExt, channel::mpsc::channel};
 use tokio::time::{sleep, timeout};
-use tollgate_known_bug::known_bug_async;
 use tollgate_proto::v1::{self, tollgate_client::TollgateClient};
 use tower::ServiceExt;
 
@@ -292,21 +291,42 @@ async fn the_length_that_a_grpc_message_announces_counts_at_once() {
 
 #[tokio::test]
 async fn a_client_is_not_harmed_by_another_that_shares_its_proxys_connection() {
-    let test = async {
-        let mut api = TestServer::with_limits(Limits { memory_bytes: 1 << 20, ..Limits::default() }).await;
-        let proxy = connect(&api).await;
-        let mut request = tonic::Request::new(v1::SubmitRequest { payment: vec![0; 10].into() });
-        request.metadata_mut().insert("authorization", "Bearer shop".parse().unwrap());
-        let mut modest = TollgateClient::new(proxy.clone());
-        let verdict = tokio::spawn(async move { modest.submit(request).await });
-        let (requests, replier) = api.next_asked().await;
+    let mut api = TestServer::with_limits(Limits { memory_bytes: 1 << 20, ..Limits::default() }).await;
+    let proxy = connect(&api).await;
+    let mut request = tonic::Request::new(v1::SubmitRequest { payment: vec![0; 10].into() });
+    request.metadata_mut().insert("authorization", "Bearer shop".parse().unwrap());
+    let mut modest = TollgateClient::new(proxy.clone());
+    let verdict = tokio::spawn(async move { modest.submit(request).await });
+    let (requests, replier) = api.next_asked().await;
 
+    let hoard = Request::post("/v1/payments").header("Authorization", "Bearer client");
+    _ = proxy.oneshot(hoard.body(tonic::body::Body::new(Body::from(vec![b' '; 2 << 20]))).unwrap()).await;
+    replier.send(vec![(requests[0].0, ACCEPTED)]);
+    assert!(verdict.await.unwrap().is_ok(), "the modest client lost its answer");
+}
+
+/// The stream is not read, so the connection is charged for all that arrives behind it. No refusal would free that.
+#[tokio::test]
+async fn a_stream_gets_its_answers_although_another_client_fills_their_connections_backlog() {
+    let limits = Limits { memory_bytes: 1 << 20, stream_requests: 1, ..Limits::default() };
+    let mut api = TestServer::with_limits(limits).await;
+    let (proxy, (mut batches, sent)) = (connect(&api).await, channel(1));
+    batches.send(v1::Questions::pack([submission(7, 10)]).next().unwrap()).await.unwrap();
+    let mut request = tonic::Request::new(sent);
+    request.metadata_mut().insert("authorization", "Bearer shop".parse().unwrap());
+    let mut answers = TollgateClient::new(proxy.clone()).ask(request).await.unwrap().into_inner();
+    let (_, replier) = api.next_asked().await;
+
+    for _ in 0..40 {
         let hoard = Request::post("/v1/payments").header("Authorization", "Bearer client");
-        _ = proxy.oneshot(hoard.body(tonic::body::Body::new(Body::from(vec![b' '; 2 << 20]))).unwrap()).await;
-        replier.send(vec![(requests[0].0, ACCEPTED)]);
-        assert!(verdict.await.unwrap().is_ok(), "the modest client lost its answer");
-    };
-    known_bug_async("shared-proxy-connection", "the modest client lost its answer", test).await;
+        let body = tonic::body::Body::new(Body::from(vec![b' '; 100_000]));
+        let sent = proxy.clone().oneshot(hoard.body(body).unwrap());
+        if timeout(A_WHILE, sent).await.is_err() {
+            break;
+        }
+    }
+    replier.send(vec![(7, ACCEPTED)]);
+    assert_eq!(answers.message().await.unwrap(), Some(v1::Answers::pack(vec![(7, ACCEPTED)])));
 }
 
 /// The end of one batch and the prefix of the next often arrive together.
