@@ -54,7 +54,7 @@ const OTHER_STORE_WITHIN: Duration = Duration::from_secs(2);
 /// Opens one store, and then checks it for ever.
 pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, genesis: Arc<Genesis>) {
     let NodeArchive { stores, locations, known, health, .. } = &*archiver.archive;
-    let (mut pause, mut was_alone) = (FIRST_RETRY, false);
+    let (mut pause, mut pause_while_new, mut was_alone) = (FIRST_RETRY, Duration::ZERO, false);
     loop {
         let (result, is_alone) = check(&archiver, number, &genesis, pause == LONGEST_RETRY).await;
         // A node that cannot archive must not lead while others can. One such answer may only mean that an outage
@@ -74,7 +74,12 @@ pub(super) async fn keep_confirming(archiver: Arc<Archiver>, number: usize, gene
             known.save(locations);
         }
         sleep(LEAST_PAUSE).await;
-        _ = timeout(USUAL_PAUSE - LEAST_PAUSE, stores.stores()[number].doubted()).await;
+        // A new store is compared only once the whole panel uses it, and until then the loss of the other is an outage.
+        let is_new = stores.stores()[number].is_write_only();
+        pause_while_new =
+            if is_new { (2 * pause_while_new).clamp(LEAST_PAUSE, USUAL_PAUSE) } else { Duration::ZERO };
+        let whole = if is_new { pause_while_new } else { USUAL_PAUSE };
+        _ = timeout(whole - LEAST_PAUSE, stores.stores()[number].doubted()).await;
         pause = FIRST_RETRY;
     }
 }

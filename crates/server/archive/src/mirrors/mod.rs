@@ -83,7 +83,8 @@ impl Mirror {
         self.confirmed.lock().is_some()
     }
 
-    fn is_write_only(&self) -> bool {
+    /// See [`LeftProbe::is_write_only`].
+    pub fn is_write_only(&self) -> bool {
         self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
 
