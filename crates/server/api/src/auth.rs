@@ -8,7 +8,7 @@ use axum::http::{HeaderMap, StatusCode, header::AUTHORIZATION, request::Parts};
 use axum::middleware::map_request;
 use thiserror::Error;
 use tollgate_payment::PublicKey;
-use tollgate_proto::v1::access::Level;
+use tollgate_proto::v1::{Access, access::Level};
 use tollgate_topology::{ClientId, Scope, Scopes};
 
 use crate::{ApiError, Service, http::read_body};
@@ -103,13 +103,18 @@ impl dyn Service {
         asker: Option<&str>,
         token_sha256: Option<[u8; 32]>,
         owner: PublicKey,
-    ) -> Result<Level, Denied> {
+    ) -> Result<Access, Denied> {
+        // In this order, the credentials that judge the token are at least as new as those that are vouched for.
+        let holds_for_ms = self.grant_holds_for(token_sha256).as_millis() as u32;
         self.authorize_reader(asker, Scope::Feed)?;
         let visible = self.visible_owners(asker)?;
         if !visible.is_empty() && !visible.contains(&owner) {
             return Err(Denied::OtherOwner);
         }
-        Ok(match self.grant(token_sha256) {
+        let grant = self.grant(token_sha256);
+        let is_for_every_owner =
+            visible.is_empty() && grant.as_ref().is_ok_and(|(_, owners)| owners.is_empty());
+        let level = match grant {
             Ok((scopes, _)) if !scopes.allows(Scope::Feed) => Level::ScopeMissing,
             Ok((_, owners)) if owners.contains(&owner) => Level::Owner,
             Ok((_, owners)) if !owners.is_empty() => Level::OtherOwner,
@@ -119,7 +124,8 @@ impl dyn Service {
             Err(Denied::Expired) => Level::Expired,
             Err(Denied::Revoked) => Level::Revoked,
             Err(_) => Level::Unknown,
-        })
+        };
+        Ok(Access { level: level.into(), holds_for_ms, is_for_every_owner })
     }
 }
 

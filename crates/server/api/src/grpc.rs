@@ -237,8 +237,7 @@ impl Tollgate for Grpc {
         let wrong_length = |_| Status::invalid_argument("a hash and an owner are 32 bytes each");
         let hash = (!token_sha256.is_empty()).then(|| token_sha256[..].try_into()).transpose();
         let (hash, owner) = (hash.map_err(wrong_length)?, owner[..].try_into().map_err(wrong_length)?);
-        let level = self.service.access(token(&request), hash, PublicKey(owner))?;
-        Ok(Response::new(v1::Access { level: level.into() }))
+        Ok(Response::new(self.service.access(token(&request), hash, PublicKey(owner))?))
     }
 
     type AskStream = BoxStream<'static, Result<v1::Answers, Status>>;

@@ -4,6 +4,7 @@ use std::{
     collections::BTreeSet,
     hash::{Hash, Hasher},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -72,6 +73,11 @@ pub trait Service: Send + Sync + 'static {
     /// The scopes and the owners of the token that has this hash.
     fn grant(&self, _token_sha256: Option<[u8; 32]>) -> Result<(Scopes, BTreeSet<PublicKey>), Denied> {
         Err(Denied::Unknown)
+    }
+
+    /// If the token is valid after this call, it neither expires for so long, nor is a revocation of it acknowledged.
+    fn grant_holds_for(&self, _token_sha256: Option<[u8; 32]>) -> Duration {
+        Duration::ZERO
     }
 
     /// The batches that follow the request's cursor. They must be made no faster than they are taken.

@@ -31,7 +31,11 @@ pub struct Lease {
 
 impl Lease {
     pub fn is_held(&self) -> bool {
-        self.last.lock().is_some_and(|(asked, _)| asked.elapsed() < LEASE)
+        !self.left().is_zero()
+    }
+
+    pub fn left(&self) -> Duration {
+        self.last.lock().map_or(Duration::ZERO, |(asked, _)| LEASE.saturating_sub(asked.elapsed()))
     }
 
     pub fn was_held(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::{FutureExt, future::BoxFuture, stream::BoxStream};
 use tokio::sync::watch;
@@ -169,6 +169,10 @@ impl Service for PublicService {
         let keyring = self.access.keyring();
         let credential = keyring.credential_by_hash(token_sha256)?;
         Ok((credential.scopes.iter().copied().collect(), credential.owners.clone()))
+    }
+
+    fn grant_holds_for(&self, token_sha256: Option<[u8; 32]>) -> Duration {
+        self.access.vouches_for(token_sha256)
     }
 
     fn feed(

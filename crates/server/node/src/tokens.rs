@@ -1,5 +1,7 @@
 //! Judging tokens: by the keyring, and by how sure the node is that its keyring is current.
 
+use std::time::{Duration, SystemTime};
+
 use futures::future::{BoxFuture, join_all};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tollgate_admission::{ANYONE, Keyring, client_of, refusal_of_unknown};
@@ -52,6 +54,16 @@ impl Access {
     /// Whether the keyring lacks no revocation that has been acknowledged.
     pub fn is_current(&self) -> bool {
         !self.are_required() || self.lease.is_held()
+    }
+
+    /// For how long another process may rely on what the keyring says of this token from now on.
+    pub fn vouches_for(&self, token_sha256: Option<[u8; 32]>) -> Duration {
+        // The other's clock may run more slowly.
+        let lease = self.lease.left() * 7 / 8;
+        let expiry_s =
+            self.keyring().credential_by_hash(token_sha256).map_or(Some(0), |it| it.expires_unix_s);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        expiry_s.map_or(lease, |it| lease.min(Duration::from_secs(it).saturating_sub(now)))
     }
 
     /// The token was judged when the request began, which may have been before the node heard of its revocation. If so,

@@ -1,7 +1,7 @@
 //! Reading whole payments back from the ledger, however old they are.
 
 use tollgate_payment::{CoinId, PaymentId, PaymentLookup, PublicKey, SignedPayment};
-use tollgate_proto::v1::{AccessRequest, access::Level};
+use tollgate_proto::v1::{Access, AccessRequest, access::Level};
 
 use crate::{Client, CoinState, ConnectionError, Error, TryError};
 
@@ -42,12 +42,18 @@ impl Client {
 
     /// What the token with this SHA-256 hash may see of an owner. It is for a service that judges its own callers.
     pub async fn access(&self, token_sha256: Option<[u8; 32]>, owner: PublicKey) -> Result<Level, Error> {
+        Ok(self.lasting_access(token_sha256, owner).await?.level())
+    }
+
+    /// Like [`Client::access`], with the time for which the answer may be reused.
+    pub async fn lasting_access(
+        &self,
+        token_sha256: Option<[u8; 32]>,
+        owner: PublicKey,
+    ) -> Result<Access, Error> {
         let token_sha256 = token_sha256.map(Vec::from).unwrap_or_default().into();
         let request = &AccessRequest { token_sha256, owner: owner.0.to_vec().into() };
-        self.persist(
-            |at| async move { Ok(self.connection(at).await?.access(request.clone()).await?.level()) },
-        )
-        .await
+        self.persist(|at| async move { Ok(self.connection(at).await?.access(request.clone()).await?) }).await
     }
 
     /// Like [`Client::coin`], for a coin whose owner and amount are not known. It reads the coin's parent.

@@ -1,9 +1,10 @@
 //! Who is asking, and about whom.
 //!
-//! The cluster judges the token of every request, and nothing is cached. So a revocation holds here as soon as it holds there.
+//! The cluster judges every token, and says [for how long](super::grants). So a revocation holds here once it is acknowledged.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::{StatusCode, request::Parts};
@@ -67,9 +68,9 @@ impl Drop for Caller {
 }
 
 impl Caller {
-    /// Asks the cluster, as must be done again after any wait. Returns whether the token is the owner's.
+    /// Judges the token, as must be done again after any wait. Returns whether the token is the owner's.
     pub async fn judge(&self) -> Result<bool, ApiError> {
-        let denied = match self.api.client.access(self.token_sha256, self.owner).await {
+        let denied = match self.level().await {
             Ok(Level::Owner) => return Ok(true),
             Ok(Level::Reader) => return Ok(false),
             Ok(Level::Unknown) => self.if_unknown,
@@ -81,6 +82,16 @@ impl Caller {
             Err(error) => return Err(cluster_failed(error)),
         };
         Err(denied.into())
+    }
+
+    async fn level(&self) -> Result<Level, tollgate_client::Error> {
+        let (Api { grants, client, .. }, now) = (&*self.api, Instant::now());
+        if let Some(level) = grants.level(self.token_sha256, self.owner, now) {
+            return Ok(level);
+        }
+        let access = client.lasting_access(self.token_sha256, self.owner).await?;
+        grants.note(self.token_sha256, self.owner, now, access);
+        Ok(access.level())
     }
 
     pub fn database_number(&self) -> usize {

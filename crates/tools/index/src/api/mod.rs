@@ -2,6 +2,7 @@
 
 mod caller;
 mod cursor;
+mod grants;
 mod hooks;
 mod listener;
 mod money;
@@ -28,6 +29,7 @@ use utoipa::{IntoResponses, OpenApi, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use self::caller::Quota;
+use self::grants::Grants;
 pub(crate) use self::listener::Listener;
 use self::replies::Complete;
 use self::waiting::{MAX_TIMEOUT_S, Progress};
@@ -43,6 +45,7 @@ struct Api {
     /// One for each database.
     progress: Vec<Progress>,
     quota: Quota,
+    grants: Grants,
 }
 
 type Reply<T> = Result<Json<T>, ApiError>;
@@ -92,7 +95,13 @@ pub(crate) async fn serve(index: Arc<Index>, listener: Listener, origins: Vec<St
         .routes(routes!(statement::get_statement_csv))
         .routes(routes!(hooks::get_webhooks, hooks::set_webhook))
         .routes(routes!(hooks::remove_webhook))
-        .with_state(Arc::new(Api { index, client, progress, quota: Quota::default() }))
+        .with_state(Arc::new(Api {
+            index,
+            client,
+            progress,
+            quota: Quota::default(),
+            grants: Grants::default(),
+        }))
         .split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("token", bearer);
