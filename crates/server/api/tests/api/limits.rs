@@ -308,7 +308,8 @@ async fn a_client_is_not_harmed_by_another_that_shares_its_proxys_connection() {
 /// The stream is not read, so the connection is charged for all that arrives behind it. No refusal would free that.
 #[tokio::test]
 async fn a_stream_gets_its_answers_although_another_client_fills_their_connections_backlog() {
-    let limits = Limits { memory_bytes: 1 << 20, stream_requests: 1, ..Limits::default() };
+    let stop_timeout = Duration::from_secs(600);
+    let limits = Limits { memory_bytes: 1 << 20, stream_requests: 1, stop_timeout, ..Limits::default() };
     let mut api = TestServer::with_limits(limits).await;
     let (proxy, (mut batches, sent)) = (connect(&api).await, channel(1));
     batches.send(v1::Questions::pack([submission(7, 10)]).next().unwrap()).await.unwrap();
@@ -321,12 +322,12 @@ async fn a_stream_gets_its_answers_although_another_client_fills_their_connectio
         let hoard = Request::post("/v1/payments").header("Authorization", "Bearer client");
         let body = tonic::body::Body::new(Body::from(vec![b' '; 100_000]));
         let sent = proxy.clone().oneshot(hoard.body(body).unwrap());
-        if timeout(A_WHILE, sent).await.is_err() {
-            break;
-        }
+        // One may be sent just after the node has stopped reading.
+        _ = timeout(A_WHILE, tokio::spawn(sent)).await;
     }
     replier.send(vec![(7, ACCEPTED)]);
     assert_eq!(answers.message().await.unwrap(), Some(v1::Answers::pack(vec![(7, ACCEPTED)])));
+    assert_eq!(answers.message().await.unwrap_err().code(), tonic::Code::Unavailable);
 }
 
 /// The end of one batch and the prefix of the next often arrive together.
