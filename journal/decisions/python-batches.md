@@ -38,3 +38,20 @@ These runs used TLS, on the same machine at a load of about 90.
 
 Only the third run of each had priority over the machine's other work, and only it reached 5,000. With four batches at once, 256 threads took 196 µs, and with one 150 and 162. We chose two, so that a batch
 that waits for a parent does not hold up the next. Starting the batch's thread outside the lock gained nothing that we could measure by itself. In a profile, over half of the client's time was in the kernel, mostly waking threads.
+
+## Tasks
+
+At efbd08f3, 256 tasks made 4,784 to 5,749 payments a second, and 256 threads 4,198 to 5,071. These were transfers, signed beforehand, sent without TLS to three nodes on 20 cores of a busy machine.
+Starting the batch's thread hands it the interpreter, so it left with the first caller to come back. A crowded client's batch now waits 1 ms first. And a loop is woken once for all outcomes that come together.
+
+| two runs: a second, at µs of CPU each | 256 tasks, a waking for each | 256 tasks, one waking | 256 threads | 16 threads |
+| --- | --- | --- | --- | --- |
+| The batch only yields | 5,337 at 170; 5,021 at 184 | 7,090 at 93; 7,277 at 86 | 4,279; 4,184 | 1,004 at 520; 960 at 568 |
+| **It waits 1 ms** | 6,769 at 130; 6,146 at 149 | **8,932 at 70; 7,278 at 84** | 4,905; 4,433 | 1,010 at 371; 1,004 at 386 |
+| 3 ms | 6,129 at 136; 7,354 at 108 | 8,729 at 63; 8,583 at 60 | 4,461; 4,607 | 903; 916 |
+| 6 ms | 7,847 at 86; 8,288 at 88 | 8,393 at 54; 7,727 at 70 | 3,982; 4,465 | 749; 786 |
+
+One waking gained nothing while the batch did not even yield: 4,844 to 5,587, against 5,047 to 6,531.
+
+Threads stay at about 5,000, since each must be woken. Having each wake the next, so that fewer queue for the interpreter, gave 5,069 to 5,487 against 4,733 to 5,121.
+We tried that only in the timing script, since an interrupted thread would break the chain.

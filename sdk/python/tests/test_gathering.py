@@ -44,6 +44,34 @@ def test_a_payment_that_must_be_retried_holds_up_no_other() -> None:
     assert max(sizes) > 1
 
 
+def test_a_cancelled_task_and_a_closed_loop_strand_no_other_task() -> None:
+    may_answer = Event()
+
+    def respond(request: Any) -> tuple[int, Any]:
+        may_answer.wait(60)
+        payments = [
+            SignedPayment.decode(bytes.fromhex(it["encoded"])) for it in request.get("payments", [request])
+        ]
+        outcomes = [{"id": it.id, "status": "accepted"} for it in payments]
+        return 200, {"outcomes": outcomes} if "payments" in request else outcomes[0]
+
+    async def start(client: AsyncClient) -> list[asyncio.Task[None]]:
+        tasks = [asyncio.create_task(client.submit(mint)) for mint in MINTS[:20]]
+        await asyncio.sleep(0)
+        return tasks
+
+    async def finish(client: AsyncClient) -> None:
+        tasks = await start(client)
+        assert all(task.cancel() for task in tasks[::2])
+        may_answer.set()
+        assert await asyncio.wait_for(asyncio.gather(*tasks[1::2]), 60) == [None] * 10
+
+    with gateway(respond) as blocking:
+        client = AsyncClient(blocking)
+        asyncio.run(start(client))
+        asyncio.run(finish(client))
+
+
 @pytest.mark.parametrize("fault", [RuntimeError, KeyboardInterrupt])
 def test_a_thread_that_does_not_start_strands_no_payment(fault: Any) -> None:
     def respond(request: Any) -> tuple[int, Any]:

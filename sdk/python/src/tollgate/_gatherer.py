@@ -4,6 +4,7 @@ While callers are few, a payment goes at once. Otherwise it joins a batch, which
 journal/decisions/python-batches.md has the figures.
 """
 
+import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from dataclasses import dataclass, field
@@ -20,6 +21,8 @@ _CALLS_AT_ONCE = 4
 _CROWDED_CALLS_AT_ONCE = 2
 # The calls under way may be waiting for a shard, or for a parent that is in this very batch.
 _LONGEST_WAIT_S = 0.02
+# The callers of a batch come back one by one. Without this wait, the first would take the free call alone.
+_CROWD_RETURNS_WITHIN_S = 0.001
 
 Settle = Callable[[int, Exception | None], None]
 """Gives the outcome of the payment at a position. Only the first counts."""
@@ -110,6 +113,8 @@ class Gatherer:
         return self._calls < (_CROWDED_CALLS_AT_ONCE if self._is_crowded else _CALLS_AT_ONCE)
 
     def _gather(self, batch: _Batch, submit: Submit) -> None:
+        if self._is_crowded:
+            time.sleep(_CROWD_RETURNS_WITHIN_S)
         with self._changed:
             self._changed.wait_for(self._has_room, _LONGEST_WAIT_S)
             if not self._close(batch):

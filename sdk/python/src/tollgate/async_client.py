@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterable
 from typing import Self
 
+from ._loop_inbox import LoopInbox
 from .client import Absent, Client, Record, Status
 from .errors import TollgateError
 from .keys import Ledger
@@ -19,6 +20,7 @@ class AsyncClient:
 
     def __init__(self, client: Client | None = None) -> None:
         self._client = client or Client()
+        self._inbox: LoopInbox | None = None
 
     async def __aenter__(self) -> Self:
         return self
@@ -30,7 +32,10 @@ class AsyncClient:
         self._client.close()
 
     async def submit(self, payment: SignedPayment) -> None:
-        await asyncio.wrap_future(self._client.submit_later(payment))
+        loop, inbox = asyncio.get_running_loop(), self._inbox
+        if inbox is None or inbox.loop is not loop:
+            inbox = self._inbox = LoopInbox(loop)
+        await inbox.watch(self._client.submit_later(payment))
 
     async def submit_all(self, payments: Iterable[SignedPayment]) -> list[TollgateError | None]:
         return await asyncio.to_thread(self._client.submit_all, payments)
