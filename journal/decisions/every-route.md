@@ -99,7 +99,7 @@ escape [its client's limits](../../docs/protocol.md#limits). A request's bytes c
 All connections together may hold [1 GiB](../../crates/server/api/src/memory.rs), however many tokens there are. A node with less than 8 GiB allows an eighth of its memory, and at least 128 MiB.
 That counts the metered bytes, the lengths that bodies and gRPC messages have announced, 16 KiB and the headers for each request, and
 [the frames that no route has read yet](../../crates/server/api/src/backlog.rs). Beyond it, the client that holds the most loses its largest connection, and the node logs a warning that names it.
-So a client that holds less than an equal share is never harmed, unless [a proxy has put it on that connection](../../journal/open-bugs/shared-proxy-connection.md). Payments outlive their connection by a few seconds, and if those bring the metered bytes to twice the bound, each client may have only 1 MiB of bodies and 1 MiB of responses
+So a client that holds less than an equal share is never harmed, and gets its answers even if [a proxy has put it on that connection](../../journal/fixed-bugs/shared-proxy-connection.md). Payments outlive their connection by a few seconds, and if those bring the metered bytes to twice the bound, each client may have only 1 MiB of bodies and 1 MiB of responses
 until they are decided. That takes the quotas of at least five tokens. Each connection's fixed buffers and the kernel's come on top.
 
 Connections are shared out in the same way. Clients may own all but 513 of a node's, and of an address's, and beyond that the client that has the most loses its oldest. So an admin or a health check always finds room.

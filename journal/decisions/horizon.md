@@ -85,9 +85,9 @@ Each of these has a test that failed first.
 
 A node reads the archive on a runtime of its own, 16 reads at a time and at most 2,000 a second. Clients take turns, and a request beyond that rate is delayed, past the usual deadline if need be. So a flood of old or invented
 IDs delays the same client's requests about old payments and its reading back of whole ones, but no payment and no other client. A stream with 16,384 unanswered look-ups is not read further.
-A request is told `archive_unavailable` if its read fails, or if no read has succeeded for 2.5 s. It is told `rate_limited` if its client has 131,072 waiting at the node, or has as many waiting at one lane as are still free of 262,144 ([a known bug](../../journal/open-bugs/many-old-statuses-at-one-lane.md)).
+A request is told `archive_unavailable` if its read fails, or if no read has succeeded for 2.5 s. It is told `rate_limited` if its client has 262,144 waiting at the node, or has as many waiting at one lane as are still free of 524,288 ([why](../../journal/fixed-bugs/many-old-statuses-at-one-lane.md)).
 Status queries on streams are [held back](../../docs/overload.md#admission) before that.
-A client's requests for one ID share a read, so a retry keeps the place of the attempt that was given up.
+All requests within one row group share a read, so a retry keeps the place of the attempt that was given up.
 
 ## In detail: how the horizon moves
 

@@ -1,9 +1,9 @@
 # The index
 
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
-- **Status:** Built. It meets its aims for throughput and webhooks. A balance's p99 just meets 5 ms under 10,000 payments a second, and misses it under more.
+- **Status:** Built. It meets its aims for throughput and webhooks. A balance's p99 meets 5 ms for a token that asks often.
 - **Key figure:** Among 10 million owners, the default four SQLite files take 34,000 `retail` payments a second, and one PostgreSQL server 39,000.
-- **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens. These lost on paper, and were not built.
+- **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens with a time of its own. These lost on paper, and were not built.
 
 ## The problem
 
@@ -28,7 +28,7 @@ The price is freshness. An answer is only as new as the slowest shard's watermar
 **Going back** is one operation, for a restore and for a change in the number of readers. A coin's making and spending cancel in either order, so undoing a payment is applying it with inputs and outputs swapped, in any order.
 The same rule handles covered coins, which are spent and never made. Any reader that sees an epoch begin rewinds a database that is still in the old one. The feed's refusal of a cursor would not be enough, since a session may have started from another database's earlier cursor.
 
-**Tokens** are judged by a node for every request, by their hash. A cache of one second would save a round trip, but would let a revoked token read after `revoke` had returned. The hash also lets a webhook stop with its token, without the index keeping a secret that can pay.
+**Tokens** are judged by a node, by their hash, and [for as long as its lease lasts](#lending-the-lease). A cache of one second would save a round trip, but would let a revoked token read after `revoke` had returned. The hash also lets a webhook stop with its token, without the index keeping a secret that can pay.
 
 **Webhooks** are leased by hook, and not by delivery. In one queue by due time, a dead receiver's backlog would have to be stepped over by everybody.
 
@@ -89,8 +89,16 @@ On a quiet machine at full size, four files then took 33,960 a second instead of
 - **A smaller cache lost.** Much of the profile is misses in SQLite's page cache, so we tried 16 MB for 256. It spilled, wrote half as much again, and took 120 µs for 87. `mmap` saved three reads for each payment, and no time: 92 µs.
 - **Whole entries in the one tree** lost on paper. At 330 bytes each they would split pages so often that nothing is saved, so the tree holds only their keys.
 - **A balance's tail is mostly the token check.** Timed by itself beside the balances, its p99 was 3.2 ms to their 4.97 under 10,000 payments a second, and 5.7 to 9.0 under 25,000. On the busy machine, balances had a p99 of 6.7 to 8.2 ms.
-  A node could lend the index the rest of its lease on credentials. That would help only a token that asks often, and adds a rule of safety, so we have not built it.
+  A node could lend the index the rest of its lease on credentials. That would help only a token that asks often, and adds a rule of safety, so we did not build it at first.
 - An index was killed 24 times under 10,000 payments a second. It then had as many entries as one that was not, and its coins and balances added up to the audit's.
+
+## Lending the lease
+
+`revoke` waits out every node's lease on credentials. So with its answer a node now says how much of its lease is left, less an eighth for the index's clock, and cut short by the token's expiry.
+The index counts that from before it asked, and so stops relying on the answer before the node itself would. It keeps no refusal.
+
+With one PostgreSQL server, 500,000 owners and 25,000 payments a second, on 20 cores of a busy machine, a balance's p50 and p99 were 1.3 and 6.2 ms, and 1.2 and 7.2. With this they were 0.7 and 3.4.
+The benchmark asks with one token. One that asks less often than every 4 s gains nothing.
 
 ## Wrong guesses
 

@@ -100,6 +100,7 @@
 - [A rotation's file was never restored, so a restore could revive a stolen key](lost-rotation-file.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
 - [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
+- [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
@@ -188,6 +189,7 @@
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
+- [Clients that share a proxy's connection were evicted together](shared-proxy-connection.md)
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
 - [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)

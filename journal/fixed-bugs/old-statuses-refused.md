@@ -25,5 +25,5 @@ Such a request leaves its task, and has no deadline. It waits for its turn for a
 
 ## Review
 
-An independent reviewer found that this fix [let retries make every answer late](old-statuses-all-late.md), which is fixed, and gave [the remaining bound](../open-bugs/many-old-statuses-at-one-lane.md) a test.
+An independent reviewer found that this fix [let retries make every answer late](old-statuses-all-late.md), which is fixed, and gave [the remaining bound](../fixed-bugs/many-old-statuses-at-one-lane.md) a test.
 A waiting request holds up no child's Commit, since its task steps aside when it ends. The four changed tests are as strict: the first demands more, two only follow the new bound, and the last checks both answers.

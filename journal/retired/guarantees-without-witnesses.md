@@ -45,7 +45,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 | 1, 2, 4 and 6, and final answers | A majority of a shard's disks go back in time, and the archive cannot show it: [it was out or slow](../fixed-bugs/outage-forgotten.md) (even if [one process restarts](../fixed-bugs/restart-beside-a-reverted-machine.md)), the machines are reverted with their memory while the only store with [the mark is down](../open-bugs/mark-in-one-store.md) or [into an outage](../fixed-bugs/reverted-into-an-outage.md), [it goes back too](../open-bugs/everything-goes-back.md), or every store loses [the last marks](../fixed-bugs/last-marks-lost-everywhere.md). Or [every disk with a payment goes back](../open-bugs/all-holders-lose-an-entry.md) before it is archived. Or a second accepted loss, with no marks left and a directory that does not know of the first, [brings back a payment that the first gave up](../fixed-bugs/given-up-payment-leaves-no-trace.md). Or marks are lost twice, the second loss leaves their register as the first did, and a machine is [reverted to the time of the first](../fixed-bugs/vouch-outlives-its-loss.md). |
 | 1 and 2, after an accepted loss | A replay [misjudges the last payments of the surviving log](../fixed-bugs/replay-undoes-acked-payments.md). |
 | 3, and a valid spend within 10 s | [Machines, links or the archive are slow](#claims-that-outlast-10-s), or a shard waits for a snapshot, for the archive or for a replay. |
-| 4: a status is given | A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../open-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
+| 4: a status is given | A shard [replays the archive](../fixed-bugs/replay-outlasts-the-limits.md), a client has [too many old requests waiting](../fixed-bugs/many-old-statuses-at-one-lane.md), or one store is lost [just after the other was replaced](../open-bugs/store-lost-before-a-copy-is-believed.md). |
 | 5: other shards go on | A stalled shard [fills the others' disks](../fixed-bugs/stalled-shard-stops-horizons.md). |
 | Payments go on while the archive is down | A shard [lacks a voter](../fixed-bugs/voter-and-store-down.md), [one voter](../fixed-bugs/one-reboot-in-an-outage.md) or [a majority](../fixed-bugs/reboot-in-an-outage.md) has rebooted (a majority needs [every store](../fixed-bugs/reboot-with-a-store-down.md)), two have [restarted together](../fixed-bugs/restarts-together-in-an-outage.md), or an election has [overwritten an entry](../fixed-bugs/overwritten-in-an-outage.md), even if [only one store is down](../fixed-bugs/overwritten-with-a-store-down.md). |
 | Every accepted payment is kept | Every store [loses a file between two reads](../open-bugs/damage-between-reads.md), or the whole panel [mounts copies](../fixed-bugs/complete-copies.md) that are then thrown away. |
@@ -59,7 +59,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 | A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../fixed-bugs/restore-in-an-outage-revives-tokens.md). |
 | Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../fixed-bugs/view-with-a-lost-era.md), and a node remembers it. |
 | A confirmed change of credentials or settings is kept | A vouched clone [forks the directory](../fixed-bugs/vouched-clone-forks-the-directory.md), which can also stop it. |
-| A client harms only itself | It [fills the ledger with coins](../fixed-bugs/token-fills-ledger.md), or [shares a proxy's connection](../open-bugs/shared-proxy-connection.md). |
+| A client harms only itself | It [fills the ledger with coins](../fixed-bugs/token-fills-ledger.md), or [shares a proxy's connection](../fixed-bugs/shared-proxy-connection.md). |
 | `this replica is current` is true | A machine was [paused together with its clock](../fixed-bugs/current-with-a-stopped-clock.md). |
 
 ## Known limits

@@ -22,7 +22,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A replay can refuse statuses and payments for more than 10 s](../fixed-bugs/replay-outlasts-the-limits.md)
 - [A restore can leave more money than was minted](../fixed-bugs/restore-creates-money.md)
 - [Valid rivals have no winner for over 10 s on slow disks](../open-bugs/rivals-on-slow-disks.md)
-- [Clients that share a proxy's connection are evicted together](../open-bugs/shared-proxy-connection.md)
+- [Clients that share a proxy's connection are evicted together](../fixed-bugs/shared-proxy-connection.md)
 - [One stalled shard stops every shard's horizon](../fixed-bugs/stalled-shard-stops-horizons.md)
 - [A vouched clone forks the directory, and both sides confirm changes](../fixed-bugs/vouched-clone-forks-the-directory.md)
 
@@ -34,7 +34,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [What ends a claim queued behind new work on narrow links](../open-bugs/claims-queue-on-narrow-links.md)
 - [A claim outlasts 10 s while its shard's majority waits for a large snapshot](../open-bugs/claims-wait-for-a-snapshot.md)
 - [A payment that was given up can come back if the archive has no trace of that restore](../fixed-bugs/given-up-payment-leaves-no-trace.md)
-- [A client with about 31,000 old statuses waiting at one lane was refused more](../open-bugs/many-old-statuses-at-one-lane.md)
+- [A client with about 31,000 old statuses waiting at one lane was refused more](../fixed-bugs/many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](../open-bugs/mark-in-one-store.md)
 - [A new shard added coins for a moment although a follower's memory was full](../open-bugs/new-shard-on-full-memory.md)
 - [A replay undid acked payments that every disk still had](../fixed-bugs/replay-undoes-acked-payments.md)
