@@ -106,6 +106,7 @@
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
+- [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)

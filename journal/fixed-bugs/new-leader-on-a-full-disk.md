@@ -27,7 +27,7 @@ The test of real nodes is unchanged.
 An independent reviewer found that a split still left a gap, if only a follower's disk was full. The new shard forgot what it had been passed at its first tick, since that follower had yet to say anything about it.
 On 12 of 16 seeds it then accepted payments for about 50 ms. A lane now also passes what other nodes have said of a shard to one that is split from it.
 `a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full` plays that script.
-A second reviewer showed that [full memory had the same gap](../open-bugs/new-shard-on-full-memory.md), and moved the split and the mints into a function that both tests call. The steps and assertions are the same.
+A second reviewer showed that [full memory had the same gap](../fixed-bugs/new-shard-on-full-memory.md), and moved the split and the mints into a function that both tests call. The steps and assertions are the same.
 
 Reading found no fault in the rule about members. Learners count as members, and the messages are repeated in every tick, so one that comes before its receiver knows of a move is soon made up for.
 

@@ -11,7 +11,6 @@
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
-- [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)

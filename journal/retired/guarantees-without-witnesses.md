@@ -54,7 +54,7 @@ Each of these breaks a promise above, or one of [the longer list](../../docs/gua
 | Recovery needs no operator | A replica restarts while a partner [is down](../fixed-bugs/restart-stall.md) or [has lost its disk](../fixed-bugs/empty-disk-and-restart.md). Two histories have met, after [a false vouch](../fixed-bugs/unreleased-fork-needs-an-operator.md), [a revived shard](../fixed-bugs/restart-does-not-end-a-fork.md) or [a vouched clone](../fixed-bugs/twins-with-a-store-each.md). [Both twins exit.](../fixed-bugs/both-twins-exit-after-a-cut.md) The stores are remounted while [a node of the panel is dead](../open-bugs/dead-panel-nodes.md). A replay meets [a split that was lost](../fixed-bugs/applied-split-stops-the-replay.md). A restore [keeps newer nodes](../fixed-bugs/restore-beside-newer-nodes.md). |
 | A cluster recovers from overload | Clients [resend on a timer](../open-bugs/stale-copies-pile-up.md), far beyond its capacity. |
 | Wrong clocks refuse no valid payment, and expiry is timely | [Most clocks are ahead](../open-bugs/all-clocks-ahead.md), which [can spread](../fixed-bugs/lead-spreads.md) to other shards. Or a clock is slow after an outage, [with every voter up](../fixed-bugs/one-clock-of-three.md) or [with one missing](../fixed-bugs/two-clocks-after-outage.md). |
-| Near a limit of memory or disk, payments get `ledger_full` | A shard has split, and its full follower [has not heard of that](../open-bugs/new-shard-on-full-memory.md). |
+| Near a limit of memory or disk, payments get `ledger_full` | A shard has split, and its full follower [has not heard of that](../fixed-bugs/new-shard-on-full-memory.md). |
 | A status is never wrong | One simulated run with an accepted loss answers `not_found` wrongly, [for a reason that is not known](../fixed-bugs/wrong-not-found-in-one-seed.md). |
 | A revoked token stops working | A node [hears from nobody who knows of the revocation](../fixed-bugs/revoked-token-pays.md), or the cluster is [restored while the archive is down](../fixed-bugs/restore-in-an-outage-revives-tokens.md). |
 | Exactly the tokens that the directory lists work | The directory and the archive [go back to before an accepted loss](../fixed-bugs/view-with-a-lost-era.md), and a node remembers it. |

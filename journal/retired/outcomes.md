@@ -36,7 +36,7 @@ Older bugs are in [bugs.md](../fixed-bugs/before-f27bd9e.md).
 - [A payment that was given up can come back if the archive has no trace of that restore](../fixed-bugs/given-up-payment-leaves-no-trace.md)
 - [A client with about 31,000 old statuses waiting at one lane was refused more](../fixed-bugs/many-old-statuses-at-one-lane.md)
 - [Voters that forget together are not noticed if the only store with the mark is then down](../open-bugs/mark-in-one-store.md)
-- [A new shard added coins for a moment although a follower's memory was full](../open-bugs/new-shard-on-full-memory.md)
+- [A new shard added coins for a moment although a follower's memory was full](../fixed-bugs/new-shard-on-full-memory.md)
 - [A replay undid acked payments that every disk still had](../fixed-bugs/replay-undoes-acked-payments.md)
 - [A restore that keeps newer nodes leaves ranges without a shard, and raised no alarm](../fixed-bugs/restore-beside-newer-nodes.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](../fixed-bugs/restore-in-an-outage-revives-tokens.md)

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use tollgate_directory::MemoryUsage;
-use tollgate_known_bug::known_bug;
 use tollgate_payment::ClientRequest;
 use tollgate_topology::{ChangeKind, NodeId};
 
@@ -89,9 +88,7 @@ fn a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_s
         mints.iter().for_each(|mint| script.ask(leader, ClientRequest::Submit(mint.clone())));
         script.wait(Duration::from_secs(2));
         assert!(!script.is_accepted(mints[0].id()), "the script needs the source to be full");
-        known_bug("new-shard-on-full-memory", "the new shard has accepted a payment", || {
-            assert!(!script.is_accepted(mints[1].id()), "the new shard has accepted a payment")
-        });
+        assert!(!script.is_accepted(mints[1].id()), "the new shard has accepted a payment");
     });
 }
 

@@ -1,10 +1,9 @@
 # A new shard added coins for a moment although a follower's memory was full
 
-- **Outcome:** Partly fixed.
+- **Outcome:** Fixed.
 - **Test:** `a_new_shard_adds_no_coins_from_the_start_if_a_followers_memory_is_full` in the simulator, which failed before.
-  `a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split` is expected to fail.
+  `a_new_shard_refuses_payments_although_its_full_follower_has_not_applied_the_split` failed until [the second fix](#the-second-fix).
 - **Cost:** None.
-- **Still open:** If a follower whose memory or disk is full applies a split more than a second late, the new shard accepts payments until it has, where it should say `ledger_full`. They use up some of that node's reserve when it catches up.
 
 ## How it showed
 
@@ -28,3 +27,9 @@ One case is left, for disks as well, and no fix was tried for it. A follower nam
 
 The reviewer also checked the two tests whose set-up had been moved into shared functions, `a_new_shard_refuses_payments_from_the_start_if_a_followers_disk_is_full` and `three_urgent_snapshots_from_hung_disks_do_not_keep_out_a_healthy_fourth`.
 Their steps, timing, seeds and assertions are the same, so they are as strict.
+
+## The second fix
+
+Fullness is a fact about a node, but a lane kept it for each shard, and needed one exception for new shards and another for former members.
+It now keeps [the nodes that have lately said so](../../crates/core/lane/src/full_nodes.rs), and a shard is full while one of them is its member. Both exceptions are gone.
+A new shard has its source's lane, so what the follower says of the source reaches it.
