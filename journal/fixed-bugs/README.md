@@ -91,6 +91,7 @@
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [A stranger flooded a node's log](log-flood.md)
+- [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)

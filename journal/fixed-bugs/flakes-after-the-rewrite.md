@@ -26,4 +26,4 @@ Seven scenarios missed their time limits in the four minutes in which other work
 
 ## Review
 
-A model that had not written them read both changed tests, and the script that replaced the seed of [`lone-start-exits`](../open-bugs/lone-start-exits.md). It found each at least as strict as before.
+A model that had not written them read both changed tests, and the script that replaced the seed of [`lone-start-exits`](../fixed-bugs/lone-start-exits.md). It found each at least as strict as before.

@@ -9,7 +9,6 @@
 - [A file that every store damages or loses between two reads is lost](damage-between-reads.md)
 - [A dead node of the panel keeps the others from using stores that look like copies](dead-panel-nodes.md)
 - [Nothing notices if the archive goes back in time together with the disks](everything-goes-back.md)
-- [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [A voter that forgets is not noticed if the only witness in reach with the mark is reverted too](mark-in-one-store.md)
 - [Abandoning two witnesses does not help a group that was in an election](rival-tails-stop-a-muster.md)
 - [With witnesses, a contested payment can take over 1.5 s while leaders keep handing over](rivals-amid-handovers.md)

@@ -8,7 +8,7 @@
 //! 1. Every replica keeps the highest [`Start`] that it knows of each member, on disk and in every envelope.
 //! 2. A starting replica takes a generation above any that it hears of for itself, and asks its partners afresh.
 //! 3. A voter syncs that generation before it answers, and from then on refuses envelopes from any lower start.
-//! 4. A replica that all voters know of does not raise its generation. If it hears of a higher one, it is superseded.
+//! 4. A replica that all members know of does not raise its generation. If it hears of a higher one, it is superseded.
 //! 5. A replica that learns of a later start discards what the earlier one has given towards any quorum still open.
 //!
 //! The start that is named by the log entry which made the replica a member, in a move or a split, takes generation zero. So it

@@ -115,16 +115,16 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         }
     }
 
-    /// The voters that have yet to answer this start.
-    pub(super) fn awaited_voters(&self) -> impl Iterator<Item = ReplicaId> {
+    /// The members that have yet to answer this start.
+    fn awaited_members(&self) -> impl Iterator<Item = ReplicaId> {
         let is_awaited = |&id: &ReplicaId| self.witnessing.startup().awaits(id);
-        self.newest_membership().voters().filter(|&id| id != self.id).filter(is_awaited)
+        self.newest_membership().members.iter().map(|it| it.id).filter(|&id| id != self.id).filter(is_awaited)
     }
 
     /// Asks at the start, and whenever there is no leader. The answers also tell of commits that no leader is left to announce, and
     /// nodes outside the group tell if it has moved on.
     fn ask_partners(&mut self, io: &mut HostContext<D>, has_leader: bool) {
-        let (is_silent, mut asked) = (self.is_silent(io), BTreeSet::from_iter(self.awaited_voters()));
+        let (is_silent, mut asked) = (self.is_silent(io), BTreeSet::from_iter(self.awaited_members()));
         let startup = self.witnessing.startup_mut();
         if is_silent || !startup.tick(io.tuning.tick) {
             return;
@@ -148,14 +148,18 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     }
 
     pub(super) fn try_join(&mut self, io: &HostContext<D>) {
-        let have_all_answered =
-            self.newest_membership().includes(self.id) && self.awaited_voters().next().is_none();
-        let Some(term) = self.witnessing.startup_mut().try_join(have_all_answered) else {
+        let members = self.newest_membership();
+        let have_voters_answered = members.includes(self.id)
+            && self.awaited_members().all(|id| members.voters().all(|voter| voter != id));
+        if have_voters_answered && self.awaited_members().next().is_none() {
+            self.witnessing.startup_mut().note_known_to_all();
+        }
+        let Some(term) = self.witnessing.startup_mut().try_join(have_voters_answered) else {
             return;
         };
         self.raft.step_down(term);
         self.raft.abstain();
-        if !have_all_answered {
+        if !have_voters_answered {
             reached("witnesses: a replica started without a partner");
             // The wait has used up an election timeout. A partner that already stands gets the time to ask once more.
             self.election.shorten_wait_to(&mut self.raft, 3 * io.tuning.heartbeat_ticks);

@@ -22,7 +22,7 @@ pub(crate) struct Startup {
     age: Duration,
     next_request: Duration,
     has_joined: bool,
-    /// Every voter has answered, so no earlier start of this node can still turn out to rank above this one.
+    /// Every member has answered, so no earlier start of this node can still turn out to rank above this one.
     is_known_to_all: bool,
     term: u64,
     committed: Position,
@@ -60,8 +60,8 @@ impl Startup {
         self.answered.keys().copied().filter(|_| !self.has_joined)
     }
 
-    pub fn awaits(&self, voter: ReplicaId) -> bool {
-        !self.is_known_to_all && self.answered.get(&voter) != Some(&true)
+    pub fn awaits(&self, member: ReplicaId) -> bool {
+        !self.is_known_to_all && self.answered.get(&member) != Some(&true)
     }
 
     pub fn take_answer(&mut self, from: ReplicaId, round: u64, theirs: &RecoveryState) {
@@ -87,11 +87,15 @@ impl Startup {
         is_due
     }
 
+    /// Call it once the learners have answered too. One may be alone in knowing of an earlier start.
+    pub fn note_known_to_all(&mut self) {
+        self.is_known_to_all = true;
+    }
+
     /// If the replica is to take part in Raft from now on, returns the term in which it must not vote.
-    pub fn try_join(&mut self, have_all_answered: bool) -> Option<u64> {
-        self.is_known_to_all |= have_all_answered;
+    pub fn try_join(&mut self, have_voters_answered: bool) -> Option<u64> {
         let may_join =
-            self.is_known_to_all || self.age >= OPTIONAL_REPLY_TIMEOUT || planted(Bug::StartUnasked);
+            have_voters_answered || self.age >= OPTIONAL_REPLY_TIMEOUT || planted(Bug::StartUnasked);
         (may_join && !std::mem::replace(&mut self.has_joined, true)).then_some(self.term)
     }
 
@@ -127,7 +131,7 @@ impl Startup {
         self.is_from_disk && !self.has_joined
     }
 
-    /// Whether a higher start of this node may have ended long ago, unknown to this disk and to the voters that have answered. One
+    /// Whether a higher start of this node may have ended long ago, unknown to this disk and to the members that have answered. One
     /// that outranks this start a second time is running.
     pub fn may_have_ended(&mut self, rival: Incarnation) -> bool {
         !self.has_joined || (!self.is_known_to_all && self.outranked_since_joining.insert(rival))

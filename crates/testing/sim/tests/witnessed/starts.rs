@@ -1,8 +1,9 @@
 //! Nodes that start on sound, damaged and old disks.
 
 use tollgate_multiraft::WitnessWait;
+use tollgate_topology::ChangeKind;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, node};
 use crate::process::SHARD;
 
 #[test]
@@ -100,4 +101,26 @@ fn old_disks_that_name_former_witnesses_say_that_they_lack_an_entry() {
     assert!(!cluster.commits_within(10.0, SHARD, "y"));
     let wait = cluster.status('a', SHARD).unwrap().witnessing.unwrap().wait;
     assert!(matches!(wait, Some(WitnessWait::Lacks(_))), "{wait:?}");
+}
+
+/// Only the learner `d` hears of two starts of `b`, which then comes back on an older disk.
+#[test]
+fn a_start_without_a_rival_does_not_exit() {
+    let mut cluster = Cluster::form();
+    cluster.order('a', SHARD, ChangeKind::Move { from: Some(node('c')), to: node('d') });
+    cluster.until(|cluster| cluster.processes[&'d'].host.machine(SHARD).is_some());
+    cluster.link("ac123 bd");
+    let old = cluster.image('b');
+    for name in ['b', 'b', 'd'] {
+        cluster.restart(name);
+        cluster.run(1.0);
+    }
+    cluster.link("abc123");
+    cluster.start('b', old);
+    cluster.run(2.0);
+    assert!(cluster.exited.is_empty());
+
+    cluster.heal();
+    cluster.run(2.0);
+    assert!(cluster.exited.is_empty(), "b has exited");
 }
