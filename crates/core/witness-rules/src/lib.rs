@@ -8,12 +8,14 @@
 //! The rules for leaders and for starting replicas are in `tollgate-multiraft`.
 
 mod abandonment;
+mod gathering;
 mod mark;
 mod message;
 mod roster;
 mod witness;
 
 pub use abandonment::{Abandonment, LastResort};
+pub use gathering::Gathering;
 pub use mark::{Bounds, Leader, Mark, MarkNumber};
 pub use message::{Asker, MarkReply, MarkRequest, Slot, Standing};
 pub use roster::{DiskId, FoundingRosters, Roster, Seat, StandIn, StandIns, WitnessStart};

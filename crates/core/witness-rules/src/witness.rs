@@ -79,6 +79,10 @@ impl Witness {
         rival
     }
 
+    pub fn has_unsynced(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
     /// The records made since the last call, to be added to those on the disk.
     pub fn take_unsynced(&mut self) -> Vec<Record> {
         std::mem::take(&mut self.unsynced)

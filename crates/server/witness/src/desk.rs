@@ -10,7 +10,7 @@ use std::{io, time::Instant};
 use tokio::sync::{mpsc, oneshot};
 use tollgate_mesh::{Channel, Messages};
 use tollgate_pki::Identity;
-use tollgate_witness_rules::{MarkReply, Witness};
+use tollgate_witness_rules::{Gathering, MarkReply, Witness};
 
 use crate::copies::CopyFigures;
 use crate::disk::Disk;
@@ -34,6 +34,7 @@ pub struct Desk {
     copies: Arc<CopyFigures>,
     jobs: mpsc::UnboundedReceiver<Job>,
     started: Instant,
+    gathering: Gathering,
     sync_us: u64,
     syncs: u64,
     written_bytes: u64,
@@ -67,7 +68,7 @@ impl Desk {
         copies: Arc<CopyFigures>,
     ) -> (Self, DeskQueue) {
         let ((queue, jobs), started) = (mpsc::unbounded_channel(), Instant::now());
-        let (sync_us, syncs, written_bytes, packets_sent) = Default::default();
+        let (gathering, sync_us, syncs, written_bytes, packets_sent) = Default::default();
         let desk = Self {
             witness,
             disk,
@@ -75,6 +76,7 @@ impl Desk {
             copies,
             jobs,
             started,
+            gathering,
             sync_us,
             syncs,
             written_bytes,
@@ -87,6 +89,7 @@ impl Desk {
     pub async fn serve(mut self) -> io::Result<()> {
         let (mut jobs, mut visits) = (Vec::new(), Vec::new());
         let mut replies: Vec<(Arc<Channel>, Messages)> = Vec::new();
+        let mut has_paused = false;
         while self.jobs.recv_many(&mut jobs, usize::MAX).await > 0 {
             for job in jobs.drain(..) {
                 match job {
@@ -97,6 +100,14 @@ impl Desk {
                         }
                         (reply, _) => replies.push((channel, Messages::of(&reply))),
                     },
+                }
+            }
+            let may_pause = !std::mem::take(&mut has_paused) && self.witness.has_unsynced();
+            if let Some(pause) = self.gathering.pause().filter(|_| may_pause) {
+                tokio::time::sleep(pause).await;
+                if !self.jobs.is_empty() {
+                    has_paused = true;
+                    continue;
                 }
             }
             self.sync()?;
@@ -156,6 +167,7 @@ impl Desk {
         let began = Instant::now();
         let bytes = self.disk.sync(&mut self.witness)?;
         if bytes > 0 {
+            self.gathering.note_sync(began.elapsed());
             self.syncs += 1;
             self.written_bytes += bytes as u64;
             self.sync_us = (7 * self.sync_us + began.elapsed().as_micros() as u64) / 8;

@@ -162,7 +162,7 @@ impl World {
         if it.running().is_some_and(|it| it.standing() == Standing::Unchecked) {
             self.plan_for(witness, Duration::ZERO, WitnessEvent::ReadArchive(name));
         }
-        self.plan_for(witness, Duration::ZERO, WitnessEvent::Synced(name));
+        self.plan_for(witness, Duration::ZERO, WitnessEvent::Synced(name, Duration::ZERO));
         self.start_witness(witness);
     }
 

@@ -1,9 +1,11 @@
 //! One machine of a witness: its disk, and the process that runs on it. This stands in for `tollgate-witness`.
 
-use std::mem;
+use std::{mem, time::Duration};
 
 use tollgate_topology::Incarnation;
-use tollgate_witness_rules::{DiskId, MarkReply, MarkRequest, Record, Witness, WitnessId, WitnessStart};
+use tollgate_witness_rules::{
+    DiskId, Gathering, MarkReply, MarkRequest, Record, Witness, WitnessId, WitnessStart,
+};
 
 use crate::rng::SimRng;
 use crate::server::LaneAddress;
@@ -26,12 +28,16 @@ struct WitnessProcess {
     syncing: Option<(Vec<Record>, Vec<Reply>)>,
     /// The replies that have been made since that sync began.
     waiting: Vec<Reply>,
+    gathering: Gathering,
+    is_gathering: bool,
 }
 
 pub enum Work {
     Send(Vec<Reply>),
     /// Call [`WitnessMachine::finish_sync`] later.
     Sync,
+    /// Call [`WitnessMachine::begin_sync`] after this time.
+    Gather(Duration),
 }
 
 impl WitnessMachine {
@@ -49,7 +55,8 @@ impl WitnessMachine {
 
     pub fn start(&mut self, id: WitnessId, incarnation: Incarnation) {
         let witness = Witness::start(WitnessStart { id, disk: self.disk, incarnation }, self.synced.clone());
-        self.process = Some(WitnessProcess { witness, syncing: None, waiting: Vec::new() });
+        let (syncing, waiting, gathering, is_gathering) = Default::default();
+        self.process = Some(WitnessProcess { witness, syncing, waiting, gathering, is_gathering });
     }
 
     /// Returns the part of the unfinished sync that has reached the disk.
@@ -67,16 +74,27 @@ impl WitnessMachine {
     }
 
     pub fn work(&mut self) -> Option<Work> {
-        let process = self.process.as_mut().filter(|it| it.syncing.is_none())?;
-        let (records, replies) = (process.witness.take_unsynced(), mem::take(&mut process.waiting));
-        if records.is_empty() {
-            return Some(Work::Send(replies));
+        let process = self.process.as_mut().filter(|it| it.syncing.is_none() && !it.is_gathering)?;
+        if !process.witness.has_unsynced() {
+            return Some(Work::Send(mem::take(&mut process.waiting)));
         }
-        process.syncing = Some((records, replies));
+        process.is_gathering = true;
+        process.gathering.pause().map(Work::Gather).or_else(|| self.begin_sync())
+    }
+
+    pub fn begin_sync(&mut self) -> Option<Work> {
+        let process = self.process.as_mut().filter(|it| it.is_gathering)?;
+        process.is_gathering = false;
+        process.syncing = Some((process.witness.take_unsynced(), mem::take(&mut process.waiting)));
         Some(Work::Sync)
     }
 
-    pub fn finish_sync(&mut self) -> (Vec<Record>, Vec<Reply>) {
+    pub fn finish_sync(&mut self, took: Duration) -> (Vec<Record>, Vec<Reply>) {
+        if let Some(process) = &mut self.process {
+            process.gathering.note_sync(took);
+            // A machine may have been reverted into a pause.
+            process.is_gathering = false;
+        }
         let done = self.process.as_mut().and_then(|it| it.syncing.take()).unwrap_or_default();
         self.store(&done.0);
         done

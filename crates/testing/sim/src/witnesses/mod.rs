@@ -64,7 +64,8 @@ pub struct WitnessCut {
 pub enum WitnessEvent {
     Request(NodeId, LaneAddress, MarkRequest),
     Reply(LaneAddress, MarkReply),
-    Synced(MachineId),
+    Gathered(MachineId),
+    Synced(MachineId, Duration),
     ReadArchive(MachineId),
     Start,
     EndTwin,
@@ -197,8 +198,12 @@ impl World {
                 machine.answer(place, request);
                 self.work_witness(witness, name);
             }
-            WitnessEvent::Synced(name) => {
-                let (records, replies) = it.machine(name)?.finish_sync();
+            WitnessEvent::Gathered(name) => {
+                let work = it.machine(name)?.begin_sync();
+                self.carry_out_for(witness, name, work);
+            }
+            WitnessEvent::Synced(name, took) => {
+                let (records, replies) = it.machine(name)?.finish_sync(took);
                 self.witness_checker.synced(it.id?, &records, &self.raft_checker);
                 self.reply(witness, replies);
                 self.work_witness(witness, name);
@@ -216,17 +221,20 @@ impl World {
     }
 
     fn work_witness(&mut self, witness: usize, name: MachineId) {
-        let it = &mut self.witnesses[witness];
-        match it.machine(name).and_then(WitnessMachine::work) {
+        let work = self.witnesses[witness].machine(name).and_then(WitnessMachine::work);
+        self.carry_out_for(witness, name, work);
+    }
+
+    fn carry_out_for(&mut self, witness: usize, name: MachineId, work: Option<Work>) {
+        let it = &self.witnesses[witness];
+        match work {
             Some(Work::Send(replies)) => self.reply(witness, replies),
+            Some(Work::Gather(pause)) => self.plan_for(witness, pause, WitnessEvent::Gathered(name)),
             Some(Work::Sync) => {
                 let stall = it.disk_busy_until.saturating_sub(self.event_queue.now());
                 let delay = stall + it.sync_delay + self.rng.up_to(self.mix.witness_delay);
-                self.plan_for(
-                    witness,
-                    delay * u32::from(!self.mix.are_marks_instant),
-                    WitnessEvent::Synced(name),
-                );
+                let takes = delay * u32::from(!self.mix.are_marks_instant);
+                self.plan_for(witness, takes, WitnessEvent::Synced(name, takes));
             }
             None => {}
         }
