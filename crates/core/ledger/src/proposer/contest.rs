@@ -227,6 +227,14 @@ impl Proposer {
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
         self.favour(pending, holder);
+        // A ticket that joins a claim prolongs it by up to three writes: its Claim, its Abort and its Release. On a slow log
+        // those would outlast the promise, so the ticket waits for the claim to end.
+        if holder == Some(payment)
+            && self.pace.is_slow(pending.arrived)
+            && !self.busy.knows(state, &coin, ticket)
+        {
+            return refuse(Obstacle::Held { holder: payment });
+        }
         // A Claim may be a copy of one that is queued. But on a slow log one is always queued if the payment is resent
         // often, so that must not let new tickets keep a stale claim alive.
         let may_be_queued = || self.busy.taker(&coin) == Some(&payment) && !is_stale(self);
@@ -238,14 +246,7 @@ impl Proposer {
         let is_rival = |it: &PendingWrite| !it.is_dry_run && payment_of(&it.write) != Some(payment);
         let has_rival = || self.parking.waiting_for(Awaited::Coin(coin)).any(is_rival);
         let is_behind = || !self.is_favourite(pending) && (!self.is_senior(pending, coin) || has_rival());
-        // On a slow log the claim would be overdue by the time that this ticket joined it.
-        let is_too_late = || {
-            pending.waiting.is_slowed
-                && self.pace.is_slow(pending.arrived)
-                && self.claim_age(state, &coin, self.contests.now) >= self.tuning.resolve_after / 2
-        };
-        let must_queue =
-            holder == Some(payment) && (is_stale(self) || is_too_late() || (is_contested && is_behind()));
+        let must_queue = holder == Some(payment) && (is_stale(self) || (is_contested && is_behind()));
         if !(is_contested || must_queue) || is_repeated() || planted(Bug::TrustRivals) {
             judged
         } else if is_contested && met_holder.is_none() && pending.waiting.seniority.is_none() {

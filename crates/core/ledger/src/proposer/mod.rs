@@ -313,7 +313,8 @@ impl Proposer {
                 if let Write::Abort { payment, ticket } = pending.write
                     && self.aborting.contains(&(payment, ticket)) =>
             {
-                (Awaited::Abort(payment), patience, ShardReply::Busy(RetryReason::Overloaded))
+                // It waits for nothing but the log. A refusal would end the call that the first copy is about to answer.
+                (Awaited::Abort(payment), timeouts::CLAIM_LIMIT, ShardReply::Busy(RetryReason::Overloaded))
             }
             // Rivals that one Release has woken arrive together. The most senior should not find another in the log.
             Ok(()) if is_new && self.is_favourite(pending) && self.pace.is_slow(pending.arrived) => (
