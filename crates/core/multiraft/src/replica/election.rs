@@ -37,6 +37,8 @@ pub(super) struct Election {
     eager_ticks: u32,
     /// A candidate's unanswered vote requests, at most one for each voter.
     vote_requests: Vec<Message>,
+    /// The last term in which it has sent copies of them.
+    asked_in: u64,
     silences: Silences,
 }
 
@@ -52,7 +54,17 @@ impl Election {
     pub fn new<D>(io: &mut HostContext<D>, id: ReplicaId) -> Self {
         let (timed_out, last_led, last_led_at, eager_ticks, vote_requests, silences) = Default::default();
         let timeout_ticks = draw_timeout(io);
-        Self { id, timeout_ticks, timed_out, last_led, last_led_at, eager_ticks, vote_requests, silences }
+        Self {
+            id,
+            timeout_ticks,
+            timed_out,
+            last_led,
+            last_led_at,
+            eager_ticks,
+            vote_requests,
+            asked_in: 0,
+            silences,
+        }
     }
 
     /// Whether a leader sent this message well before one that has already arrived.
@@ -165,8 +177,8 @@ impl Election {
         is_synced: bool,
     ) -> Vec<Message> {
         self.silences.expire(io.now);
-        // A vote needs the candidate's sync and then the voter's, which on slow disks outlast a timeout every time. So a
-        // candidate's timer starts when its requests leave, and runs twice as long after each timeout.
+        // A vote needs the candidate's sync and the voter's, which on slow disks outlast a timeout every time. So a
+        // candidate's timer starts when its own has ended, and runs twice as long after each timeout.
         if raft.role() != StateRole::Candidate || is_synced {
             self.adjust_timer(io, (raft, members));
             self.run_timer(io, raft);
@@ -179,8 +191,10 @@ impl Election {
         let is_asking =
             raft.role() == StateRole::Candidate && raft.election_elapsed() <= io.tuning.election_ticks / 2;
         self.vote_requests.retain(|it| is_asking && it.term == raft.term() && !raft.has_answered(it.to));
-        // During a sync, the first requests may not have left yet.
-        if is_synced { std::mem::take(&mut self.vote_requests) } else { Vec::new() }
+        // The first requests wait for the candidate's sync. If that is slow, one copy goes ahead, so that the voters sync
+        // meanwhile. More copies from a disk that hangs would keep them from standing.
+        let is_first_tick = is_asking && std::mem::replace(&mut self.asked_in, raft.term()) != raft.term();
+        if is_synced || is_first_tick { std::mem::take(&mut self.vote_requests) } else { Vec::new() }
     }
 
     /// Applies rule 1 to a follower, and rule 3 to a leader.

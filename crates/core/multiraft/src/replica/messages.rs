@@ -73,7 +73,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             MessageType::MsgSnapshot if !self.take_offer(io, &message, may_fetch) => return,
             _ => {}
         }
-        self.raft.step(message);
+        if self.raft.role() != StateRole::Candidate || self.writes.is_empty() || planted(Bug::WinUnsynced) {
+            self.raft.step(message);
+        } else if let Some(message) = self.early_votes.screen(self.raft.term(), message) {
+            self.raft.step(message);
+        }
     }
 
     /// A voter's disk is [slow](super::hung_disk), and the candidate keeps its term meanwhile.

@@ -100,6 +100,13 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         })
     }
 
+    /// Whether a leader should refuse requests. Slow witnesses get the time of two of their answers more, since a mark may
+    /// wait for the sync that is under way before its own.
+    pub(super) fn are_witnesses_overdue(&self, io: &HostContext<D>) -> bool {
+        let was_stalled = |at| self.witnessing.stalled_by(at).is_some();
+        was_stalled(io.now) && was_stalled(io.now.saturating_sub(2 * io.witnesses.usual_delay()))
+    }
+
     fn propose_roster(&mut self, io: &mut HostContext<D>) {
         let hears_every_voter = self.other_voters().all(|voter| self.is_alive(io, voter));
         let may_propose = self.is_serving() && !self.raft.is_changing() && !self.awaits_archive(io);

@@ -3,7 +3,6 @@
 use tollgate_known_bug::known_bug;
 
 use crate::cluster::Cluster;
-use crate::process::SHARD;
 
 #[test]
 fn abandoning_helps_a_group_that_was_in_an_election() {

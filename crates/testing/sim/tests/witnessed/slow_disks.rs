@@ -37,3 +37,37 @@ fn a_candidate_that_is_reverted_to_before_its_sync_counts_no_vote() {
     cluster.at('b').take(Input::Hang([false; 2]));
     cluster.commit("y");
 }
+
+/// Returns once `c` has voted for `b`, whose own vote has yet to reach its disk.
+fn vote_for_a_slow_candidate() -> Cluster {
+    let mut cluster = Cluster::form();
+    cluster.link("ab123");
+    cluster.commit("x");
+    cluster.only("bc123", "123");
+    cluster.at('b').take(Input::Hang([true; 2]));
+    cluster.until(|cluster| cluster.carries("MsgRequestVoteResponse"));
+    cluster
+}
+
+#[test]
+fn a_candidate_is_voted_for_during_its_sync_and_wins_only_after_it() {
+    for sync_s in [0.2, 3.0] {
+        let mut cluster = vote_for_a_slow_candidate();
+        let term = cluster.term('c');
+        assert!(!cluster.reaches(sync_s, |cluster| cluster.has_won('b')), "an unsynced vote has counted");
+        cluster.at('b').take(Input::Hang([false; 2]));
+        cluster.step();
+        assert!(cluster.has_won('b'), "the early vote was lost");
+        cluster.commit("y");
+        assert_eq!(cluster.term('b'), term, "the winner was deposed");
+    }
+}
+
+#[test]
+fn a_candidate_that_crashes_during_its_sync_never_leads_that_term() {
+    let mut cluster = vote_for_a_slow_candidate();
+    let term = cluster.term('c');
+    cluster.restart('b');
+    cluster.commit("y");
+    assert!(cluster.term('b') > term && cluster.is_committed("x"));
+}
