@@ -9,6 +9,11 @@ use std::time::Duration;
 
 /// About half of the time after which a request is sent again.
 const STALE_AFTER: Duration = Duration::from_millis(500);
+/// A link is narrow if a message has waited this long for it, and counts as that for the next time.
+const NARROW_AFTER: Duration = Duration::from_millis(100);
+const NARROW_FOR: Duration = Duration::from_secs(5);
+/// Each other kind of traffic gets this many times the share of one that begins work.
+const FINISHING_SHARE: usize = 8;
 /// With this much in all, a message is taken only if its own queue stays short.
 const FULL_BYTES: usize = 16 << 20;
 const SHORT_QUEUE_BYTES: usize = 16 << 10;
@@ -37,6 +42,16 @@ impl LinkTraffic {
         if may_relay { Self::Relayable(lane_key) } else { Self::Direct(lane_key) }
     }
 
+    /// Whether it is a kind of request. Those are told apart only on a congested link or in a burst, and so always queue.
+    pub fn is_request(self) -> bool {
+        matches!(self, Self::NewWork | Self::Commits | Self::LookUps)
+    }
+
+    /// What a byte of it costs in virtual time.
+    fn cost(self) -> usize {
+        if matches!(self, Self::NewWork | Self::Probes) { FINISHING_SHARE } else { 1 }
+    }
+
     fn goes_stale(self) -> bool {
         matches!(self, Self::NewWork | Self::Commits | Self::Probes | Self::Relayed(_))
     }
@@ -49,6 +64,7 @@ pub struct LinkQueue<T> {
     /// The virtual time, in bytes, at which the last message that left was finished.
     clock: usize,
     bytes: usize,
+    narrow_until: Option<Duration>,
 }
 
 struct Queue<T> {
@@ -61,13 +77,19 @@ struct Queue<T> {
 
 impl<T> Default for LinkQueue<T> {
     fn default() -> Self {
-        Self { queues: BTreeMap::new(), clock: 0, bytes: 0 }
+        Self { queues: BTreeMap::new(), clock: 0, bytes: 0, narrow_until: None }
     }
 }
 
 impl<T> LinkQueue<T> {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    /// Whether a new message should come here even if the link has room. On a narrow link, one burst that went straight out
+    /// would hold up all others for seconds.
+    pub fn is_needed(&self) -> bool {
+        !self.is_empty() || self.narrow_until.is_some()
     }
 
     /// How many messages wait.
@@ -91,6 +113,10 @@ impl<T> LinkQueue<T> {
 
     /// Returns how many messages it dropped.
     pub fn drop_stale(&mut self, now: Duration) -> usize {
+        if self.queues.values().any(|queue| queue.messages[0].0 + NARROW_AFTER < now) {
+            self.narrow_until = Some(now + NARROW_FOR);
+        }
+        self.narrow_until.take_if(|until| *until <= now);
         let mut dropped = 0;
         self.queues.retain(|traffic, queue| {
             let is_stale =
@@ -106,10 +132,12 @@ impl<T> LinkQueue<T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let finish = |queue: &Queue<T>| queue.start + queue.messages[0].1;
-        let (&traffic, queue) = self.queues.iter_mut().min_by_key(|(_, queue)| finish(queue))?;
+        let (&traffic, queue) = self
+            .queues
+            .iter_mut()
+            .min_by_key(|(traffic, it)| it.start + it.messages[0].1 * traffic.cost())?;
         let (_, bytes, message) = queue.messages.pop_front().expect("no queue is empty");
-        queue.start += bytes;
+        queue.start += bytes * traffic.cost();
         queue.bytes -= bytes;
         self.bytes -= bytes;
         self.clock = self.clock.max(queue.start);

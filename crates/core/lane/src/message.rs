@@ -5,12 +5,19 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_archive_rules::Written;
 use tollgate_flow::LinkTraffic;
-use tollgate_ledger::{Divergence, Op, Requester, Requests, ShardAudit, ShardReply, Write};
+use tollgate_ledger::{
+    Divergence, Op, RequestWriter, Requester, Requests, ShardAudit, ShardReply, ShardRequest, Write,
+};
 use tollgate_payment::PaymentId;
 use tollgate_topology::{GroupId, Route, Timestamp};
 use tollgate_witness_rules::LastResort;
 
 use crate::{LocateCaller, RecordPlace};
+
+/// On a congested link, a batch of requests is cut at this size, since nothing can overtake a message that has begun to leave.
+const PART_BYTES: usize = 2 << 10;
+/// A batch of this size is cut on any link. Validators send such bursts to a new leader, on links that may have been idle.
+const BURST_BYTES: usize = 32 << 10;
 
 /// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -150,19 +157,29 @@ impl LaneMessage {
         }
     }
 
-    /// The message in parts that each have one kind of traffic, for a link that is congested.
+    /// Whether it is large enough to congest a link by itself.
+    pub fn is_burst(&self) -> bool {
+        matches!(self, Self::Requests { requests, .. } if requests.size_bytes() >= BURST_BYTES)
+    }
+
+    /// The message in short parts that each have one kind of traffic, for a link that is congested.
     pub fn by_traffic(self) -> Vec<(LinkTraffic, Self)> {
         let other = LinkTraffic::other(self.may_relay(), self.lane_key());
         match self {
             Self::Requests { group, from, requests } => {
-                let mut parts = BTreeMap::<_, Vec<_>>::new();
-                for request in requests.iter() {
-                    parts.entry(traffic_of(&request.op).unwrap_or(other)).or_default().push(request);
+                let (mut parts, mut open) = (Vec::new(), BTreeMap::<_, RequestWriter>::new());
+                for ShardRequest { call, client, waiting, op } in requests.iter() {
+                    let traffic = traffic_of(&op).unwrap_or(other);
+                    let part = open.entry(traffic).or_insert_with(|| RequestWriter::reusing(None));
+                    part.push(call, client, &waiting, &op);
+                    if part.size_bytes() >= PART_BYTES {
+                        parts.extend(open.remove_entry(&traffic));
+                    }
                 }
-                let part = |(traffic, requests)| {
-                    (traffic, Self::Requests { group, from, requests: Requests::from_iter(requests) })
+                let finish = |(traffic, part): (_, RequestWriter)| {
+                    (traffic, Self::Requests { group, from, requests: part.finish() })
                 };
-                parts.into_iter().map(part).collect()
+                parts.into_iter().chain(open).map(finish).collect()
             }
             Self::Probe { .. } | Self::Route { .. } => vec![(LinkTraffic::Probes, self)],
             Self::Recall { .. } | Self::Recalled { .. } => vec![(LinkTraffic::LookUps, self)],

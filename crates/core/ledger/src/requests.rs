@@ -51,6 +51,10 @@ pub struct RequestView<'a> {
 pub struct RequestViews<'a>(&'a [u8]);
 
 impl Requests {
+    pub fn size_bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn is_worth_reusing(&self) -> bool {
         self.0.len() <= LARGEST_REUSED_BYTES
     }

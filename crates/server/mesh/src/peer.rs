@@ -49,7 +49,7 @@ struct PeerState {
 
 impl PeerState {
     fn is_congested(&self) -> bool {
-        !self.backlog.is_empty() || self.chosen.as_ref().is_some_and(|chosen| chosen.link.is_congested())
+        self.backlog.is_needed() || self.chosen.as_ref().is_some_and(|chosen| chosen.link.is_congested())
     }
 }
 
@@ -112,7 +112,7 @@ impl Peer {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> PushOutcome {
         let state = &mut *self.state.lock();
-        let (is_congested, mut frame) = (state.is_congested(), Vec::new());
+        let (is_congested, mut frame) = (state.is_congested() || traffic.is_request(), Vec::new());
         if !is_congested && state.outbox.len() >= MAX_OUTBOX_BYTES {
             return PushOutcome::Dropped;
         }

@@ -198,12 +198,15 @@ impl World {
             None => self.carry(packet, Duration::ZERO),
             Some(narrow) => {
                 let link = narrow.links.entry((sender, receiver)).or_default();
-                if !link.is_congested {
+                if !link.is_congested && !link.waiting.is_needed() && !packet.message.is_burst() {
                     return self.fill_link((sender, receiver), Some(packet));
                 }
                 for (traffic, message) in packet.message.by_traffic() {
                     let (now, bytes) = (self.event_queue.now(), length(&message));
                     link.waiting.push(now, traffic, bytes, Packet { message, ..packet });
+                }
+                if !link.is_congested {
+                    self.fill_link((sender, receiver), None);
                 }
             }
         }

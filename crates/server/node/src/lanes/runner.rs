@@ -295,7 +295,7 @@ impl<'a> LaneRunner<'a> {
         for (to, message) in self.output.messages.drain(..) {
             if to == *id {
                 lanes.0[lanes.index_of(message.lane_key())].post([LaneInput::FromLane(message)]);
-            } else if batch.is_congested(to) {
+            } else if batch.is_congested(to) || message.is_burst() {
                 for (traffic, part) in message.by_traffic() {
                     batch.send_as(traffic, to, part.lane_key(), options_for(&part), |it| encode(&part, it));
                 }
