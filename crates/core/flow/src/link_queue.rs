@@ -1,8 +1,9 @@
 //! The messages that wait for a link between two nodes which cannot carry them all.
 //!
 //! In one queue, heartbeats and the writes that end claims would wait behind payments, and behind the copies that their
-//! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link equally by
-//! bytes. A kind that needs little then hardly waits. What its sender will repeat anyway is dropped once it is stale.
+//! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link by bytes.
+//! A kind that needs little then hardly waits, and new work gets a smaller share than what finishes work.
+//! What its sender will repeat anyway is dropped once it is stale.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -111,7 +112,7 @@ impl<T> LinkQueue<T> {
         true
     }
 
-    /// Returns how many messages it dropped.
+    /// Call it before taking messages out. It notes how long they have waited, and returns how many it dropped.
     pub fn drop_stale(&mut self, now: Duration) -> usize {
         if self.queues.values().any(|queue| queue.messages[0].0 + NARROW_AFTER < now) {
             self.narrow_until = Some(now + NARROW_FOR);
@@ -161,5 +162,26 @@ mod tests {
         assert!(queue.push(now, LinkTraffic::Direct(2), 100, "heartbeat"));
         assert_eq!((pieces, queue.drop_stale(2 * STALE_AFTER)), (16, 1));
         assert_eq!([queue.pop(), queue.pop(), queue.pop()], ["heartbeat", "status", "piece"].map(Some));
+    }
+
+    #[test]
+    fn new_work_gets_a_small_share_but_is_never_shut_out() {
+        let mut queue = LinkQueue::default();
+        for traffic in [LinkTraffic::NewWork, LinkTraffic::Direct(1)].repeat(100) {
+            assert!(queue.push(Duration::ZERO, traffic, 100, traffic));
+        }
+        assert_eq!((0..90).filter(|_| queue.pop() == Some(LinkTraffic::NewWork)).count(), 10);
+    }
+
+    #[test]
+    fn only_a_long_wait_keeps_the_empty_queue_in_use_and_only_for_a_while() {
+        for (wait, is_narrow) in [(NARROW_AFTER / 2, false), (2 * NARROW_AFTER, true)] {
+            let mut queue = LinkQueue::default();
+            assert!(queue.push(Duration::ZERO, LinkTraffic::Direct(1), 100, ()));
+            queue.drop_stale(wait);
+            assert_eq!((queue.pop(), queue.is_needed()), (Some(()), is_narrow));
+            queue.drop_stale(wait + NARROW_FOR);
+            assert!(!queue.is_needed());
+        }
     }
 }

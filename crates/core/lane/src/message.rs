@@ -17,7 +17,7 @@ use crate::{LocateCaller, RecordPlace};
 /// On a congested link, a batch of requests is cut at this size, since nothing can overtake a message that has begun to leave.
 const PART_BYTES: usize = 2 << 10;
 /// A batch of this size is cut on any link. Validators send such bursts to a new leader, on links that may have been idle.
-const BURST_BYTES: usize = 32 << 10;
+const BURST_BYTES: usize = 16 << 10;
 
 /// A message between lanes. It may be lost, duplicated, reordered or very late.
 #[derive(Debug, Clone, PartialEq, BorshSerialize, BorshDeserialize)]

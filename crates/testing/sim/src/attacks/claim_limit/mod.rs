@@ -121,7 +121,7 @@ impl BusyDisks {
     }
 }
 
-/// A busy witness is always in a sync, so a mark takes two of them.
+/// `mark_ms` is the time of two syncs, which a mark takes if it comes just as one has begun.
 fn slow_down_witnesses(script: &mut AttackScript, mark_ms: u64) {
     script.world.witnesses.iter_mut().for_each(|it| it.sync_delay = Duration::from_millis(mark_ms / 2));
 }

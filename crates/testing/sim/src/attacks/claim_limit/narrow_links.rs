@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tollgate_known_bug::known_bug;
+use rayon::prelude::*;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
 
@@ -54,18 +54,14 @@ fn claims_end_during_a_surge_on_narrow_links() {
     (0..8).for_each(|seed| expect_within_limit(seed, None));
 }
 
-/// It stops at the first seed that shows the bug.
 #[test]
 fn claims_end_when_a_leader_dies_during_a_surge_on_narrow_links() {
-    known_bug("claims-queue-on-narrow-links", "a claim outlasted its limit", || {
-        (0..200).for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))))
-    });
+    (0..200).into_par_iter().for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))));
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn margins() {
-    use rayon::prelude::*;
     for death in [None, Some(Duration::from_secs(2))] {
         let mut longest: Vec<_> =
             (0..16).into_par_iter().map(|seed| run(seed, |it| surge(it, death))).collect();

@@ -273,16 +273,12 @@ fn rivals_find_a_winner_beside_slow_witnesses_on_a_somewhat_slow_disk() {
 
 #[test]
 fn claims_end_beside_very_slow_witnesses_while_every_voter_is_up() {
-    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SlowWitnessesAlone(2500), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SlowWitnessesAlone(2500), MANY, "a claim", |it| it.longest_claim);
 }
 
 #[test]
 fn claims_end_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share() {
-    known_bug("claims-on-slow-machines", "a claim outlasted its limit", || {
-        expect_within_limit(Case::SharedDisk(700, 1400), MANY, "a claim", |it| it.longest_claim)
-    });
+    expect_within_limit(Case::SharedDisk(700, 1400), MANY, "a claim", |it| it.longest_claim);
 }
 
 #[test]
