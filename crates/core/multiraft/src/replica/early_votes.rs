@@ -22,7 +22,7 @@ impl EarlyVotes {
                 None
             }
             // A grant would wait for the same sync, and so would depose this candidate just as it wins.
-            MessageType::MsgRequestPreVote if self.0.iter().any(|vote| vote.from == message.from) => None,
+            MessageType::MsgRequestPreVote if message.term > term => None,
             _ => Some(message),
         }
     }

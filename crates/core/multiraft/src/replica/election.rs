@@ -158,7 +158,10 @@ impl Election {
         reached("election: missed the leader by the clock");
         raft.forget_leader();
         let is_ahead = raft.last_position() > Position { term: rival.log_term, index: rival.index };
-        if is_ahead && raft.is_voter() && may_campaign {
+        if !is_ahead {
+            // Its own timer may be about to fire, and it would then compete with the rival that it is about to support.
+            raft.cap_election_elapsed(io.tuning.election_ticks / 2);
+        } else if raft.is_voter() && may_campaign {
             raft.campaign();
         }
     }
