@@ -30,8 +30,28 @@ struct Contact {
     answered: u64,
     next_probe: Now,
     unanswered_since: Option<Now>,
-    /// The longest that it has lately taken to answer, and when it did.
-    slowest: (Duration, Now),
+    slowest: Slowest,
+}
+
+/// The longest that a witness has taken to answer, in this period and the last. A slow one answers in bursts, of which only
+/// the first answer seems slow, so no single answer may replace the figure.
+#[derive(Default)]
+struct Slowest {
+    periods: [Duration; 2],
+    period_ends: Now,
+}
+
+impl Slowest {
+    fn note(&mut self, now: Now, took: Duration) {
+        if now > self.period_ends {
+            (self.periods, self.period_ends) = ([self.periods[1], Duration::ZERO], now + TAKE_SPARE_AFTER);
+        }
+        self.periods[1] = self.periods[1].max(took);
+    }
+
+    fn lately(&self) -> Duration {
+        self.periods[0].max(self.periods[1])
+    }
 }
 
 impl Contact {
@@ -76,10 +96,8 @@ impl Contacts {
             && (contact.answered + 1..=self.last_token).contains(&number)
         {
             let took = now.saturating_sub(contact.unanswered_since.unwrap_or(now));
-            if took < TAKE_SPARE_AFTER
-                && (took >= contact.slowest.0 || now > contact.slowest.1 + TAKE_SPARE_AFTER)
-            {
-                contact.slowest = (took, now);
+            if took < TAKE_SPARE_AFTER {
+                contact.slowest.note(now, took);
             }
             (contact.last, contact.answered, contact.unanswered_since) =
                 (Some((from, standing)), number, None);
@@ -100,7 +118,7 @@ impl Contacts {
         contact.last.filter(|_| {
             contact
                 .unanswered_since
-                .is_none_or(|since| now < since + WITNESS_SILENT_AFTER + contact.slowest.0)
+                .is_none_or(|since| now < since + WITNESS_SILENT_AFTER + contact.slowest.lately())
         })
     }
 
@@ -171,7 +189,7 @@ impl Contacts {
 
     /// The median, over the witnesses, of the longest that each has lately taken to answer.
     pub fn usual_delay(&self) -> Duration {
-        let mut delays = Vec::from_iter(self.by_id.values().map(|contact| contact.slowest.0));
+        let mut delays = Vec::from_iter(self.by_id.values().map(|contact| contact.slowest.lately()));
         delays.sort_unstable();
         delays.get(delays.len() / 2).copied().unwrap_or_default()
     }
@@ -182,5 +200,21 @@ impl Contacts {
             last: contact.last,
             silent_for: now.saturating_sub(contact.unanswered_since.unwrap_or(now)),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_witness_that_answers_in_bursts_seems_slow_until_it_no_longer_does() {
+        let (mut slowest, sync) = (Slowest::default(), Duration::from_millis(700));
+        for burst in 1..=20 {
+            let first = if burst <= 10 { sync } else { Duration::ZERO };
+            [Duration::ZERO, first, Duration::ZERO].into_iter().for_each(|it| slowest.note(burst * sync, it));
+            assert!(burst > 10 || slowest.lately() == sync);
+        }
+        assert_eq!(slowest.lately(), Duration::ZERO);
     }
 }
