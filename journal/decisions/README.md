@@ -133,6 +133,7 @@
 - [After its witnesses restart, a shard compares itself with its stream](stream-as-second-line.md)
 - [What succeeds the removed tests of the simulator and the core](successors-in-the-simulator.md)
 - [The faults of the removed tests of real processes stay as tests](successors-on-real-processes.md)
+- [The syncs between a leader's death and a claim's end](syncs-after-a-death.md)
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
 - [A node's threads](threads.md)

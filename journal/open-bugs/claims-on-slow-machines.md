@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `claims_end_when_a_node_dies_among_very_starved_ones` and `claims_end_when_a_majority_includes_a_follower_that_stands_still_for_seconds` in the simulator, and `so_do_starved_ones` on a bare group, all expected to fail. `claims_end_when_a_node_dies_among_starved_ones` failed without the changes to elections below, and `a_ticket_that_joins_an_overdue_claim_gets_no_more_time` guards the limit on new tickets.
 - **Cost:** [That of the partial fix](../fixed-bugs/one-very-slow-follower.md), and a validator keeps an unanswered Claim for 6 s where it was 2.3 s. A slow attempt that joins a claim which is 3 s old may be aborted, and must then try again.
-- **Still open:** After a node dies, claims can last over 10 s if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s. With syncs of 700 ms that is rare. If a mark takes 2.5 s, or 1.4 s on disks as slow, claims outlast 10 s although no node dies.
+- **Still open:** After a node dies, claims can last over 10 s if every node stands still for up to 1.5 s at a time, or if a follower that the majority needs does so for 2.5 s.
 
 ## How it showed
 
@@ -95,3 +95,11 @@ A third reviewer attacked the changes to elections on bare groups of three, in `
 [Several changes](../decisions/favourites.md) have removed the tail with stalls of 0.8 s, and nearly all of that with syncs of 700 ms. The rest is near the protocol's floor. A write waits for up to two marks, and a claim needs two more writes, which is 10 s with marks of 2.5 s. A follower that is needed must take at least five turns.
 
 Leaders also [took slow witnesses for a queue](../fixed-bugs/slow-witnesses-taken-for-a-queue.md). Curing that helped ordinary payments, but each test here that is expected to fail still does.
+
+## Slow disks, and the boundary
+
+[Fewer syncs now lie in a row.](../decisions/syncs-after-a-death.md) `claims_end_beside_very_slow_witnesses_while_every_voter_is_up` and `claims_end_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share` pass with their 200 seeds.
+The floor that we gave above was none: a mark need not take two syncs.
+
+Starved nodes remain. A follower that is needed takes a turn each for the pre-vote, the vote, the first entry, the Abort and the Release. With stalls of up to 2.5 s, even four of those can take 10 s.
+One trace also showed a winner that stepped down after 0.7 s, since it had yet to see how slow its follower was. Curing that would shorten the tail, and would not pass the test.

@@ -1,7 +1,7 @@
 # What ends a claim queued behind new work on narrow links
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` is expected to fail.
+- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` passes since [bursts are cut up](#bursts). What remains shows only in the outside checker's `overload-links`.
 - **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
 - **Still open:** If a node dies or returns while clients ask for much more than the links between nodes can carry, a claim can still last over 10 s, and some payments are told `no_majority` for longer than that. No answer is wrong.
 
@@ -60,3 +60,21 @@ The tests of the mesh and of Aborts each fail with their fix taken out.
 ## Since then
 
 With [the changes to contests and elections](../decisions/favourites.md), the longest claim after a death is 5.5 to 7 s in most seeds, but about one in thirty still passes 10 s. We have not traced those. The test now tries up to 200 seeds to show one.
+
+## Bursts
+
+We traced those seeds. A validator sends all its open calls to a new leader, or to a follower on a detour, in one message. One of 88 kB held the link between the two survivors for over 4 s, in the middle of their election.
+The fair queue could not help, since nothing overtakes a message that has begun to leave, and the first message on an idle link never entered it.
+
+| the longest claim after the death, s | seeds | median | most |
+| --- | --- | --- | --- |
+| Before | 64 | 6.7 | 11.7, and at least 8 over 10 |
+| A. A congested link cuts batches into parts of 2 KiB | 24 | 6.8 | 12.6 |
+| A and B. New work and probes get an eighth of a share | 24 | 6.5 | 8.4 |
+| A and C. After a wait of 100 ms, everything queues for 5 s | 24 | 6.0 | 9.2 |
+| A, B and C | 200 | 6.1 | 12.2 |
+| A, B and D. A batch of 32 KiB is cut and queued on any link | 200 | 6.2 | 10.7 |
+| All four | 200 | 6.1 | 9.7 |
+| **All four, with 16 KiB** | 200 | 6.0 | 8.2 |
+
+A batch that is cut is decoded and encoded once more, so the limit stays above what a busy lane sends a shard in one turn, by our arithmetic. Entries are still not cut, and one of 41 kB deposed a leader in one seed.
