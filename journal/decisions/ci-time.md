@@ -3,7 +3,7 @@
 - **Decision:** Everything that does not depend on timing runs at once, beside the build. The tests of real processes follow, with the machine to themselves, as before.
 - **Status:** In use. The saving below is an estimate from the parts' old times.
 - **Key figure:** The tests of real processes alone take 13.5 of CI's 22 to 25 minutes, so the aim of 15 is out of reach while they run as they do.
-- **What lost:** Running more clusters at once, a test runner that overlaps test binaries, and shorter waits in the fault tests.
+- **What lost:** Running more fault scenarios at once, a test runner that overlaps test binaries, and shorter waits in the fault tests.
 
 ## The parts
 
@@ -32,6 +32,9 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 - One planted fault of the load engine leaves payments undecided for good, so its test waited out the engine's minute. It now waits 10 s for the same violation, and the test takes 21 s instead of 71.
 - The model of claims gives each case up to eight threads instead of two. It explores the same states.
 - Once CI had grown to 31 minutes, it dropped the build's debug data, and the two longest scenarios, which used to end last, were started first. We had no quiet machine on which to time either.
+- The hot scenarios took 313 s, one at a time, although each keeps about one core busy. Eleven now run four at a time on 32 cores. On 20 cores, three at a time, all twelve took 138 s. At a load average of 400, three failed. `slow-survivor` still runs alone: beside two others at a load average of 150, one of its claims lasted 11.7 s.
+- The simulator takes [a third less CPU](simulator.md#speed), which also shortens the planted bugs.
+- `archive_bill` runs beside the SDKs' tests, and no longer among thirty clusters. It scales a minute up to a month, so 18 further listings, as after handovers, use up its margin.
 
 ## What we left
 
