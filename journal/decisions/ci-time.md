@@ -32,9 +32,10 @@ These are from one run on 32 cores, shortly before 87c17fa. Each part waited for
 - One planted fault of the load engine leaves payments undecided for good, so its test waited out the engine's minute. It now waits 10 s for the same violation, and the test takes 21 s instead of 71.
 - The model of claims gives each case up to eight threads instead of two. It explores the same states.
 - Once CI had grown to 31 minutes, it dropped the build's debug data, and the two longest scenarios, which used to end last, were started first. We had no quiet machine on which to time either.
-- The hot scenarios took 313 s, one at a time, although each keeps about one core busy. Eleven now run four at a time on 32 cores. On 20 cores, three at a time, all twelve took 138 s. At a load average of 400, three failed. `slow-survivor` still runs alone: beside two others at a load average of 150, one of its claims lasted 11.7 s.
+- The hot scenarios took 313 s, one at a time, although each keeps about one core busy. Eleven now run four at a time on 32 cores. On 20 cores, three at a time, all twelve took 138 s. At a load average of 400, three missed the 10 s limit on claims. `slow-survivor` still runs alone: beside two others at a load average of 150, one of its claims lasted 11.7 s.
 - The simulator takes [a third less CPU](simulator.md#speed), which also shortens the planted bugs.
 - `archive_bill` runs beside the SDKs' tests, and no longer among thirty clusters. It scales a minute up to a month, so 18 further listings, as after handovers, use up its margin.
+- `scripts/quick-test` leaves out the simulator's scripted attacks, which took 298 s of it on a busy machine. After a change to one line of `multiraft` it takes 400 s of CPU, half of that to build. That was 201 s at a load average of 126.
 
 ## What we left
 
