@@ -19,6 +19,7 @@ mod policy_text;
 mod proof;
 mod proposal;
 mod records;
+mod reference;
 mod request;
 mod rotation;
 mod signed;
@@ -46,6 +47,7 @@ pub use policy::{
 pub use proof::{MAX_PROOF_BYTES, Proof, Terms};
 pub use proposal::Proposal;
 pub use records::{InputRecord, OutputRecord};
+pub use reference::show_reference;
 pub use request::{Payee, PaymentRequest};
 pub use rotation::{Appointment, Rotation};
 pub use signed::{MAX_SIGNED_BYTES, SignError, SignedPayment};

@@ -10,7 +10,7 @@ use tollgate_client::wallet::read_text;
 use tollgate_export::show_time;
 use tollgate_payment::{
     Address, Appointment, Ledger, Payment, PaymentKind, Policy, Proof, Proposal, PublicKey, Rotation,
-    Signature, SignedPayment, Signer,
+    Signature, SignedPayment, Signer, show_reference,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -124,7 +124,7 @@ impl fmt::Display for ProposalFile {
                     writeln!(f, "redeems    {}", body.input_sum() - body.output_sum())?;
                 }
                 if !body.reference().is_empty() {
-                    writeln!(f, "reference  {}", String::from_utf8_lossy(body.reference()).escape_debug())?;
+                    writeln!(f, "reference  {}", show_reference(body.reference()))?;
                 }
                 writeln!(f, "expires    {}", second(body.expiry().0))?;
             }

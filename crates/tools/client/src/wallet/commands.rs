@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 use tollgate_payment::{
     Address, Amount, CoinId, DEFAULT_LIFETIME, Input, Issuer, Output, Payee, Payment, PaymentId,
-    PaymentRequest, Policy, SecretKey,
+    PaymentRequest, Policy, SecretKey, show_reference,
 };
 
 use super::{Search, Wallet, WalletError, WalletEvent, read_key, read_policy, statement};
@@ -397,8 +397,8 @@ async fn show_payment(client: &Client, id: PaymentId) -> Result<WalletReport> {
     let line = |side, Input { coin, owner, amount }: &Input| {
         format!("  {side}  {coin}  {amount}  {}", Address(*owner))
     };
-    let reference = String::from_utf8_lossy(payment.reference());
-    let mut lines = vec![format!("accepted at {time}  {}", reference.escape_debug()).trim_end().to_owned()];
+    let reference = show_reference(payment.reference());
+    let mut lines = vec![format!("accepted at {time}  {reference}").trim_end().to_owned()];
     lines.extend(
         inputs.iter().map(|coin| line("in ", coin)).chain(outputs.iter().map(|coin| line("out", coin))),
     );

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use serde_json::json;
-use tollgate_payment::{Address, PaymentRequest};
+use tollgate_payment::{Address, PaymentRequest, show_reference};
 
 use super::commands::WalletReport;
 use crate::index::{Entry, Index};
@@ -32,12 +32,8 @@ fn line(entry: &Entry) -> String {
         0 => format!("-{}", entry.sent.0),
         received => format!("+{received}"),
     };
-    let (balance, reference) = (entry.balance.map(String::from), String::from_utf8_lossy(&entry.reference));
+    let (balance, reference) = (entry.balance.map(String::from), show_reference(&entry.reference));
     let Entry { time, id, .. } = entry;
-    let line = format!(
-        "{time}  {id}  {amount:>8}  balance {}  {}",
-        balance.unwrap_or_default(),
-        reference.escape_debug()
-    );
+    let line = format!("{time}  {id}  {amount:>8}  balance {}  {reference}", balance.unwrap_or_default());
     line.trim_end().into()
 }
