@@ -3,7 +3,7 @@
 //! A write to a new block changes the file's metadata, so its sync waits for the file system's journal, and the block must
 //! be stamped first, or take a sync of its own. So a file that has no live entry left is used again.
 
-use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc, time::Duration};
 
 use super::{
     LogReader,
@@ -20,6 +20,10 @@ use crate::{
 const BLOCKS_AHEAD: u32 = 256;
 const WRITES_AHEAD: u64 = 64;
 const SMALL_WRITE_BLOCKS: u32 = 16;
+/// After a write that took this long, a second sync costs more than any blanks. They are then always kept ahead, unless the
+/// writes are so large that the disk may lack bandwidth (journal/decisions/syncs-after-a-death.md).
+const SLOW_WRITE: Duration = Duration::from_millis(100);
+const SLOW_WRITE_BLOCKS: u32 = 2 * SMALL_WRITE_BLOCKS;
 /// A file is emptied once no more than one part in this many is live.
 const NEARLY_DEAD: u64 = 32;
 /// Files are emptied, however much must be copied, while those in use are more than this many times the live size
@@ -70,7 +74,7 @@ impl Space {
     }
 
     /// Finds blocks for a write, with a stamped one after them to prove the log's end. The caller must write and sync them.
-    pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32) -> Result<Room> {
+    pub fn take(&mut self, log: &LogReader, write: u64, blocks: u32, last_took: Duration) -> Result<Room> {
         let (number, first) = match self.end.filter(|&(_, end)| end + blocks < self.file_blocks) {
             Some(end) => end,
             None => (self.free.pop().map_or_else(|| self.create(log), Ok)?, 0),
@@ -96,7 +100,11 @@ impl Space {
             self.next_ahead = write + WRITES_AHEAD;
         }
         let wanted = (*stamped + BLOCKS_AHEAD).min(self.file_blocks);
-        let is_due = write >= self.next_ahead && *stamped < wanted.min(needed + BLOCKS_AHEAD / 4);
+        let has_fewer_ahead = |blocks| *stamped < wanted.min(needed + blocks);
+        let is_due = match last_took >= SLOW_WRITE && blocks <= SLOW_WRITE_BLOCKS {
+            true => has_fewer_ahead(BLOCKS_AHEAD / 2),
+            false => write >= self.next_ahead && has_fewer_ahead(BLOCKS_AHEAD / 4),
+        };
         // These only save time. If they do not fit on the disk, a write will find that out for itself.
         if is_due && blank(*stamped..wanted).is_ok() {
             (*stamped, self.next_ahead) = (wanted, write + WRITES_AHEAD);
@@ -159,6 +167,23 @@ mod tests {
         let end = Some((live.len() as u32, 1));
         let space = Space::new(PathBuf::new(), 100 << 12, BTreeMap::new(), 0, end);
         space.to_empty(&(1..).zip(live.iter().map(|it| it << 12)).collect())
+    }
+
+    /// How many of 100 writes, of which every tenth is large, need a second sync.
+    fn second_syncs(each_takes: Duration) -> usize {
+        let dir = tempfile::tempdir().unwrap();
+        let (files, index, may_lack_last_write) = Default::default();
+        let log = LogReader { folder: dir.path().into(), files, index, may_lack_last_write };
+        let mut space = Space::new(dir.path().into(), 64 << 20, BTreeMap::new(), 0, None);
+        let take =
+            |write| space.take(&log, write, if write % 10 == 9 { 60 } else { 10 }, each_takes).unwrap();
+        (0..100).map(take).filter(|room| room.stamped <= room.stamp.end).count()
+    }
+
+    #[test]
+    fn a_slow_disk_syncs_each_write_once() {
+        assert_eq!(second_syncs(SLOW_WRITE), 0);
+        assert!(second_syncs(Duration::ZERO) > 50, "a quick disk should save the blanks instead");
     }
 
     #[test]
