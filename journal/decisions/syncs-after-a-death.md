@@ -2,7 +2,7 @@
 
 - **Decision:** A candidate and its voters sync at the same time, a slow witness gathers marks before it syncs, and no ticket joins a claim on a slow log.
 - **Status:** It stands.
-- **Key figure:** With syncs of 400 ms on every machine, a shard stops for 5.2 s where it was 6.4 to 7.5 s, and a mark takes 460 ms.
+- **Key figure:** With syncs of 400 ms on every machine, the longest claim after a death lasts 8.1 s, where it was 13.8.
 - **What lost:** Asking for votes at once on every disk, and two milder rules for tickets.
 
 ## The problem
@@ -32,6 +32,8 @@ A request promises nothing. If its sender crashes and forgets the term, it has n
 
 **On a slow log, a new ticket waits for its payment's claim to end.** Traces of the longest claims in the simulator showed chains of resent copies. Each joined the claim, gave up, and needed an Abort and a Release of its own.
 
+**A growing log on a slow disk keeps stamped blocks ahead of its writes.** One large write had switched that off for the next 64, and on a slow disk the second sync then made the writes larger still.
+
 Three smaller faults showed in the same traces. We did not time their cures by themselves.
 
 - A leader refused requests with `no_majority` once a mark had taken a second, although its witnesses were answering. It now allows for two of their answers more.
@@ -52,6 +54,16 @@ These are the simulator's longest claims, as the median and the most over the se
 | No ticket joins, and the first form of early votes | 16 | 7.6, 9.0 | 7.8, 7.9 | 4.6, 7.4 |
 
 The wait of the Abort's copy gained nothing that eight seeds show. We had feared that the rule for tickets would slow contests. In the last column their median fell from 7.2 to 6.0 s, of which early votes account for about 0.6.
+
+These are single runs of `slow-400`, in seconds. The second had six cores, and the others three.
+
+| | longest stop of a shard | longest claim | longest refusal | median payment | broke |
+| --- | --- | --- | --- | --- | --- |
+| efbd08f3 | 6.4 | 13.8 | 19.5 | 4.4 | P3b, P10 |
+| The last row above | 5.2 | 11.2 | 17.1 | 3.1 | P3b, P10 |
+| Also stamping ahead, the voter's timer, and remembering slow witnesses | 4.9 | 8.1 | 15.2 | 2.7 | P10 |
+
+What still breaks P10 is [rings of rivals](../open-bugs/rivals-on-slow-disks.md), even before any node dies.
 
 ## What failed
 

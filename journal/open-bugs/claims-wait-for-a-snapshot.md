@@ -27,6 +27,9 @@ The copy [no longer waits for senders that hang](../fixed-bugs/urgent-snapshots-
 The limit holds while the states that a node needs cross its link in under 10 s. The test's 40,000 coins cannot at 40 kB/s, and the checker's `big-snapshot` is built to need 16 s. So no scheduling of the copy passes either.
 Only acknowledging entries without the state would, and that weakens P1: an ack would rest on one whole replica.
 
+With [replication given most of a congested link](claims-queue-on-narrow-links.md#bursts), the shards of `big-snapshot` served again 15 to 17 s after the second fault. So the copy runs at the link's speed, and only fewer bytes would help.
+Two thirds of a coin's 24 bytes are a keyed hash, so packing cannot save the third that is needed. Sending only the coins that differ could pass that schedule, where under a tenth have changed. It needs a way to reconcile two tables, and cannot pass the test, whose coins are all new.
+
 ## Review
 
 An independent reviewer found that the test failed for another reason than the stated one. Its first piece held 482 kB of unarchived records, and [copies of that piece filled the link](../fixed-bugs/snapshot-floods-a-slow-link.md),

@@ -13,3 +13,13 @@ A replica leaves such a first entry out of its answer, but knows only until its 
 ## A possible cure
 
 Saving that knowledge would cover the test. It would not cover a leader that has sealed, and whose entries have yet to replace the old leader's. For that, an operator would have to state that no replica has forgotten anything.
+
+## Three designs, none built
+
+Each would change a rule of safety, and none has been modelled.
+
+| design | covers | obstacle |
+| --- | --- | --- |
+| Save "never sent" with the first entry, and clear it at the seal. The leader marks nothing until that write is synced, which overlaps its followers' syncs. | The test | It leaves the sealed leader's case. |
+| Also ignore tails of terms below one that is known to have sealed, since that leader had all that was committed. | Both cases, with no word from an operator | Losing the saved note is harmless today. It would then make an unsealed term pass for sealed, and lose an ack. |
+| Leave empty entries at the end of a log out of every answer. | The test, with nothing saved | An empty entry may be committed though no voter knows. Replacing it would stop a learner that has applied it. |
