@@ -128,6 +128,7 @@
 - [Writing the log once](stamped-log.md)
 - [Keeping doomed payments from starving a valid one](starvation.md)
 - [A retry that was refused for a minute](starved-retries.md)
+- [One starved survivor, and a backlog that doubled everybody's packets](starved-survivors.md)
 - [Spreading uploads over time](steady-uploads.md)
 - [Our use of object stores, against their limits](store-limits.md)
 - [After its witnesses restart, a shard compares itself with its stream](stream-as-second-line.md)
