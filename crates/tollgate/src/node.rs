@@ -80,11 +80,13 @@ fn move_disk(MoveDiskArgs { data_dir }: MoveDiskArgs) -> Result<()> {
 
 fn serve(args: Args) -> Result<()> {
     let path = args.config.as_deref().or(Some(Path::new("node.toml")).filter(|path| path.exists()));
-    let config = NodeConfig::load(path, args.settings.into_table()?)?;
+    let mut config = NodeConfig::load(path, args.settings.into_table()?)?;
     tollgate_process::start_logging(config.log_format, &config.log_level)?;
     let ready_file = path.filter(|_| args.supervised).map(|path| path.with_file_name("ready"));
     if args.supervised {
         tollgate_process::end_with_parent()?;
+        // A local cluster's nodes share their cores with the witnesses, the load and the user's programs.
+        config.lane_priority.get_or_insert(0);
     }
     tollgate_node::run(config, move || _ = ready_file.map(std::fs::File::create))
 }

@@ -17,7 +17,7 @@ pub const OTHER_KEYS: &str = "Other keys of node.toml (also for --set):
   api_threads          threads for the public API [default: a quarter of the cores, at most 8]
   signature_backend    fastest, or fallback for the portable code [default: fastest]
   log_level            a level, or a filter such as info,tollgate_mesh=debug [default: info]
-  lane_priority        steps of niceness by which lanes go first; see docs/overload.md [default: 0]
+  lane_priority        steps of niceness by which lanes go first; see docs/overload.md [default: 15]
   trace_one_in         trace one payment in this many, or none if 0; the same on every node [default: 1024]
   otlp_traces_url      where to export traces over OTLP/HTTP, such as http://collector:4318/v1/traces
   index_url            where the console finds the index, such as https://index:11400

@@ -68,7 +68,7 @@ pub fn start(shared: &'static LaneShared, genesis: &Arc<Genesis>, links: &'stati
         process::spawn(format!("lane-{index}"), move || {
             *all.runners[index].lock() = Some(LaneRunner::load(shared, index, &genesis));
             if let Err(error) = process::go_before_other_threads(shared.priority) {
-                tracing::warn!(%error, "lane_priority has no effect: it needs CAP_SYS_NICE or a higher RLIMIT_NICE");
+                tracing::info!(%error, "lane_priority has no effect: it needs CAP_SYS_NICE or a higher RLIMIT_NICE");
             }
             shared.lanes.0[index].open();
             all.serve(index);
