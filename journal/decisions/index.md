@@ -1,7 +1,7 @@
 # The index
 
 - **Decision:** Readers of the feed only append to an inbox. Once every reader has passed a time, the inbox is settled up to it, in order, into coins and into entries with running totals.
-- **Status:** Built. It meets its aims for throughput and webhooks. A balance's p99 meets 5 ms for a token that asks often.
+- **Status:** Built. It meets its aims for throughput and webhooks. Under 25,000 payments a second, a balance's p99 meets 5 ms among 500,000 owners, and just misses it among 10 million.
 - **Key figure:** Among 10 million owners, the default four SQLite files take 34,000 `retail` payments a second, and one PostgreSQL server 39,000.
 - **What lost:** Applying payments as they come, a reader for each database, and a cache of tokens with a time of its own. These lost on paper, and were not built.
 
@@ -98,6 +98,7 @@ On a quiet machine at full size, four files then took 33,960 a second instead of
 The index counts that from before it asked, and so stops relying on the answer before the node itself would. It keeps no refusal.
 
 With one PostgreSQL server, 500,000 owners and 25,000 payments a second, on 20 cores of a busy machine, a balance's p50 and p99 were 1.3 and 6.2 ms, and 1.2 and 7.2. With this they were 0.7 and 3.4.
+Among 10 million owners they were 0.9 and 5.6, in one run of 12 s. We have not traced that tail.
 The benchmark asks with one token. One that asks less often than every 4 s gains nothing.
 
 ## Wrong guesses

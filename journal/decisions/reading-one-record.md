@@ -1,8 +1,8 @@
 # Reading one payment back
 
 - **Decision:** `/record` asks a replica on its own node if there is one, remembers listings, reads one small row group, and decodes one row. Reads that come together share a thread.
-- **Status:** In use. The aim of 200 µs is met with 384 requests at once, and missed with 24.
-- **Key figure:** A record took 1,201 µs of the servers' CPU, and takes 160 to 173. With 24 at once it took 1,310, and takes 229 to 262.
+- **Status:** In use. The aim of 200 µs is met only with 384 requests at once, and segments that are not compressed.
+- **Key figure:** A record took 1,201 µs of the servers' CPU, and takes 160 to 173. With 24 at once it took 1,310, and takes 229 to 262. From compressed segments it takes 205 and 282.
 - **What lost:** Nothing that was built. The remaining steps are below.
 
 ## The problem
@@ -41,6 +41,9 @@ The method is the same, with priority over the builds, and each change behind a 
 - A batch that takes over 1 ms is waiting for a disk, and its other reads then get a thread each.
 
 ## What is left
+
+With the payments of a segment compressed by zstd, one run gave 205 and 282 µs, and one that was profiled 246 and 323. Decompressing took 10% of the profile.
+Another 6% went on zstd's context, which Parquet's reader makes anew for each read. Keeping one is the next step.
 
 With 24 at once, the archive's threads take half, and a third of that is still waking. We did not build these:
 
