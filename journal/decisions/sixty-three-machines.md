@@ -20,6 +20,7 @@ We wrote each down before borrowing its cluster.
 8. A silent zone cost 67 and 29 s in the last two clusters, and 1.9 s in the third. Is `lane_priority` the cause, or do the defaults have it too?
 9. Does a silent zone cost more than at 3e31d4ae when both builds take turns on the same hosts? What do the survivors' threads do meanwhile, and where does a calm node's CPU go?
 10. Do a full grid and a common beat for all nodes shorten p99, each by itself? Do a queue in place of refusals, and clients that go on gathering, get through a silent zone beside starved machines?
+11. Does the finished build hold 100 ms for ten minutes with default settings and real stores, and meet the aims for `gateways`, slow machines, silent machines and a million a second? If it holds, what does growing to 99 machines cost?
 
 One machine cannot say. Its six nodes use no relays, so routing by column never runs there. A packet on loopback is far cheaper than one between these machines, and 63 processes at that rate need several times its cores.
 The smallest cluster that answers is the target's own, since the number of packets and the tail both grow with the grid.
