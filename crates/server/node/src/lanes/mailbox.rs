@@ -53,6 +53,8 @@ pub enum Turn {
     Replication,
     /// It follows one for replication and takes the other input, so that the round's turn is short.
     Remainder,
+    /// One at the timetable's stop for entries. It takes all input.
+    Entries,
 }
 
 impl Mail {
