@@ -18,7 +18,7 @@ const MAX_WAITING_REQUESTS: usize = 512;
 const LONGEST_HOLD: Duration = Duration::from_millis(4);
 /// It also does so if a blocked request that is not from a flood has been at the node for this long.
 const LONGEST_NON_FLOOD_WAIT: Duration = Duration::from_millis(10);
-/// Replication gets no turn of its own if the round is due within this time.
+/// Replication gets no turn of its own if the round is due within this time, unless the node keeps to a timetable.
 const ROUND_IS_NEAR: Duration = Duration::from_millis(1);
 
 /// Only client requests need a bound here. The mesh bounds its messages, and replicas bound their disk jobs.
@@ -39,6 +39,7 @@ struct Mail {
     unhurried: Vec<LaneInput>,
     has_replication: bool,
     has_remainder: bool,
+    is_on_timetable: bool,
     requests: usize,
     /// Set while a signature thread is blocked: the time after which the lane counts as overloaded.
     overloaded_after: Option<Instant>,
@@ -61,7 +62,8 @@ impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let now = Instant::now();
-        if (self.has_replication || self.has_remainder) && now + ROUND_IS_NEAR < round {
+        let near = if self.is_on_timetable { Duration::ZERO } else { ROUND_IS_NEAR };
+        if (self.has_replication || self.has_remainder) && now + near < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
@@ -83,6 +85,10 @@ impl Mailbox {
 
     pub fn is_open(&self) -> bool {
         self.mail.lock().is_open
+    }
+
+    pub fn set_on_timetable(&self, is_on_timetable: bool) {
+        self.mail.lock().is_on_timetable = is_on_timetable;
     }
 
     /// Notes that the process has run for `time`. A clock would also count a pause of the whole process.

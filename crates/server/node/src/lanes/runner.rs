@@ -171,6 +171,7 @@ impl<'a> LaneRunner<'a> {
             None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
         };
         self.turn(mailbox, turn, may_make_entries);
+        mailbox.set_on_timetable(stop.is_some());
         if stop.is_some() && may_make_entries {
             self.shared.responses.end_beat();
         }
