@@ -74,7 +74,7 @@ pub struct Pacer {
     departures: Option<Departures>,
     /// The members in this node's row of the grid.
     row: Vec<NodeId>,
-    /// The grid has so many links that a frugal round lasts about a beat.
+    /// The grid has so many links that a frugal round lasts longer than a beat.
     has_long_rounds: bool,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tollgate_topology::Now;
 
-pub const BEAT: Duration = Duration::from_millis(8);
+pub const BEAT: Duration = Duration::from_millis(7);
 
 /// They come in this order, evenly spaced.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
