@@ -138,6 +138,7 @@
 - [Tests that changed when witnesses came](tests-changed-for-witnesses.md)
 - [A thousand nodes on one machine, and growing under load](thousand-nodes.md)
 - [A node's threads](threads.md)
+- [One timetable for a large, busy grid](timetable.md)
 - [Making a slow payment explain itself](traces.md)
 - [Two starts of one node](twins.md)
 - [The upgrade from 657d967a, and one format number](upgrade.md)

@@ -91,6 +91,7 @@ Two nodes that talk share one mutually authenticated TLS link for all their shar
 messages. A node [sends at most](../../crates/server/mesh/src/pacer.rs) 3,000 packets a second (`mesh.packets_per_s`). After a round of 15 packets it waits 5 ms before the next, and it never
 waits for more than 10 ms. A round also costs 16 times its turn, up to 8 ms, and at least 4 ms if it makes entries. A quiet node has 10 ms of credit,
 and so sends at once, while a busy one makes larger batches. With packets to spare, a node sends replies as soon as their entry commits.
+The busy nodes of a large grid keep to [a timetable](timetable.md) instead.
 
 While a link cannot take what is written to it, messages wait in a [fair queue](../../crates/core/flow/src/link_queue.rs), and the kernel holds only 32 KiB that it has not sent. New payments, Commits,
 look-ups, probes, the writes that end claims, and each shard's replication have queues of their own, which share the link equally. Payments and probes are dropped after 500 ms, since their senders repeat them.
