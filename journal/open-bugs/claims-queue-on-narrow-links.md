@@ -1,9 +1,9 @@
 # What ends a claim queued behind new work on narrow links
 
 - **Outcome:** Partly fixed.
-- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` passes since [bursts are cut up](#bursts). What remains shows only in the outside checker's `overload-links`.
+- **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` passes since [bursts are cut up](#bursts). `a_handover_on_narrow_links_is_not_taken_for_a_lost_majority` is expected to fail.
 - **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
-- **Still open:** If a node dies or returns while clients ask for much more than the links between nodes can carry, a claim can still last over 10 s, and some payments are told `no_majority` for longer than that. No answer is wrong.
+- **Still open:** While clients ask for much more than the links between nodes can carry, a handover takes seconds, and payments are told `no_majority` although nothing has failed. No answer is wrong.
 
 ## How it showed
 
@@ -78,3 +78,16 @@ The fair queue could not help, since nothing overtakes a message that has begun 
 | **All four, with 16 KiB** | 200 | 6.0 | 8.2 |
 
 A batch that is cut is decoded and encoded once more, so the limit stays above what a busy lane sends a shard in one turn, by our arithmetic. Entries are still not cut, and one of 41 kB deposed a leader in one seed.
+
+### On real processes
+
+`overload-links` ran three times on a shared machine, where other programs took the given share of its cores. So the rows show a direction, and not each change's gain.
+
+| | cores taken | longest claim, s | late `no_majority` | broke |
+| --- | --- | --- | --- | --- |
+| efbd08f3 | 67% of 3 | 43.7 | 81,809 | P3b, P4b, P10 |
+| All four, with 32 KiB | 94% of 32 | 21.5 | 1,653 | P3b, P10 |
+| With 16 KiB, shortly before 8db708ff | 65% of 32 | 9.3 | 370 | P10 |
+
+In the last run, those refusals began as one survivor handed its shards over to the other, 47 s after the death. That took 3 to 5 s on their full link. Two contested payments were late too.
+The dead node needed 45 s to catch up after its return. Look-ups never go stale, and in another run waited for up to 7 s.

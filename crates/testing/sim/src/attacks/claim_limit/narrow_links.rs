@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use tollgate_known_bug::known_bug;
 use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::ChangeKind;
 use tollgate_topology::timeouts::{CLAIM_LIMIT, REQUEST_DEADLINE};
 
 use super::{ClaimAges, TURN, coins, leader, now, run};
@@ -17,7 +19,16 @@ const PAYMENTS_PER_TURN: usize = 10;
 
 /// Each client sends its payment again every three seconds, until it is accepted. Nothing fails, unless a leader is to die
 /// after some time. The limit on claims then starts anew. Returns the longest claim.
-fn surge(script: &mut AttackScript, mut death: Option<Duration>) -> Duration {
+fn surge(script: &mut AttackScript, death: Option<Duration>) -> Duration {
+    surge_with(script, death, |_, _| {})
+}
+
+/// Calls `meanwhile` at each turn, with the time since the surge began.
+fn surge_with(
+    script: &mut AttackScript,
+    mut death: Option<Duration>,
+    mut meanwhile: impl FnMut(&mut AttackScript, Duration),
+) -> Duration {
     let mut coins = coins(script, 2 * PAYMENTS_PER_TURN * SURGE.div_duration_f32(TURN) as usize);
     script.world.narrow_links = Some(NarrowLinks::new(20_000));
     let (began, mut ages) = (now(script), ClaimAges::default());
@@ -29,6 +40,7 @@ fn surge(script: &mut AttackScript, mut death: Option<Duration>) -> Duration {
             script.world.crash(script.server(leader(script, SHARD).expect("nothing has failed yet")));
             ages = ClaimAges::default();
         }
+        meanwhile(script, time - began);
         let fresh = coins.split_off(coins.len().saturating_sub(2 * PAYMENTS_PER_TURN));
         fresh.chunks_exact(2).for_each(|inputs| due.push_front((time, merge(inputs.to_vec()))));
         while let Some((_, payment)) = due.pop_front_if(|(at, _)| *at <= time) {
@@ -57,6 +69,30 @@ fn claims_end_during_a_surge_on_narrow_links() {
 #[test]
 fn claims_end_when_a_leader_dies_during_a_surge_on_narrow_links() {
     (0..200).into_par_iter().for_each(|seed| expect_within_limit(seed, Some(Duration::from_secs(2))));
+}
+
+/// A leader dies, and long afterwards its successor is ordered to hand over. Returns how often clients then hear `no_majority`.
+fn refusals_from_a_handover(script: &mut AttackScript) -> u64 {
+    let ([_, survivors @ ..], mut handover) = (script.members::<3>(), None);
+    surge_with(script, Some(Duration::from_secs(2)), |script, elapsed| {
+        if elapsed >= 2 * SURGE {
+            let follower = survivors.into_iter().find(|&it| !script.leads(it)).expect("only one leads");
+            let (successor, _) = *handover.get_or_insert((follower, script.world.clients.told_no_majority));
+            script.world.order(SHARD, ChangeKind::Lead(successor));
+        }
+    });
+    script.world.clients.told_no_majority - handover.expect("the surge lasts long enough").1
+}
+
+/// It stops at the first seed that shows the bug.
+#[test]
+fn a_handover_on_narrow_links_is_not_taken_for_a_lost_majority() {
+    known_bug("claims-queue-on-narrow-links", "told `no_majority`", || {
+        for seed in 0..16 {
+            let refusals = run(seed, refusals_from_a_handover);
+            assert!(refusals == 0, "{refusals} payments were told `no_majority`, with seed {seed}");
+        }
+    });
 }
 
 #[test]
