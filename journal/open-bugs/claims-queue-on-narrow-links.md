@@ -3,7 +3,7 @@
 - **Outcome:** Partly fixed.
 - **Test:** `claims_end_during_a_surge_on_narrow_links` in the simulator, `on_a_narrow_link_a_small_message_overtakes_other_traffic` in the mesh, and `copies_of_an_abort_are_logged_once_and_all_answered`. `claims_end_when_a_leader_dies_during_a_surge_on_narrow_links` passes since [bursts are cut up](#bursts). `a_handover_on_narrow_links_is_not_taken_for_a_lost_majority` is expected to fail.
 - **Cost:** A congested link is written 16 KiB at a time, and drops requests that have waited for 500 ms. A leader whose log stands refuses new payments sooner. We have not measured throughput on fast links.
-- **Still open:** While clients ask for much more than the links between nodes can carry, a handover takes seconds, and payments are told `no_majority` although nothing has failed. No answer is wrong.
+- **Still open:** While clients ask for much more than the links between nodes can carry, some payments are told `no_majority` although their shard has one, above all during a handover. No answer is wrong.
 
 ## How it showed
 
@@ -91,3 +91,5 @@ A batch that is cut is decoded and encoded once more, so the limit stays above w
 
 In the last run, those refusals began as one survivor handed its shards over to the other, 47 s after the death. That took 3 to 5 s on their full link. Two contested payments were late too.
 The dead node needed 45 s to catch up after its return. Look-ups never go stale, and in another run waited for up to 7 s.
+
+The failing test shows 3 to 42 such refusals in each of six seeds. Without its handover, four seeds of nine still have 2 to 21, so that is not the only cause. We have not traced the other.
