@@ -81,6 +81,7 @@
 - [What a validator and its messages cost](message-costs.md)
 - [Moves and repairs that do not weaken a shard](moves-and-repairs.md)
 - [Three more twin bugs, and the end of inheritance](naming-starts.md)
+- [Why the disk has slow spells, and needing fewer new blocks](new-blocks.md)
 - [Whose certificate is it?](node-certificates.md)
 - [Splitting the node into parts](node-parts.md)
 - [Offers: three hops in place of four](offers.md)
