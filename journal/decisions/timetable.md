@@ -71,7 +71,7 @@ The scenario `relays` had no violation at 50,000 a second with such a budget.
 so a lost zone takes no relay from two live nodes. **We did not measure this by itself.** All slots above had it.
 
 A routed client writes to every column for each batch, and an unrouted one mostly to one node. So its cost goes with the number of links, which is now six and not eight. Sending about a quarter fewer batches saved
-2 µs a payment above, so all of a client's batches cost about 8. That is the gap between the routed and the unrouted probe. We did not repeat that pair.
+2 µs a payment above, so all of a client's batches cost about 8. That estimate is about the gap between the routed and the unrouted probe, but we did not repeat that pair.
 
 ## The compiler
 
@@ -93,4 +93,4 @@ It was trained on `retail` too, on other numbers of nodes and rates. Each of its
 ## Wrong guesses
 
 - **That one sync for each beat would be the large gain.** It removed a third of the syncs and freed 2% of a core, but each commit took 1.1 ms longer. 22f27d94 has it without switches.
-- **That an idle percent of a core is always worth 1.5 ms.** On these quicker hosts, nothing that bought idle time with a wait made the p99 shorter than a beat of 7 ms does.
+- **That an idle percent of a core is always worth 1.5 ms.** On these quicker hosts, a beat that was 2 ms longer freed 9% of a core, and the p99 did not fall.
