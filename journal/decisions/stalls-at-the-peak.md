@@ -90,7 +90,7 @@ The first handover failed and the second succeeded, and that shard did almost no
 - A shard that truly lacks capacity refuses payments at random, so its slowest payment waits for the whole episode: 6.1 s in the model, where a queue would give 2.5.
 - The planner gives a machine at half speed a shard again after 5 to 25 s, since it looks well without one. It mostly hands that on within two seconds.
 - A rival of a payment whose validator has died waits 700 ms for the claim, and so can take over a second.
-- A calm second's slowest payment takes seven times the median on both set-ups. We have not traced it, and it alone breaks the aim of 0.3 s for a witness.
+- A calm second's slowest payment takes seven times the median on both set-ups. It [is a rival](starved-survivors.md#a-calm-seconds-slowest-payment-is-a-rival), and it alone breaks the aim of 0.3 s for a witness.
 
 ## What a handover costs
 

@@ -1,8 +1,8 @@
 # One starved survivor, and a backlog that doubled everybody's packets
 
-- **Decision:** A client gathers its batches however long its backlog. A starved node on a grid leads, validates and relays nothing. A slow node that wins an election hands over before it serves.
-- **Status:** In use.
-- **Key figure:** While a silent zone cost 30 s, each load machine sent up to 137,000 packets a second, against 57,000 before the cut.
+- **Decision:** A client gathers its batches however long its backlog. A starved node on a grid leads, validates and relays nothing. A slow node that wins an election hands over before it serves. Lanes go first by default.
+- **Status:** In use. A zone that falls silent beside slow machines still costs 3.7 s.
+- **Key figure:** At 500,000 a second on 63 machines, a silent zone costs 1.5 to 1.8 s. It had cost from 2 to 67 s, on other hosts.
 - **What lost:** Our belief that the lanes' priority was to blame.
 
 ## The problem
@@ -17,7 +17,7 @@ These are seconds after the cut that cost 30 s.
 | --- | --- |
 | 0.6 | A machine that was losing a whole core to its host won all three elections of its team. |
 | 1 to 4 | It wrote a quarter of its usual log. It kept the last of the three shards for 22 s. Every other survivor was idle for a fifth to a half of its time. |
-| 5 | The clients' packets began to double, and a usual survivor's went from about 10,000 a second to 16,000. |
+| 5 | A load machine's packets began to rise from 57,000 a second to 125,000, and a usual survivor's went from about 10,000 a second to 16,000. |
 | 5 to 15 | Now most survivors were full. The median payment took 200 to 400 ms. At least 15 nodes left the grid for a while, and wrote to every other node directly. |
 | 15 to 29 | The zone was back, and the overload went on until the clients' backlog had gone. |
 
@@ -84,9 +84,43 @@ Each node had one core, at 80,000 payments a second on a grid. A real-time loop 
 
 **This set-up never collapsed, with either build.** So it shows that the rules work, and not what they gain. The third row led to the rule on a slow leader's wait.
 
+## On 63 machines
+
+This is 526efed4 with the validators' queue (46449b0a), at 500,000 a second. Each row is one trial. **The hosts differ from all earlier ones, and the queue has its share in any gain.**
+
+| | slowest payment, s | on the return | aim |
+| --- | --- | --- | --- |
+| a zone, for 12 s | 1.8 | 1.1 | 2 |
+| a zone, with priority for the lanes, the log and the links | 1.5 | 0.7 | 2 |
+| a zone, while six machines ran at half speed | **3.7** | 1.2 | 2 |
+| a node | **1.05**, or 0.82 without a rival | | 1 |
+| a witness | **0.48**, or 0.25 without a rival, as in calm seconds | | 0.3 |
+
+With six machines at half speed, the median second had a p99 of 117 ms, against 118 just before. Four of those 22 seconds passed 130 ms, and so did two while the slowdown began.
+All six counted as starved throughout, and none was given a shard. Each received about 1,100 packets a second, where such machines had received 2,300 at a lower load. With a whole team at half speed, the median second had 129 ms.
+
+### The priority
+
+Three settings took turns every 2 s for a minute. These are medians of about 18 seconds each, so the last two differ by little more than noise.
+
+| who goes first | p99, ms | slowest without a rival |
+| --- | --- | --- |
+| nobody | 101.5 | 190 |
+| **the lanes** | 95.5 | 159 |
+| the lanes, the log and the links | 99 | 188 |
+
+So `lane_priority` is now 15, except in local clusters. Lowering the other threads would need no privilege, but would put them behind every other program too. We did not time that.
+
+## What is left
+
+- **The 3.7 s.** One survivor had three shards and their backlog, and its lane was in turns all the time for 3 s. It waited for a core for two fifths of that, and still validated half its share. That cut had no priority.
+- **The team's return was slower twice,** at 8.2 and 8.3 s against 7.6 and 7.7. In the run that we read, a leader was deposed as it woke, and its successor took 0.9 s. We do not know whether any of these changes makes that likelier.
+- A very starved validator finds no write quick, and so sends no scouts. At 15% of a core, its few payments took 1.5 s in one cut of a zone.
+
 ## Wrong guesses
 
 - **That the priority prolongs an overload.** On other hosts, efbd08f3 lost a zone for 2.5 s without it and 2.0 s with it. In the earlier pair, three survivors were losing a core during the second cut, and one during the first.
 - **That three leaders on one survivor are too many.** Sound machines that led three shards were idle for about a quarter of their time, since clients then avoid them.
 - **That one entry a round limits a shard.** Such leaders kept up, with commits of 17 to 27 ms, unless their only follower was starved.
 - **That a team with two slow members needs a replica moved.** A move copies millions of coins, and stolen time comes and goes within seconds. We did not build it.
+- **That a machine should count as slow for longer.** One that had been starved in the last 30 s was so again within 10 s in 8% of cases, and any other in 4%.
