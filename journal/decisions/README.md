@@ -19,6 +19,7 @@
 - [Breaking the restore](breaking-the-restore.md)
 - [Trying to break the witnessed commit](breaking-witnesses.md)
 - [Cache misses in a replica](cache-misses.md)
+- [On a very slow log, the dry run comes first](cautious-attempts.md)
 - [Judging what clients saw](checker.md)
 - [Every promise, and what checks it](checking-every-promise.md)
 - [Checking the batched paths from outside](checking-the-batched-paths.md)
@@ -73,6 +74,7 @@
 - [A node serves tokens under a lease from any one shard](lease-from-any-shard.md)
 - [Ledger time, expiry and timestamps](ledger-time.md)
 - [Libraries](libraries.md)
+- [A backlog should cost only its own length](lines.md)
 - [Links between nodes](links.md)
 - [The load generator](load-generator.md)
 - [Bytes in the log](log-entries.md)

@@ -101,8 +101,8 @@ SDK's, whose code is in [`dispatch`](../../crates/tools/client/src/dispatch/mod.
    - No other code cuts it. `overloaded` without `elsewhere` concerns one shard, and the other shards can still take payments.
    - A request that waits for a silent shard must not fill it. Stop counting a request when one that was sent 200 ms later has its answer, and let 16 requests pass a
      window that has been shut for 200 ms.
-4. **Keep retries a small share of what you send.** Each retry is paid for from a budget of at most 2,048. A final answer adds a fifth of a retry, or two if it answers
-   a retry, and each second adds 100. Send the retries that have failed least often first.
+4. **Keep retries a small share of what you send.** Each retry is paid for from a budget of at most 2,048. A final answer adds a fifth of a retry, or four if it answers
+   a retry, and each second adds 100. Send in turn the retry that has failed least often, and [the oldest](lines.md).
 5. **Gather requests when you are busy.** After a batch, wait for an eighth of your usual latency, and 8 ms at most, before the next. A packet costs a small node more than a payment does.
 6. **Wait before you retry.** Wait for the delay that you were given, or for a pause that doubles from 5 to 500 ms if that is longer, and add up to half at random.
    With `elsewhere`, the delay does not apply to an endpoint that has not refused you lately. If a request has failed at as many endpoints as you use, and not for overload,

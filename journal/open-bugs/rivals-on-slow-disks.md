@@ -1,9 +1,9 @@
 # Valid rivals have no winner for over 10 s on slow disks
 
 - **Outcome:** Partly fixed.
-- **Test:** `rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share`, which is expected to fail. The three other `rivals_find_a_winner` tests now pass.
+- **Test:** `rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses`, which is expected to fail. The `rivals_find_a_winner` tests all pass.
 - **Cost:** None.
-- **Still open:** If a write takes over a second, as with syncs of 700 ms, or of 250 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
+- **Still open:** If a node dies while a write takes about a second, as with syncs of 700 ms, or of 250 ms on the witnesses too, or if nodes stand still for most of a second at a time, valid payments that want the same coins can keep each other from finishing for over 10 s. In an overloaded cluster, a shorter contest and the refusals before it can add up to as much.
 
 ## How it showed
 
@@ -52,4 +52,7 @@ An independent reviewer ran the test. It fails for the stated reason, with a con
 
 ## Since then
 
-[Favourites](../decisions/favourites.md) cured the cases with syncs of 400 ms and marks of 480 ms. A contest still needs five writes in a row if two first attempts collide: a Claim, an Abort, a Release, a Claim and the Commit. In the test that is left, a write takes up to 1.8 s.
+[Favourites](../decisions/favourites.md) cured the cases with syncs of 400 ms and marks of 480 ms. A contest still needs five writes in a row if two first attempts collide: a Claim, an Abort, a Release, a Claim and the Commit.
+
+[Cautious attempts](../decisions/cautious-attempts.md) avoid most collisions, and the test in which a write takes up to 1.8 s passes on all its 200 seeds. First attempts still collide until a validator has seen one slow write.
+With syncs of 400 ms and a death, 9 of 154 rings and 178 of 2,535 resent payments took over 10 s, and the longest 16.9.

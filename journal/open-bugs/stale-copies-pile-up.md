@@ -33,6 +33,17 @@ We tried reading twice as fast all the same, at 128 requests for each that is se
 | reading 64 for each | 7 s | 97 s | over 300 s |
 | reading 128 | not run | 26 s | 148 s |
 
+b63978a4 tries two more ways, in a copy of the model. Each figure is the longest time unread, and then the time until all is decided, in seconds.
+
+| surge, in times the capacity | 10 | 15 | 20 |
+| --- | --- | --- | --- |
+| as it is | 7; 235 | 97; 488 | 308; 965 |
+| reading everything | 0; 256 | 0; 598 | 0; not done after 1,500 |
+| ending a stream that has been held back for 2 s | 0.5; 235 | 1.1; 380 | 1.3; 511 |
+
+Ending the stream works, since what lies in its socket is dropped. But the test's client cannot reconnect, so the test cannot pass unchanged. It would also end the streams of clients that are merely over their rate limit, so it is not in the server.
+Dropping a copy whose tag is still open might pass the test, but real clients are free to give each copy a new tag.
+
 The schedule `overload` still failed with this fix alone. In one run on quiet cores, 147,000 payments were acked in 75 s, against 88,000 and 99,000 at c803bba, and no claim lasted over 4.2 s. But a million requests were open at the end,
 a restarted node that had logged `ready` was not seen to be ready for a minute, and the closing audit ran out of time. We saw two more causes.
 

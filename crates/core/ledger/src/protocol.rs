@@ -277,10 +277,11 @@ pub struct ShardRequest {
 pub struct Waiting {
     /// The attempt holds no claim that another could be waiting for, so it may wait for any coin.
     pub empty_handed: bool,
-    /// The ticket under which the submission first met a rival, if it has met one. In that case it has also
+    /// The ticket under which the submission first met a rival or passed a dry run. A Claim that has one has
     /// passed a dry run. The lower ticket has priority.
     pub seniority: Option<Ticket>,
     /// A dry run of the attempt met a slow log, so its claims may last longer than usual, while it renews them.
+    /// A dry run that has this and no seniority is made only because writes are slow.
     pub is_slowed: bool,
     /// The longest wait that still leaves the validator time to tell its client what the write waited for.
     pub limit_ms: u16,

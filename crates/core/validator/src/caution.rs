@@ -1,7 +1,7 @@
 //! When a payment's first attempt begins with a dry run.
 //!
 //! Two first attempts that collide need five writes in a row to find a winner. After dry runs they meet in the leaders' memory, and need
-//! two. A dry run costs two hops and about doubles a payment's work, so it pays only while writes are very slow and the processor has time to spare.
+//! two. A dry run costs two hops and adds to a payment's work, so it pays only while writes are very slow and the processor has time to spare.
 
 use std::time::Duration;
 
@@ -9,7 +9,7 @@ use tollgate_topology::Now;
 use tollgate_topology::timeouts::{LOG_SLOW_FOR, RAFT_TICK};
 
 pub(crate) const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
-/// A validator that starts this many tasks within [`BUSY_WITHIN`] counts as busy for some seconds. One core can start ten times as many.
+/// A validator that starts this many tasks within [`BUSY_WITHIN`] counts as busy for some seconds.
 const MANY_TASKS: u64 = 1024;
 const BUSY_WITHIN: Duration = Duration::from_millis(500);
 /// So does one that misses two ticks.

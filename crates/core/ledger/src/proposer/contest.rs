@@ -269,8 +269,8 @@ impl Proposer {
         }
     }
 
-    /// Whether this is a cautious dry run of a payment whose first attempt has the coin with no contest. The copy had better
-    /// join that claim, since waiting for it would get it aborted.
+    /// Whether this is a cautious dry run of a payment whose first attempt has the coin with no contest. The copy then goes on as a
+    /// first attempt too, since as a favourite it would get that claim aborted.
     fn is_needless(&self, pending: &PendingWrite, coin: &CoinId, holder: Option<PaymentId>) -> bool {
         is_cautious(pending)
             && !self.contests.has(coin)

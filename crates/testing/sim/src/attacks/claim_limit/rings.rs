@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rayon::prelude::*;
+use tollgate_known_bug::known_bug;
 use tollgate_payment::{ClientRequest, Payment};
 use tollgate_topology::timeouts::CLAIM_LIMIT;
 
@@ -69,7 +70,7 @@ fn slow_witnesses_are_not_taken_for_a_queue() {
     assert!(longest <= Some(CLAIM_LIMIT), "a payment without a rival took {longest:?}");
 }
 
-/// A write takes about 1.2 s. Rivals that collide in the logs need five.
+/// A write takes about a second. Rivals that collide in the logs need five.
 #[test]
 fn most_rings_on_slow_disks_need_only_two_writes() {
     let [_, mut rings] = run(0, |script| play(script, 250, None));
@@ -92,6 +93,17 @@ fn a_chain_beside_slow_witnesses_advances_by_many_links_in_each_write() {
             script.ask(node, ClientRequest::Submit(link.clone()));
         }
         script.expect_within(Duration::from_secs(3), "the last link", |it| it.is_accepted(link.id()));
+    });
+}
+
+#[test]
+fn rings_and_resent_payments_are_decided_when_a_node_dies_among_slow_disks_and_witnesses() {
+    known_bug("rivals-on-slow-disks", "a valid spend was undecided", || {
+        for seed in 0..8 {
+            let longest =
+                run(seed, |script| play(script, 400, Some(LOAD_FOR / 2))).into_iter().flatten().max();
+            assert!(longest <= Some(CLAIM_LIMIT), "a valid spend was undecided for {longest:?}");
+        }
     });
 }
 
