@@ -12,6 +12,7 @@ use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::{AwaitedBy, HostContext};
 use crate::log::RaftLog;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
+use crate::tuning::checkpoint_due_at;
 
 /// A larger head start would upset the order in which a lane's replicas take turns, and the longest log sets the room for all.
 const MAX_HEAD_START_BYTES: u64 = 4 << 20;
@@ -94,7 +95,8 @@ impl Checkpoints {
         // A quiet shard's log grows too slowly to free its history in time, so a lagging horizon makes a checkpoint due.
         // It must not lower the urgency, or a busy neighbour would take every turn while this log grew without bound.
         let horizon_lag_s = state.machine.horizon().0.saturating_sub(state.restart_horizon.0);
-        if horizon_lag_s > io.tuning.max_horizon_lag_s { urgency.max(1.0) } else { urgency }
+        let due = checkpoint_due_at(state.machine.unwritten_page_bytes());
+        if horizon_lag_s > io.tuning.max_horizon_lag_s { urgency.max(due) } else { urgency }
     }
 
     pub fn begin<M: StateMachine, D: Disk>(&mut self, io: &mut HostContext<D>, state: &mut AppliedState<M>) {
