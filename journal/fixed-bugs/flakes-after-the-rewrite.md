@@ -18,6 +18,10 @@ We ran all the cluster tests again and again, 32 at a time, at a load average of
 
 We have the last two causes from the logs and from reading, and did not reproduce them.
 
+The remedy for `spools_are_read_from_their_pages_…` was a wrong guess. Entries are packed, so one owner's transfers hardly grew the log, and the checkpoint still came from the first seal.
+We saw that when e87b6fcb made checkpoints wait for pages in memory, and by mistake also those that a lagging horizon asks for: the test then failed nine times in ten. 88db6ce7 fixed the product.
+The transfers now have 255 owners, so the log alone makes the checkpoint due. That passed ten runs of ten, with and without the fix. This change has not had a second reading.
+
 ## What we left
 
 The bill is usually $23.5 to $23.8, against the test's $25, and a new leader lists its shard's folders again. At a load average of about 300, one run came to $24.8. Another, in which starved leaders kept handing over, failed with $34.3.

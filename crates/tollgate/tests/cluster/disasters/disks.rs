@@ -7,7 +7,7 @@ use tollgate_client::PaymentState;
 use tollgate_payment::{Draft, Input};
 
 use super::*;
-use crate::support::{to, with_home};
+use crate::support::{new_key, to, with_home};
 
 pub async fn unarchived(nodes: usize) -> TestCluster {
     let settings = vec![("archive_interval_s".into(), "600".into())];
@@ -167,7 +167,7 @@ async fn without_witnesses_a_disk_gives_what_it_knows_to_be_committed() {
 /// A store is down for long, so spools lie in checkpoints and pages. One page is rotten, which shows only when it is read.
 #[tokio::test]
 async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard() {
-    const TRANSFERS: usize = 100;
+    const TRANSFERS: usize = 120;
     let settings = [("archive_interval_s", "600"), ("checkpoint_after", "64KiB")];
     let settings = settings.map(|(key, value)| (key.into(), value.into())).into();
     let mut old = TestCluster::start_as(Spec { settings, ..spec(1) }).await;
@@ -194,10 +194,15 @@ async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard
         (written(checkpoint)? >= written(page)?).then_some(())
     };
     // A checkpoint is due only once the log has outgrown the coins, and mints add to both.
+    // Entries are packed, so it takes many owners and signatures to make them long.
+    let owners = Vec::from_iter((0..255).map(|_| new_key()));
+    let outputs = Vec::from_iter(owners.iter().map(|owner| to(owner, 1)));
+    let signers = Vec::from_iter(owners.iter().chain([&old.alice]));
     for (shard, mint) in shards.iter().zip(&mints[..2]) {
         let mut inputs = Vec::from_iter((1..256).map(|index| mint.payment().spend(index)));
         for _ in 0..TRANSFERS {
-            let transfer = old.sign(&with_home(shard, Draft::transfer(inputs, vec![to(&old.alice, 1); 255])));
+            let transfer = with_home(shard, Draft::transfer(inputs, outputs.clone())).seal().unwrap();
+            let transfer = transfer.sign(&old.ledger, &signers).unwrap();
             old.via(0).submit(&transfer).await.unwrap();
             inputs = (0..255).map(|index| transfer.payment().spend(index)).collect();
         }
