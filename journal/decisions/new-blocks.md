@@ -1,8 +1,8 @@
 # Why the disk has slow spells, and needing fewer new blocks
 
 - **Decision:** A node takes few new blocks. Its log is sized by its state, checkpoints reuse files, and segments are compressed. Background writes reach the log's disk 64 KiB at a time.
-- **Status:** In use. A spell now costs far less, but [can still cost more than 100 ms](#forced-spells).
-- **Key figure:** The main job takes 120 MB of new blocks a second, where it took 390. In a spell, a second's p99 is 85 to 110 ms, where it was 400 to 830.
+- **Status:** In use. A spell usually costs less, but **the main job [still misses 100 ms](#on-another-host).**
+- **Key figure:** The main job takes 120 MB of new blocks a second, where it took 390. Four runs that began in a forced spell had a p99 of 75 to 313 ms, and one of the earlier design had 504.
 - **What lost:** A smaller log by itself, steps of 128 KiB, higher levels of zstd, and one sync for a growing log, which is unsafe.
 
 ## The problem
@@ -64,6 +64,17 @@ Most runs meet no spell. So `run.py` fills the disk until it is slow, while the 
 | **and steps of 64 KiB** | 33 | **84** | 83 to 111 |
 
 What is left is the archive and the history, which must grow: 700 bytes a payment. A real store has its own disks.
+
+## On another host
+
+[The comparison with the release](../../docs/performance.md#one-machine) ran at a108bff7, on a host with more and deeper spells. The main job's p99 was 721, 6,881, 133, 110 and 249 ms, and the first two runs lost cores to the host.
+Three forced spells gave 127, 75 and 313. **So the 84 above was a lucky run, and the gain of the smaller step is not shown.** We did not run the earlier design there.
+
+- **The release is not immune.** It had 4,686, 16,384 and 553 ms. Its logs stay at 3.5 GB, so its files grow by only 150 MB/s. That is probably why milder spells had spared it.
+- **In the deepest spells the disk took only 200 to 260 MB/s,** with few new blocks among them. A pause for each new 2 MiB does not explain that. Perhaps the host had dropped the log's blocks from its cache, as it seemed to for one ring.
+- **A long spell feeds itself.** Checkpoints and uploads fall behind, so the log grows again, and spools spill. Three runs then refused payments with `ledger_full`, and their slowest spent 7 s or more in the client. No earlier trace has that refusal.
+  We suspect that the turns starve the files thread until its backlog of pages is long. Try first to lift the turns while pages wait, and to refuse for that backlog with a shorter pause.
+- With the stores off this disk, the files grew by 25 MB/s once the logs had their size, and no second's p99 was over 56 ms.
 
 ## What lost
 
