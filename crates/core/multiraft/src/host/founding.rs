@@ -5,6 +5,7 @@ use tollgate_topology::NodeId;
 use super::recover::{FOUNDED_AT, FoundingGroup};
 use crate::StateMachine;
 use crate::disk::{DiskJob, LogWrite, Piece, Roster};
+use crate::piece_chain::PieceChain;
 use crate::replica::{AppliedState, SavedGroup, SavedReplica};
 
 const PIECE_BYTES: usize = 1 << 20;
@@ -18,8 +19,9 @@ impl<M: StateMachine> FoundingGroup<M> {
         let mut state = AppliedState::new(self.machine, self.route.range, membership, roster, FOUNDED_AT);
         run(DiskJob::BeginCheckpoint(group, state.header()));
         state.machine.begin_capture();
+        let mut chain = PieceChain::default();
         while let Some(piece) = state.machine.capture_piece(PIECE_BYTES) {
-            run(DiskJob::WritePiece { group, piece: Piece::State(piece.into()), token });
+            run(DiskJob::WritePiece { group, piece: Piece::State(chain.append(piece)), token });
         }
         run(DiskJob::FinishCheckpoint { group, token });
         let saved = SavedGroup::Alive(SavedReplica::at(id, FOUNDED_AT, Default::default()));

@@ -11,6 +11,7 @@ use crate::StateMachine;
 use crate::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, Piece};
 use crate::io::{AwaitedBy, HostContext};
 use crate::log::RaftLog;
+use crate::piece_chain::PieceChain;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 use crate::tuning::checkpoint_due_at;
 
@@ -31,6 +32,7 @@ struct Capture {
     header: CheckpointHeader,
     token: u64,
     stage: CaptureStage,
+    chain: PieceChain,
     /// When the next piece would be due at full speed, in case the checkpoint becomes urgent meanwhile.
     soonest: Now,
 }
@@ -79,7 +81,7 @@ impl Checkpoints {
         log: &RaftLog<D>,
     ) -> f64 {
         // Never take two checkpoints at one index. A fetch names a checkpoint by its index, and the second could be
-        // divided into different pieces, so a fetch that took some of each would lose state.
+        // divided into different pieces, so the fetch would have to begin again.
         if io.now < self.retain_until
             || log.checkpoint.as_ref().is_some_and(|it| it.position == state.applied)
         {
@@ -107,7 +109,8 @@ impl Checkpoints {
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
         state.log_bytes = io.random.random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
         let stage = CaptureStage::Resting(io.now);
-        self.capture = Some(Capture { header, token: io.token(), stage, soonest: io.now });
+        self.capture =
+            Some(Capture { header, token: io.token(), stage, chain: PieceChain::default(), soonest: io.now });
     }
 
     /// A burst of writing slows every payment on a small machine. So unless it is urgent, a checkpoint is written at
@@ -139,7 +142,8 @@ impl Checkpoints {
             Some(piece) => {
                 capture.stage = CaptureStage::Writing(io.now + pace(piece.len(), bytes_per_s));
                 capture.soonest = io.now + pace(piece.len(), most);
-                io.disk.submit(DiskJob::WritePiece { group, piece: Piece::State(piece.into()), token });
+                let piece = Piece::State(capture.chain.append(piece));
+                io.disk.submit(DiskJob::WritePiece { group, piece, token });
             }
             None => {
                 capture.stage = CaptureStage::Finishing;

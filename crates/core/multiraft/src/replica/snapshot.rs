@@ -18,6 +18,7 @@ use super::checkpoint::pace;
 use crate::StateMachine;
 use crate::disk::{Author, CheckpointHeader, Cursor, Disk, DiskJob, Piece};
 use crate::io::HostContext;
+use crate::piece_chain::{PieceChain, contents_of};
 use crate::timeouts::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT, SWITCH_SENDER_AFTER};
 
 /// How many pieces of an urgent snapshot may be on their way or unwritten. Any other snapshot has one at a time.
@@ -47,6 +48,7 @@ struct Fetch<M> {
     sender: ReplicaId,
     header: CheckpointHeader,
     machine: M,
+    chain: PieceChain,
     /// Its rows are stored under this author, so they count for no state but the one that it brings.
     author: Author,
     token: u64,
@@ -98,6 +100,7 @@ impl<M> Fetch<M> {
             sender,
             header,
             machine,
+            chain: PieceChain::default(),
             author,
             token,
             bytes: 0,
@@ -305,7 +308,7 @@ impl<M: StateMachine> Fetcher<M> {
         }
         let Some((piece, next)) = read else { return self.abandon(io) };
         let bytes = match &piece {
-            Piece::State(state) => state.len(),
+            Piece::State(state) => contents_of(state).len(),
             Piece::Page(_, page) => page.len(),
             Piece::History(rows) => size_of_val(&rows[..]),
         };
@@ -322,7 +325,11 @@ impl<M: StateMachine> Fetcher<M> {
             return;
         };
         if let Piece::State(state) = &piece {
-            fetch.machine.restore_piece(state);
+            if !fetch.chain.accepts(state) {
+                reached("snapshot: a piece was of another checkpoint");
+                return self.abandon(io);
+            }
+            fetch.machine.restore_piece(contents_of(state));
         }
         io.snapshot_room = io.snapshot_room.and(Some(room));
         fetch.is_out_of_room = false;
