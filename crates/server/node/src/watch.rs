@@ -66,7 +66,7 @@ impl Watch {
             if lacks_inodes { 0 } else { disk.f_bavail * disk.f_frsize }
         });
         let usual =
-            || LEAST_RESERVE_BYTES + RESERVE_PER_CHECKPOINT_BYTE * self.storage.checkpoint_disk_bytes();
+            || LEAST_RESERVE_BYTES + RESERVE_PER_CHECKPOINT_BYTE * self.storage.live_checkpoint_bytes();
         (free_bytes, self.disk_reserve.map_or_else(usual, |reserve| reserve.as_u64()))
     }
 

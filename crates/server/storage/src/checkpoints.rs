@@ -184,6 +184,11 @@ impl Checkpoints {
         Writer::create(&path, FORMAT_VERSION)
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        let spares = self.spares.lock().clone();
+        spares.iter().flat_map(fs::metadata).map(|it| it.len()).sum()
+    }
+
     /// Only groups with large checkpoints take spares, and leave them.
     fn size_if_large(&self, group: GroupId) -> Option<u64> {
         Some(self.get(group)?.summary.pieces.last()?.end).filter(|&bytes| bytes >= SMALLEST_SPARE_BYTES)
