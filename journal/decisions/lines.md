@@ -58,3 +58,14 @@ On 63 machines at 500,000 a second, a silent zone then cost 1.8 s, and 3.7 s bes
 
 With syncs of 300 ms and no limit on bandwidth, the cluster accepted about 3,000 of 25,000 a second, before and after. The client's windows were full: they start at 1,024, and a late answer never widens one.
 The client cannot tell a slow disk from a node's queue. b63978a4 has a switch that widens windows ahead of need, which we have not measured.
+
+**Two last pairs of runs were worse with lines, and we have not traced them.** Each pair used b63978a4 with its switches off and on, side by side on different cores of a shared machine.
+
+| | off | on |
+| --- | --- | --- |
+| 200,000 offered a second to three nodes on ten cores: accepted; p99 | 202,700; 0.23 s | 186,500; 1.7 s |
+| `slow-survivor --rate 20000 --seconds 10`: accepted a second before the fault | 14,000 | 26,000 |
+| its bystanders' p99 | 3.8 s | 9.3 s |
+| its longest claim | 13.3 s | 16.4 s |
+
+The first pair had no refusal on either side, and the second did not have equal loads. Both sides of `slow-survivor` broke the limit on claims. So did another run with the switches off, which had 5.9 and 16.4 s.
