@@ -1,8 +1,8 @@
 # Every promise, and what checks it
 
 - **Decision:** The [outside checker](independent-checks.md), which shares no code with Tollgate, also judges the index, both kinds of upgrade, and holds.
-- **Status:** Two passes, the last at efbd08f3. Neither covered every schedule. The list is of the documents at 40f91065.
-- **Key figure:** At efbd08f3, 30 of 33 schedules kept every promise, and none gave a wrong answer. Three missed time limits on a starved machine.
+- **Status:** Three passes, the last at 27ec310b. None covered everything, and fixes have landed since. The list is of the documents at 40f91065.
+- **Key figure:** At 27ec310b, 72 of 82 schedules ran and 68 kept every promise. No verdict had a wrong answer.
 
 ## The problem
 
@@ -104,7 +104,7 @@ Of 91 cases, 88 passed at 821c5b59 or e2411da2, one failed at times, and two hav
 
 `upgrade-careless` also showed that `tollgate upgrade` waited 58 s for an idle cluster after all payers had stopped, until the queries stopped too. Since ef9a4b5c it says to stop all clients.
 
-## The last pass, at efbd08f3
+## The second pass, at efbd08f3
 
 The records hold 20.1 million requests, 2.2 million accepted payments and 155 faults. The project's own suites ran beside it, so most runs lost over a quarter of their cores.
 
@@ -128,7 +128,7 @@ These then ran at the same commit, ten at a time, each on three cores of an othe
 
 The audit under load ran again, with two clusters on one busy core. Five of six audits failed, but each now named only shards without a leader or a majority.
 
-## The simulator
+## The simulator, in those two passes
 
 The aim was 100,000 new seeds. At idle priority on that machine, **4,200 ran,** from 50,000,000, and none broke a promise. Of these, 600 had `--twins` and 400 `--hostile`.
 
@@ -136,10 +136,55 @@ The aim was 100,000 new seeds. At idle priority on that machine, **4,200 ran,** 
 | --- | --- | --- | --- | --- | --- |
 | seeds | 600 | 1,000 | 200 | 1,000 | 1,400 |
 
+## Filling the gaps, at efbd08f3
+
+Other programs took about half of these runs' cores.
+
+- **Schedules:** `rebuild-archive-up`, `witness-abandoned` and `witness-power` kept every promise.
+- **Scenarios at full size, with no violation:** `conflict-rings`, `early-children`, `hostile-client`, `reshard-faults`, `retry-storm`, `slow-survivor`, `starvation`, `sweep-fan-in`, `sweep-siblings`, and the five of the witnesses below.
+- **`thousand` with 100 nodes had no verdict** after seven minutes. An idle node took 5.7% of a core and 103 MB, where [it once took](thousand-nodes.md) 1.0% and 46 MB.
+- **Scripts:** 87 of 91 passed at once, among them the audit under load and the store's latency. We stopped the hung follower's too early, and these are the rest.
+
+| case | what happened |
+| --- | --- |
+| An interrupted setting aside | The script damaged one of the view's four copies, so nothing was set aside. With all four damaged, it passes. |
+| Announced lengths | The script broke when the node closed a connection, as a node may. It now goes on, and passes. |
+| A file that one bucket cannot read | **It failed eight runs of eight,** so its earlier pass was luck. The search for a walk's start found the file damaged, and dropped that verdict. abe14862 restores the file at once. |
+
+With that fix, two runs of four still missed the script's minute, since no node had finished a read of the file. The documents allow 30 days.
+
+Twelve schedules then kept every promise at 81d35d6a. On a trial build, `upgrade-release` had no verdict. The command still waited for an idle cluster after 43 s, when the schedule cut the power. The checker goes on asking statuses, against the command's advice.
+
+## The third pass, at 27ec310b
+
+One runner packs everything onto 28 cores, in an estimated 37 minutes. **It began late, and had 25.** Other programs took up to two thirds of a run's cores.
+For three minutes we also ran a second runner on the same cores by mistake. These are all first verdicts.
+
+| schedules | verdict |
+| --- | --- |
+| All twelve `day-*` | Kept, with no operator. `day-last-second` rightly refuses. |
+| `archive-copy-one`, `archive-outage`, `clock-one`, `clock-skew`, `crashes`, `empty-disk`, `expiry`, `false-vouch`, `holds`, `long-stall`, `long-stall-directory`, `moves`, `old-after-move`, `old-all`, `old-disk`, `old-majority`, `old-statuses`, `old-two`, `overload`, `partitions`, `partner-down`, `power`, `power-torn`, `rebuild`, `rebuild-archive-up`, `restore-destroyed`, `restore-nothing-left`, `restore-running`, `restore-salvage`, `routine`, `slow-250`, `slow-400-nodes`, `slow-survivor`, `snapshot`, `splits`, `starved`, `twins`, `upgrade-release`, `upgrade-rolling`, `vouched-twin`, `witness-abandoned`, `witness-cut`, `witness-empty-abandon`, `witness-empty-disk`, `witness-killed`, `witness-last-second`, `witness-old-all`, `witness-old-and-empty`, `witness-old-disk`, `witness-old-power`, `witness-old-trio`, `witness-paused`, `witness-power`, `witness-replaced`, `witness-spare`, `witness-twin` | Kept, by refusing where the fault model says so. `slow-250` and `starved` had failed in both earlier passes. |
+| `overload-links`, `slow-400` | **Broke P10.** After 10 s, 2 and 13 spends were still told `input_held`. |
+| `big-snapshot` | **Broke P3b, P4b and P10.** A shard stopped for 17.7 s. |
+| `upgrade-careless` | **No verdict.** After `--cancel`, the restarted release waited for a vouch beside the dead node, and the checker gives none. So the second `upgrade` refused, and the run was stopped before it was judged. |
+| The three controls | Failed, as they must. `two-old-witnesses` spent 11,362 coins twice. |
+
+Eleven scenarios ran, with no violation: `corrupt-disk`, `mixed`, `overload`, `retry-storm`, `sweep-chain`, `thousand` with 60 nodes at 2,000 a second, and the five of the witnesses. `overload`, `retry-storm` and `sweep-chain` missed aims for speed.
+`last-second` refused, as it must. In the other four no payment should take over 3 s, which is only an aim and fails no test.
+
+| slowest payment, s | `loss-and-restart` | `zone-and-store` | `witness-loss` | `witness-old-disk` |
+| --- | --- | --- | --- | --- |
+| efbd08f3 | **5.1** | 1.9 | 0.3 | 1.3 |
+| 27ec310b | 2.3 | 0.8 | **3.5** | 1.1 |
+
+Both misses were on crowded cores, the second beside our other runner. Neither was repeated.
+
+Of the 91 scripts, 88 passed. Three cases of old disks have no verdict, since they wait to find a payment's bytes in a segment, which is now compressed.
+
 ## What was not run
 
-- At efbd08f3: the other 30 schedules, of which some were stopped before their verdicts, the controls, every scenario at full size, and the other scripts.
-- In neither pass: `overload-links`, `rebuild-archive-up`, `witness-abandoned`, `witness-power`.
-- Scenarios that ran at full size only in the check before: `issuer-rotation`, `last-second`, `loss-and-restart`, `lost-majority`, `overload`, `restore`, `witness-loss`, `witness-old-disk`, `zone-and-store`.
-- Scenarios that ran at full size in neither check: `conflict-rings`, `early-children`, `hostile-client`, `retry-storm`, `slow-survivor`, `starvation`, `sweep-fan-in`, `sweep-siblings`, `thousand`.
+- **Anything after 27ec310b.** That includes a9e9b04d, which refuses a snapshot whose pieces are of two checkpoints. This pass did not find that fault, nor did our reading of the spare checkpoints.
+- These schedules, in the third pass: `archive-copy-each`, `archive-copy-two`, `archive-lost-file`, `clock-two-ahead`, `five`, `index-faults`, `index-old-disk`, `quiet`, `stalled-disk`, `stand-in`.
+- These scenarios, in the third pass: `archive-outage`, `clock-jump`, `conflict-rings`, `early-children`, `empty-disk`, `feed`, `full-disk`, `heal`, `hostile-client`, `http`, `index`, `issuer-rotation`, `kill-all`, `leader-kill`, `lost-majority`, `no-majority`, `old-disk`, `old-ledger`, `partition`, `pause`, `relays`, `reshard-faults`, `restore`, `restore-with-disks`, `restore-with-follower`, `rolling-restart`, `rolling-upgrade`, `scale-in`, `scale-out`, `slow-disk`, `slow-survivor`, `starvation`, `store-and-node`, `storm`, `sweep-fan-in`, `sweep-rivals`, `sweep-siblings`, `upgrade`, `validator-crash`, `witness-faults`, `zone-loss`.
+- `thousand` at full size, which one machine cannot hold, and any run that is known to use the grid's timetable.
 - The schedules of long stalls do not check that a horizon really moved during the stall.
