@@ -188,3 +188,14 @@ Of the 91 scripts, 88 passed. Three cases of old disks have no verdict, since th
 - These scenarios, in the third pass: `archive-outage`, `clock-jump`, `conflict-rings`, `early-children`, `empty-disk`, `feed`, `full-disk`, `heal`, `hostile-client`, `http`, `index`, `issuer-rotation`, `kill-all`, `leader-kill`, `lost-majority`, `no-majority`, `old-disk`, `old-ledger`, `partition`, `pause`, `relays`, `reshard-faults`, `restore`, `restore-with-disks`, `restore-with-follower`, `rolling-restart`, `rolling-upgrade`, `scale-in`, `scale-out`, `slow-disk`, `slow-survivor`, `starvation`, `store-and-node`, `storm`, `sweep-fan-in`, `sweep-rivals`, `sweep-siblings`, `upgrade`, `validator-crash`, `witness-faults`, `zone-loss`.
 - `thousand` at full size, which one machine cannot hold, and any run that is known to use the grid's timetable.
 - The schedules of long stalls do not check that a horizon really moved during the stall.
+
+## 94,000 more seeds
+
+They ran from 70,000,000 at 27ec310b, and ten failed. One was [a snapshot of two checkpoints](../fixed-bugs/snapshot-of-two-checkpoints.md), which is fixed. **The other nine are untraced, and have no test yet.** None reported a wrong answer.
+
+| seeds | what failed |
+| --- | --- |
+| 70007169, 70015324, 70036406, 70042391, 70051554 | A claim outlasted 10 s. |
+| 70036199 | Clients still waited 30 s after the faults. |
+| 70042868, 70062326 | No move had happened 120 s after the faults. |
+| 70047597 | No replica reported a marked entry that the simulator took for lost. |

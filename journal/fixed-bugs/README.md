@@ -202,6 +202,7 @@
 - [Leaders took slow witnesses for a queue, and refused most payments](slow-witnesses-taken-for-a-queue.md)
 - [A flood of small HTTP batches was not recognised as a flood](small-http-batches.md)
 - [A snapshot never arrived if each of its pieces took over 500 ms](snapshot-floods-a-slow-link.md)
+- [A snapshot could be made of two checkpoints, and so hold wrong coins](snapshot-of-two-checkpoints.md)
 - [A snapshot of a lost history replaced entries that were acked during its fetch](snapshot-over-later-entries.md)
 - [A snapshot and the state beside it overwrote each other's spool pages](snapshot-overwrites-pages.md)
 - [A snapshot could replace a released entry unnoticed, in an outage](snapshot-replaces-a-released-entry.md)
