@@ -39,3 +39,12 @@ pub use tenure::Tenure;
 pub use tollgate_coins::{TagKey, prefetch};
 pub use trace::{TracedCall, TracedSync};
 pub use tuning::LedgerTuning;
+
+/// A switch for trials, from the environment.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var($name).is_ok());
+        *VALUE
+    }};
+}

@@ -14,7 +14,7 @@
 //! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
 //! nothing. A payment that cannot be accepted thus finds out without keeping a coin from one that can. Until it
 //! meets a rival, a payment goes straight to its claims: a dry run waits for every parent, so with dry runs a
-//! chain of payments would advance by only one payment for each round of Raft.
+//! chain of payments would advance by only one payment for each round of Raft. The exception is a [cautious](Attempt::begin_cautiously) attempt.
 
 use smallvec::SmallVec;
 use tollgate_ledger::{MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write};
@@ -83,7 +83,7 @@ pub struct Attempt {
     ticket: Ticket,
     /// True if the ticket's Commit went out with its Claims.
     is_offered: bool,
-    /// The ticket under which the payment first met a rival. It is the payment's priority for a contested coin.
+    /// The ticket under which the payment first met a rival, or passed a dry run. It is the payment's priority for a contested coin.
     seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
@@ -93,8 +93,9 @@ pub struct Attempt {
     stage: AttemptStage,
     /// True if the attempt has lost time waiting for another payment's claim.
     met_holder: bool,
+    is_repeat: bool,
     /// True if a dry run has reported a slow log.
-    is_slowed: bool,
+    pub(crate) is_slowed: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -131,7 +132,8 @@ enum Next {
 }
 
 impl Attempt {
-    pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+    #[inline(always)]
+    fn new(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), AttemptStage::Claiming);
         let mut attempt = Self {
             payment,
@@ -142,10 +144,26 @@ impl Attempt {
             awaited: 0,
             after: Timestamp::ZERO,
             stage,
-            met_holder: false,
+            met_holder: false, is_repeat: false,
             is_slowed: false,
         };
         attempt.take_ticket(None, world);
+        attempt
+    }
+
+    /// Begins with a dry run if the payment could hold one coin while it waits for another. That dry run makes no coin contested, so the
+    /// attempt can still go straight to its claims if a parent is missing.
+    pub fn begin_cautiously(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        let mut attempt = Self::new(payment, world);
+        match attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted) {
+            true => attempt.start_with_dry_run(world),
+            false => attempt.advance(world),
+        }
+        attempt
+    }
+
+    pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        let mut attempt = Self::new(payment, world);
         let claims = attempt.inputs_that_are(Hold::Wanted).count();
         if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&attempt.payment) {
             attempt.is_offered = true;
@@ -313,6 +331,14 @@ impl Attempt {
         self.met_holder = true;
     }
 
+    /// A shard has parked one of the attempt's writes until a parent comes. Mere caution must not slow a chain down.
+    pub(crate) fn note_wait_for_parent(&mut self, world: &mut impl AttemptContext) {
+        if self.seniority.is_none() && matches!(self.stage, AttemptStage::DryRun { .. }) {
+            self.is_slowed = false;
+            self.let_go(Next::Again(None), world);
+        }
+    }
+
     /// What to tell the client of an attempt that has run out of time.
     pub(crate) fn cause_of_delay(&self, reason: RetryReason) -> RetryReason {
         match reason {
@@ -391,7 +417,13 @@ impl Attempt {
             None => self.stage = AttemptStage::DryRun { home_passed: true },
         }
         if self.awaited == 0 && self.stage == (AttemptStage::DryRun { home_passed: true }) {
+            if tollgate_ledger::knob!("FRESH") && self.is_slowed && !self.is_repeat && world.ticket().time_us > self.ticket.time_us + 200_000 {
+                self.is_repeat = true;
+                return self.start_with_dry_run(world);
+            }
+            self.is_repeat = false;
             reached("attempt: passed a dry run");
+            self.seniority.get_or_insert(self.ticket);
             self.stage = AttemptStage::Claiming;
             self.advance(world);
         }

@@ -91,7 +91,7 @@ impl Task {
     /// Whether the task may go on after its deadline. A contested coin goes to the oldest attempt, which is the one
     /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
     pub fn may_finish(&self, now: Now, deadline: Duration) -> bool {
-        matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time())
+        matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time() || tollgate_ledger::knob!("LINGER") && attempt.is_slowed)
             && now < self.began + deadline + TIME_TO_FINISH
     }
 }
@@ -102,6 +102,17 @@ impl TaskKind {
     pub fn hear(&mut self, call: CallKind, reply: ShardReply, world: &mut TaskContext) -> bool {
         world.answer = Some(match (&mut *self, reply) {
             (Self::Submit(attempt), reply) => {
+                if tollgate_ledger::knob!("TR") {
+                    let (kind, coin) = match call {
+                        CallKind::DryRun { input, .. } => ("dry", input),
+                        CallKind::Claim { input, .. } => ("CLAIM", Some(input)),
+                        CallKind::Commit(_) => ("COMMIT", None),
+                        CallKind::Abort(_) => ("abort", None),
+                        CallKind::Read => ("read", None),
+                    };
+                    let began = (world.deadline - tollgate_topology::timeouts::REQUEST_DEADLINE).as_secs_f64();
+                    println!("T {:.2} {} {began:.2} {kind} {coin:?} {reply:?}", world.now.as_secs_f64(), attempt.payment());
+                }
                 attempt.hear(call, reply, world);
                 return false;
             }

@@ -28,7 +28,7 @@ impl TicketClock {
         let now_us = now.as_micros() as u64;
         if self.offset_us + now_us <= floor.time_us {
             tollgate_probe::reached("validator: clock moved past a floor");
-            self.offset_us = floor.time_us + MARGIN_US - now_us;
+            self.offset_us = floor.time_us + MARGIN_US * if tollgate_ledger::knob!("MARGIN") { 10 } else { 1 } - now_us;
         }
     }
 }

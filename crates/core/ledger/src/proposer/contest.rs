@@ -217,12 +217,21 @@ impl Proposer {
             return refuse(Obstacle::Held { holder });
         }
         if pending.is_dry_run {
-            self.contests.mark(coin);
+            if pending.waiting.seniority.is_some() {
+                self.contests.mark(coin);
+            }
+            let is_own = holder == Some(payment);
+            if crate::knob!("OWN") && is_own && self.pace.is_slow(pending.arrived) && self.claim_age(state, &coin, self.contests.now) >= self.tuning.resolve_after / 2 - Duration::from_millis(100) {
+                return refuse(Obstacle::Held { holder: payment });
+            }
+            if crate::knob!("OWN2") && is_own && self.pace.is_slow(pending.arrived) {
+                return refuse(Obstacle::Held { holder: payment });
+            }
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
             // holding no claims. Likewise if a queued Commit is about to spend the coin.
             let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
-                .filter(|_| is_stale(self))
+                .filter(|_| is_stale(self) && !self.is_ending(state, &coin))
                 .or(spender.copied())
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
@@ -320,10 +329,16 @@ impl Proposer {
     ) -> Option<CoinId> {
         let Write::Claim { payment, input: Input { coin, .. }, .. } = pending.write else { return None };
         let taker = self.busy.taker(&coin).copied().filter(|_| is_slow);
-        let holder = self.busy.claim(state, &coin).map(|it| it.holder);
+        let holder = self.busy.claim(state, &coin).map(|it| it.holder).filter(|_| !self.is_ending(state, &coin));
         let is_rival = holder.into_iter().chain(taker).any(|it| it != payment);
         let has_priority = self.contests.seniority(&coin).is_some() && self.is_senior(pending, coin);
         (is_rival && !has_priority).then_some(coin)
+    }
+
+    /// Whether the Releases of all the tickets on the coin's claim are queued.
+    pub(super) fn is_ending<H>(&self, state: &ShardState<H>, coin: &CoinId) -> bool {
+        let (Some(claim), Some(tag)) = (self.busy.claim(state, coin), self.busy.tag(coin)) else { return false };
+        crate::knob!("ENDING") && claim.tickets.iter().all(|&ticket| self.releasing.contains(&(tag, ticket)))
     }
 
     pub(super) fn is_favourite(&self, pending: &PendingWrite) -> bool {
@@ -345,7 +360,7 @@ impl Proposer {
 
     /// Queues the most senior waiting Claim right behind the Release that will free its coin, so that one sync serves both.
     pub(super) fn queue_heir<H: History>(&mut self, state: &ShardState<H>, coin: CoinId, released: Ticket) {
-        if self.contests.end_favour(coin, released) {
+        if self.contests.end_favour(coin, released) || self.is_ending(state, &coin) && self.parking.waiting_for(Awaited::Coin(coin)).all(|it| it.is_dry_run) {
             self.parking.wake(Awaited::Coin(coin), &mut self.backlog);
         }
         let Some(held) = self.busy.claim(state, &coin) else { return };

@@ -395,6 +395,10 @@ impl Proposer {
             pending.caller.reply(&mut self.replies, notice);
         }
         self.park(pending, awaited, wait, reply);
+        if let Awaited::Coin(coin) = awaited && !pending.is_dry_run && pending.waiting.seniority.is_some() && self.is_ending(state, &coin) {
+            let tickets = self.busy.claim(state, &coin).unwrap().tickets.clone();
+            tickets.into_iter().for_each(|ticket| self.queue_heir(state, coin, ticket));
+        }
     }
 
     fn is_crowded_out<H>(&self, state: &ShardState<H>, write: &Write) -> bool {

@@ -40,8 +40,10 @@ fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) ->
             due.push_front((time, group.clone()));
             open.push((time, group));
         }
-        let is_decided =
-            |script: &AttackScript, group: &[Payment]| group.iter().any(|it| script.is_accepted(it.id()));
+        let is_decided = |script: &AttackScript, group: &[Payment]| {
+            let has_won = |at: usize| script.is_accepted(group[at % group.len()].id());
+            (0..group.len()).all(|at| (at..at + 3).any(has_won))
+        };
         while let Some((_, group)) = due.pop_front_if(|(at, _)| *at <= time) {
             if !is_decided(script, &group) {
                 for payment in &group {
@@ -52,6 +54,9 @@ fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) ->
             }
         }
         for (since, group) in open.extract_if(.., |(_, group)| is_decided(script, group)) {
+            if tollgate_ledger::knob!("TR") {
+                println!("G {:.2} {}", (time - since).as_secs_f64(), Vec::from_iter(group.iter().map(|it| it.id().to_string())).join(" "));
+            }
             times[usize::from(group.len() > 1)].push(time - since);
         }
         script.wait(TURN);
@@ -85,4 +90,11 @@ fn margins() {
         });
         println!("{sync_ms} ms, death {death:?}: lone {lone}; rings {rings}");
     }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn traced() {
+    let v = |k| std::env::var(k).map_or(0, |it| it.parse().unwrap());
+    run(v("S"), |it| play(it, v("MS"), (v("D") == 1).then_some(LOAD_FOR / 2)));
 }

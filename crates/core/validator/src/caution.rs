@@ -1,0 +1,35 @@
+//! When a payment's first attempt begins with a dry run.
+//!
+//! Two first attempts that collide need five writes in a row to find a winner. After dry runs they meet in the leaders' memory, and need
+//! two. A dry run costs two hops and about doubles a payment's work, so it pays only while writes are very slow and there is little work.
+
+use std::time::Duration;
+
+use tollgate_topology::Now;
+use tollgate_topology::timeouts::LOG_SLOW_FOR;
+
+pub(crate) const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
+/// A validator that starts this many tasks within [`BUSY_FOR`] counts as busy for some seconds. One core can start ten times as many.
+const MANY_TASKS: u64 = 1024;
+const BUSY_FOR: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Caution {
+    /// When the latest multiple of [`MANY_TASKS`] was started.
+    counted_at: Option<Now>,
+    busy_until: Now,
+}
+
+impl Caution {
+    #[inline]
+    pub fn note_task(&mut self, now: Now, number: u64) {
+        if number.is_multiple_of(MANY_TASKS) && self.counted_at.replace(now).is_some_and(|at| now < at + BUSY_FOR) {
+            self.busy_until = now + LOG_SLOW_FOR;
+        }
+    }
+
+    #[inline]
+    pub fn is_due(&self, now: Now, last_very_slow_write: Option<Now>) -> bool {
+        now >= self.busy_until && last_very_slow_write.is_some_and(|at| now < at + LOG_SLOW_FOR)
+    }
+}
