@@ -316,6 +316,10 @@ impl Attempt {
         self.is_slowed && matches!(self.stage, AttemptStage::Claiming | AttemptStage::Committing)
     }
 
+    pub(crate) fn is_only_cautious(&self) -> bool {
+        self.seniority == Some(self.ticket) && !self.met_holder && self.stage == AttemptStage::Claiming
+    }
+
     /// The messages that keep such a ticket's claims from being resolved early. A claim that is only asked for may have
     /// been made long ago, since its reply waits for a round in the archive.
     pub(crate) fn renewals(&self) -> impl Iterator<Item = Op> {

@@ -91,7 +91,7 @@ impl Task {
     /// Whether the task may go on after its deadline. A contested coin goes to the oldest attempt, which is the one
     /// nearest its deadline. If that ended the attempt, then on a slow log every attempt would waste its turn.
     pub fn may_finish(&self, now: Now, deadline: Duration) -> bool {
-        matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time() || tollgate_ledger::knob!("LINGER") && attempt.is_slowed)
+        matches!(&self.work, TaskKind::Submit(attempt) if attempt.needs_more_time() && !(tollgate_ledger::knob!("NOEXT") && attempt.is_only_cautious()) || tollgate_ledger::knob!("LINGER") && attempt.is_slowed)
             && now < self.began + deadline + TIME_TO_FINISH
     }
 }

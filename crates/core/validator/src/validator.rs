@@ -517,7 +517,7 @@ impl Validator {
             self.refusals
                 .count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded && task.tag.is_some()));
             match &task.work {
-                TaskKind::Submit(attempt) if task.may_finish(now, self.tuning.deadline) => {
+                TaskKind::Submit(attempt) if task.may_finish(now, self.tuning.deadline) && !(tollgate_ledger::knob!("STRANDED") && reason == RetryReason::NoMajority) => {
                     reached("validator: an attempt went on after its deadline");
                     if let Some(tag) = task.tag.take() {
                         self.output.put_off(tag, attempt.cause_of_delay(reason));
