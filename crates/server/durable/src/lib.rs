@@ -15,6 +15,16 @@ use tempfile::NamedTempFile;
 
 pub use self::uncached::{AlignedBytes, BLOCK_BYTES, write_uncached};
 
+/// A switch for trials.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or(0, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
+
 /// Who may read a file, from the moment that it is created.
 #[derive(Debug, Clone, Copy)]
 pub enum Readers {

@@ -86,7 +86,14 @@ fn write_directly(file: &File, offset: u64, blocks: &[u8]) -> io::Result<bool> {
     if fcntl_setfl(file, OFlags::DIRECT).is_err() {
         return Ok(false);
     }
-    let written = file.write_all_at(blocks, offset);
+    static GATE: std::sync::Mutex<()> = std::sync::Mutex::new(());
+    let written = match crate::knob!("TG_GATE") as usize {
+        0 => file.write_all_at(blocks, offset),
+        kib => (offset..).step_by(kib << 10).zip(blocks.chunks(kib << 10)).try_for_each(|(at, step)| {
+            let _turn = GATE.lock();
+            file.write_all_at(step, at)
+        }),
+    };
     fcntl_setfl(file, OFlags::empty())?;
     match written {
         Err(error) if error.kind() == io::ErrorKind::InvalidInput => Ok(false),

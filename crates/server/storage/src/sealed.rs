@@ -86,7 +86,7 @@ impl Writer {
         if self.unwritten.len() >= WRITE_STEP_BYTES {
             self.write(self.unwritten.len() - self.unwritten.len() % BLOCK_BYTES)?;
         }
-        if self.file.bytes >= self.synced_bytes + SYNC_STEP_BYTES {
+        if self.file.bytes >= self.synced_bytes + if tollgate_durable::knob!("TG_GATE") > 0 && self.is_cached { 512 << 10 } else { SYNC_STEP_BYTES } {
             self.sync()?;
         }
         Ok(offset..self.file.bytes)

@@ -155,7 +155,7 @@ impl LogFile {
         // The block after the write counts too, since it proves the log's end.
         if stamped <= stamp.end {
             self.file.write_all_at(tail, byte_of(stamped)).at(&self.path)?;
-            self.sync()?;
+            if tollgate_durable::knob!("TG_ONE_SYNC") == 0 { self.sync()?; }
         }
         self.file.write_all_at(head, byte_of(stamp.first)).at(&self.path)
     }

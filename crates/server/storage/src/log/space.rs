@@ -114,7 +114,7 @@ impl Space {
     /// Frees the files that are not among the `live` ones of a synced write, and deletes those that are too many.
     pub fn reclaim(&mut self, log: &LogReader, live: &BTreeMap<u32, u64>) -> Result<()> {
         // Checkpoints free several files at once, which the next writes will need.
-        let most_free = 2 + live.len() / 2;
+        let most_free = 2 + live.len() / 2 + tollgate_durable::knob!("TG_KEEP") as usize;
         let is_dead = |&file: &u32| !live.contains_key(&file) && !self.is_last(file);
         let dead = Vec::from_iter(self.stamped.keys().copied().filter(is_dead));
         self.free.clear();
