@@ -67,7 +67,7 @@ impl<H: History> Shard<H> {
         Self::of(ShardState::new(range, tag_key, history), tuning)
     }
 
-    pub(crate) fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
+    pub fn of(mut state: ShardState<H>, tuning: LedgerTuning) -> Self {
         state.spool.set_limits(tuning.spool);
         Self {
             state,
@@ -508,6 +508,10 @@ impl<H: History> StateMachine for Shard<H> {
 
     fn take_page(&mut self) -> Option<(u64, Bytes)> {
         self.state.spool.take_page()
+    }
+
+    fn unwritten_page_bytes(&self) -> u64 {
+        self.state.spool.unwritten_bytes()
     }
 
     fn obsolete_page_bytes(&self) -> u64 {

@@ -41,8 +41,9 @@ pub(crate) use self::startup::Startup;
 pub use self::status::{WitnessContact, WitnessWait, WitnessingStatus};
 use crate::StateMachine;
 use crate::disk::Disk;
+use crate::hashes::HashedPosition;
 use crate::raft_node::RaftNode;
-use crate::replica::{AppliedState, HashedPosition};
+use crate::replica::AppliedState;
 use crate::timeouts::{REPORT_REFUSAL_AFTER, STALLED_AFTER};
 
 /// A replica's Raft, and its state unless it is uninitialized.
@@ -378,8 +379,8 @@ impl Witnessing {
             Some(lacked) => Some(WitnessWait::Lacks(lacked)),
             None if !unmustered.is_empty() => Some(WitnessWait::Voters(unmustered)),
             None => {
-                let needed = self.out_of_reach((contacts, now), roster).unwrap_or(roster);
-                self.stalled_by(now).or(is_unfit.then_some(needed)).map(|it| contacts.why_no_quorum(now, it))
+                let needed = is_unfit.then(|| self.out_of_reach((contacts, now), roster).unwrap_or(roster));
+                self.stalled_by(now).or(needed).map(|it| contacts.why_no_quorum(now, it))
             }
         };
         WitnessingStatus { roster: roster.clone(), is_roster_marked: self.is_sealed_in(roster), wait }
