@@ -12,7 +12,18 @@ def g(nodes=()):
  return r
 secs=int(cmd[cmd.index('--seconds')+1]);u0=used()
 p=S.Popen(cmd+['--json'],stdout=open('o.json','w'),stderr=open('o.err','w'))
-while p.poll() is None and 'Sending' not in open('o.err').read():time.sleep(.1)
+said=lambda word:p.poll() is not None or word in open('o.err').read()
+if os.environ.get('SPELL'):
+ # While payments are signed, this fills the disk until it is slow, so that the window begins in a spell.
+ import mmap;b=mmap.mmap(-1,4<<20);b.write(os.urandom(4<<20));f=os.open(T+'/ballast',os.O_WRONLY|os.O_CREAT|os.O_DIRECT);at=0;rate=[]
+ while not said('Signing'):time.sleep(.1)
+ while not said('Sending') and at<40e9:
+  t=time.time()
+  for i in range(8):os.pwrite(f,b,at);at+=4<<20
+  rate.append(round(33.5/(time.time()-t)))
+  if max(rate[-3:])<700:time.sleep(.5)
+ u0+=at/1e6;print('ballast GB',at//10**9,'last MB/s',*rate[-4:])
+while not said('Sending'):time.sleep(.1)
 N=[re.search('api_listen = "(.*)"',open(f).read())[1] for f in glob.glob(T+'/*/node-*/node.toml')]
 time.sleep(3);t0=time.time();R=[g(N)];S_=step or secs
 for i in range(S_,secs+1,S_):time.sleep(max(0,t0+i-time.time()));R.append(g(N))

@@ -189,6 +189,7 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
 }
 
 fn compression() -> Compression {
+    if tollgate_durable::knob!("TG_PLAIN") > 0 { return Compression::UNCOMPRESSED; }
     Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL).expect("zstd has this level"))
 }
 

@@ -56,8 +56,14 @@ pub struct Writer {
 
 impl Writer {
     pub fn create(path: &Path, version: u32) -> Result<Self> {
+        Self::over(None, path, version)
+    }
+
+    /// Writes over the blocks of `spare`, which nothing may need any more.
+    pub fn over(spare: Option<PathBuf>, path: &Path, version: u32) -> Result<Self> {
         let temporary = path.with_added_extension("new");
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
+        spare.iter().try_for_each(|spare| fs::rename(spare, &temporary).at(spare))?;
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(&temporary);
         let key = rand::random();
         let file =
             SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
@@ -97,6 +103,7 @@ impl Writer {
         let summary = self.append(&encode(summary))?;
         self.append(&encode(&summary.start))?;
         self.write(self.unwritten.len())?;
+        self.file.file.set_len(self.file.bytes).at(&self.file.path)?;
         self.sync()?;
         fs::rename(&self.file.path, &self.path).at(&self.path)?;
         dir::sync_parent(&self.path)?;
