@@ -9,7 +9,7 @@
 //! before its file is deleted.
 //!
 //! A replaced checkpoint stays as a *spare*, and the next one of any group is written over it. A disk may be slow to free
-//! blocks and to provide new ones (journal/decisions/disk-stalls.md).
+//! blocks and to provide new ones (journal/decisions/new-blocks.md).
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -171,12 +171,22 @@ impl Checkpoints {
     }
 
     fn draft(&self, group: GroupId) -> Result<Writer> {
-        let mut spare = self.spares.lock().pop();
-        // A file that has been set aside must stay as it is.
-        if let Some(shared) = spare.take_if(|it| !fs::metadata(it).is_ok_and(|it| it.nlink() == 1)) {
-            delete_spare(&shared)?;
+        let path = path_of(&self.dir, group);
+        if let Some(bytes) = self.size_if_large(group)
+            && let Some(spare) = self.spares.lock().pop()
+        {
+            // A file that has been set aside must stay as it is. Cutting a far longer one would free too much at once.
+            if fs::metadata(&spare).is_ok_and(|it| it.nlink() == 1 && it.len() <= 2 * bytes) {
+                return Writer::over(&spare, &path, FORMAT_VERSION);
+            }
+            delete_spare(&spare);
         }
-        Writer::over(spare, &path_of(&self.dir, group), FORMAT_VERSION)
+        Writer::create(&path, FORMAT_VERSION)
+    }
+
+    /// Only groups with large checkpoints take spares, and leave them.
+    fn size_if_large(&self, group: GroupId) -> Option<u64> {
+        Some(self.get(group)?.summary.pieces.last()?.end).filter(|&bytes| bytes >= SMALLEST_SPARE_BYTES)
     }
 
     /// Makes the finished file the group's checkpoint.
@@ -198,11 +208,9 @@ impl Checkpoints {
 
     /// Gives the group's checkpoint a second name, if it is worth keeping.
     fn link_as_spare(&self, group: GroupId) -> Option<PathBuf> {
-        let path = path_of(&self.dir, group);
-        if tollgate_durable::knob!("TG_SPARE") == 0 { return None; }
-        fs::metadata(&path).ok().filter(|it| it.len() >= SMALLEST_SPARE_BYTES)?;
+        self.size_if_large(group)?;
         let spare = self.dir.join(format!("spare-{:016x}", rand::random::<u64>()));
-        fs::hard_link(path, &spare).is_ok().then_some(spare)
+        fs::hard_link(path_of(&self.dir, group), &spare).is_ok().then_some(spare)
     }
 
     pub fn delete(&self, group: GroupId) -> Result<()> {
@@ -210,9 +218,7 @@ impl Checkpoints {
         self.save_list()?;
         checkpoint.file.delete()?;
         // A node that gives up its shards gives up their room too.
-        while let Some(spare) = self.spares.lock().pop() {
-            delete_spare(&spare)?;
-        }
+        self.spares.lock().drain(..).for_each(|spare| delete_spare(&spare));
         dir::sync(&self.dir)
     }
 }
@@ -245,10 +251,11 @@ pub fn path_in(data_dir: &Path, group: GroupId) -> PathBuf {
     path_of(&data_dir.join(CHECKPOINTS), group)
 }
 
-/// If a power cut brings it back shortened, the start deletes it.
-fn delete_spare(path: &Path) -> Result<()> {
-    let file = fs::File::options().write(true).open(path).at(path)?;
-    fs::remove_file(path).at(path).map(|()| deleted::free_slowly(file))
+/// Errors and power cuts do no harm, since a start deletes all spares.
+fn delete_spare(path: &Path) {
+    if let (Ok(file), Ok(())) = (fs::File::options().write(true).open(path), fs::remove_file(path)) {
+        deleted::free_slowly(file);
+    }
 }
 
 fn path_of(dir: &Path, group: GroupId) -> PathBuf {

@@ -50,17 +50,15 @@ fn serve(files: &Receiver<(File, u64)>) {
         held.extend(files.try_iter().take(MAX_WAITING_FILES.saturating_sub(held.len())));
         let backlog = bytes + held.iter().map(|(_, bytes)| bytes).sum::<u64>();
         let began = Instant::now();
-        let gentle = tollgate_durable::knob!("TG_GENTLE") > 0;
-        let step = if gentle { STEP_BYTES } else { 8 << 20 };
-        let freed = if bytes > step && file.set_len(bytes - step).is_ok() {
-            held.push_front((file, bytes - step));
-            step
+        let freed = if bytes > STEP_BYTES && file.set_len(bytes - STEP_BYTES).is_ok() {
+            held.push_front((file, bytes - STEP_BYTES));
+            STEP_BYTES
         } else {
             drop(file);
             bytes
         };
         let bytes_per_s = LEAST_BYTES_PER_S.max(backlog / LONGEST_BACKLOG_S);
         let longest_rest = Duration::from_secs_f64(freed as f64 / bytes_per_s as f64);
-        thread::sleep(if gentle { longest_rest.min(REST_PER_WORK * began.elapsed()) } else { Duration::from_secs_f64(freed as f64 / (backlog / 4).max(128_000_000) as f64) });
+        thread::sleep(longest_rest.min(REST_PER_WORK * began.elapsed()));
     }
 }

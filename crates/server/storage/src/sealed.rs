@@ -25,6 +25,7 @@ use crate::{
 };
 
 pub const MAGIC: [u8; 8] = *b"tollgate";
+const UNFINISHED: &str = "new";
 const CHECKSUM_BYTES: u64 = 8;
 const KEY_OFFSET: u64 = 12;
 const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
@@ -32,7 +33,7 @@ const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 /// Where the caller's first frame starts.
 pub const BODY_OFFSET: u64 = KEY_OFFSET + 8 + CHECKSUM_BYTES;
 
-/// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size, past the page cache.
+/// Frames are gathered to this size, and then written past the page cache.
 const WRITE_STEP_BYTES: usize = 512 << 10;
 /// For writes that go through the cache, this bounds what one sync has to write.
 const SYNC_STEP_BYTES: u64 = 2 << 20;
@@ -56,14 +57,18 @@ pub struct Writer {
 
 impl Writer {
     pub fn create(path: &Path, version: u32) -> Result<Self> {
-        Self::over(None, path, version)
+        Self::open(path, version, File::options().create(true).truncate(true))
     }
 
     /// Writes over the blocks of `spare`, which nothing may need any more.
-    pub fn over(spare: Option<PathBuf>, path: &Path, version: u32) -> Result<Self> {
-        let temporary = path.with_added_extension("new");
-        spare.iter().try_for_each(|spare| fs::rename(spare, &temporary).at(spare))?;
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&temporary);
+    pub fn over(spare: &Path, path: &Path, version: u32) -> Result<Self> {
+        fs::rename(spare, path.with_added_extension(UNFINISHED)).at(spare)?;
+        Self::open(path, version, &mut File::options())
+    }
+
+    fn open(path: &Path, version: u32, options: &mut fs::OpenOptions) -> Result<Self> {
+        let temporary = path.with_added_extension(UNFINISHED);
+        let file = options.read(true).write(true).open(&temporary);
         let key = rand::random();
         let file =
             SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
@@ -92,7 +97,7 @@ impl Writer {
         if self.unwritten.len() >= WRITE_STEP_BYTES {
             self.write(self.unwritten.len() - self.unwritten.len() % BLOCK_BYTES)?;
         }
-        if self.file.bytes >= self.synced_bytes + if tollgate_durable::knob!("TG_GATE") > 0 && self.is_cached { 512 << 10 } else { SYNC_STEP_BYTES } {
+        if self.file.bytes >= self.synced_bytes + SYNC_STEP_BYTES {
             self.sync()?;
         }
         Ok(offset..self.file.bytes)
