@@ -119,6 +119,10 @@ impl<H: History> StateMachine for GroupMachine<H> {
         either!(self, machine => machine.take_page())
     }
 
+    fn unwritten_page_bytes(&self) -> u64 {
+        either!(self, machine => machine.unwritten_page_bytes())
+    }
+
     fn obsolete_page_bytes(&self) -> u64 {
         either!(self, machine => machine.obsolete_page_bytes())
     }

@@ -510,6 +510,10 @@ impl<H: History> StateMachine for Shard<H> {
         self.state.spool.take_page()
     }
 
+    fn unwritten_page_bytes(&self) -> u64 {
+        self.state.spool.unwritten_bytes()
+    }
+
     fn obsolete_page_bytes(&self) -> u64 {
         self.state.spool.obsolete_bytes()
     }

@@ -96,6 +96,11 @@ pub trait StateMachine: Sized {
         None
     }
 
+    /// The size of the pages in memory that a checkpoint would have to write.
+    fn unwritten_page_bytes(&self) -> u64 {
+        0
+    }
+
     /// The size of the pages on disk that only the last checkpoint still needs.
     fn obsolete_page_bytes(&self) -> u64 {
         0

@@ -21,8 +21,8 @@ pub struct ReplicaTuning {
     pub min_checkpoint_log_bytes: u64,
     /// A higher ratio writes less to disk; a lower one restarts sooner and needs less room.
     pub log_to_state_ratio: f64,
-    /// A checkpoint is also due when a restart would replay more than this of all the lane's logs together, and more
-    /// than the size of its states. A slow core replays 100 MB a second or more, and the default is for one core.
+    /// The bounds of [`Self::replay_bytes`]. A slow core replays 100 MB a second or more, and the defaults are for one core.
+    pub min_replay_bytes: u64,
     pub max_replay_bytes: u64,
     /// A checkpoint is also due when the horizon has moved on by this much, since history stays until there is one.
     pub max_horizon_lag_s: u32,
@@ -37,6 +37,24 @@ pub struct ReplicaTuning {
     pub is_replicated: bool,
 }
 
+impl ReplicaTuning {
+    /// A checkpoint is also due when a restart would replay more than this of all a lane's logs, given the size of its states.
+    ///
+    /// A log that is long for its states saves few writes, and takes long to reach its full size. Until then it needs new
+    /// blocks, which a disk may be slow to provide (journal/decisions/new-blocks.md).
+    pub fn replay_bytes(&self, state_bytes: u64) -> u64 {
+        let wanted = (state_bytes as f64 * self.log_to_state_ratio) as u64;
+        wanted.max(self.min_replay_bytes).min(self.max_replay_bytes).max(state_bytes)
+    }
+}
+
+/// The share of its allowance at which a log's checkpoint begins. Pages in memory are soon dropped without being written, so it
+/// waits a little for that.
+pub(crate) fn checkpoint_due_at(unwritten_page_bytes: u64) -> f64 {
+    const FEW_PAGE_BYTES: u64 = 2 << 20;
+    if unwritten_page_bytes <= FEW_PAGE_BYTES { 1.0 } else { 1.25 }
+}
+
 impl Default for ReplicaTuning {
     fn default() -> Self {
         Self {
@@ -48,6 +66,7 @@ impl Default for ReplicaTuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 192 << 20,
             log_to_state_ratio: 2.0,
+            min_replay_bytes: 256 << 20,
             max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,
             keep_log_for: Duration::from_secs(60),
@@ -56,5 +75,17 @@ impl Default for ReplicaTuning {
             snapshot_bytes_per_s: 48 << 20,
             is_replicated: false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lanes_logs_follow_its_states_within_the_bound_on_a_replay() {
+        let tuning = ReplicaTuning { max_replay_bytes: 1024 << 20, ..ReplicaTuning::default() };
+        let mib = [0, 100, 300, 700, 5_000].map(|state| tuning.replay_bytes(state << 20) >> 20);
+        assert_eq!(mib, [256, 256, 600, 1024, 5_000]);
     }
 }

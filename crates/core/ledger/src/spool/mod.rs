@@ -333,6 +333,10 @@ impl Spool {
         Some((number, bytes))
     }
 
+    pub(crate) fn unwritten_bytes(&self) -> u64 {
+        self.unwritten_bytes
+    }
+
     pub(crate) fn obsolete_bytes(&self) -> u64 {
         self.obsolete_bytes
     }

@@ -35,6 +35,11 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
         self.state().map_or((0, 0), |state| (state.machine.size_bytes(), state.log_bytes))
     }
 
+    /// The size of the pages that a checkpoint would have to write now.
+    pub fn unwritten_page_bytes(&self) -> u64 {
+        self.state().map_or(0, |state| state.machine.unwritten_page_bytes())
+    }
+
     pub fn begin_capture(&mut self, io: &mut HostContext<D>) {
         assert!(
             !self.fetcher.is_fetching() && !self.is_capturing(),
