@@ -6,7 +6,12 @@ use std::sync::Arc;
 
 use tollgate_archive_rules::{Accepted, MAX_SEGMENT_PAYMENTS, Record, SegmentHeader, StreamCursor, names};
 
-use crate::{Archive, Error, IdleMark, Result, archive::compute, rows::serial_key, table::Index};
+use crate::{
+    Archive, Error, IdleMark, Result,
+    archive::compute,
+    rows::{PAYMENT_GROUP_BYTES, serial_key},
+    table::Index,
+};
 
 /// A segment whose index has been read.
 #[derive(Clone)]
@@ -49,7 +54,9 @@ impl Archive {
         let (name, first) =
             (names::segment(&header.start), header.start.serial + (position - header.start.position) + 1);
         let mut records = Vec::new();
-        let groups = index.groups_from(&serial_key(first), max_bytes);
+        // A group's size in the file says little about its payments', which are compressed.
+        let count = (max_bytes as usize).div_ceil(PAYMENT_GROUP_BYTES).max(1);
+        let groups = index.groups_from(&serial_key(first), count);
         let is_last = groups.end == index.groups.len();
         if first <= header.end.serial && !groups.is_empty() {
             let bytes = self.store.get_range(&name, index.bytes_of(&groups)).await?;

@@ -12,10 +12,11 @@ use tollgate_archive_rules::{Accepted, AcceptedId, Coverage, SegmentHeader, name
 use tollgate_payment::{Amount, PaymentId, PublicKey};
 
 use crate::exports::{CoinFileName, CoinRow};
+use crate::frame;
 use crate::table::{GroupReader, GroupWriter, Key, Row};
 
 /// A row group is what one look-up reads. Smaller ones would enlarge the index and slow a scan.
-const PAYMENT_GROUP_BYTES: usize = 64 << 10;
+pub(crate) const PAYMENT_GROUP_BYTES: usize = 64 << 10;
 const ID_GROUP_ROWS: usize = 2048;
 /// A merge holds two groups of each run.
 const COIN_GROUP_ROWS: usize = 2048;
@@ -65,6 +66,7 @@ pub(crate) fn serial_key(serial: u64) -> Key {
 
 impl Row for Accepted {
     type Header = SegmentHeader;
+    const VERSION: u32 = frame::COMPRESSED_VERSION;
 
     fn schema() -> &'static SchemaDescriptor {
         &PAYMENTS

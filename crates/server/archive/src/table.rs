@@ -9,7 +9,7 @@ use std::{io::Write, ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parquet::{
-    basic::Encoding,
+    basic::{Compression, Encoding, ZstdLevel},
     column::{
         page::{CompressedPage, Page, PageWriter},
         reader::ColumnReaderImpl,
@@ -34,11 +34,16 @@ use crate::{Error, Result, buffers::FileBuffer, frame};
 pub(crate) const INDEX_OFFSET: usize = 4;
 /// More than a row group adds in page headers, the index and the footer.
 const GROUP_OVERHEAD_BYTES: usize = 1 << 10;
+/// Payments repeat owners, and their numbers have leading zeros. Other columns' keys are random.
+const COMPRESSED_COLUMN: &str = "signed";
+/// It only looks for repeats. Higher levels take twice as long and gain nothing (journal/decisions/new-blocks.md).
+const ZSTD_LEVEL: i32 = -1;
 
 /// A kind of row, and so a kind of file.
 pub(crate) trait Row: Sized {
     /// The metadata that identifies a file of this kind.
     type Header: BorshSerialize + BorshDeserialize + Copy;
+    const VERSION: u32 = frame::FORMAT_VERSION;
 
     fn schema() -> &'static SchemaDescriptor;
     /// The only name under which a file with this header may be found.
@@ -68,13 +73,16 @@ pub(crate) struct Index<H> {
     footer_checksum: u32,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Group {
     first_key: Key,
     rows: u32,
     offset: u64,
     column_bytes: Vec<u32>,
     checksum: u32,
+    /// The file's version says this.
+    #[borsh(skip)]
+    is_compressed: bool,
 }
 
 impl<H> Index<H> {
@@ -112,11 +120,10 @@ impl<H> Index<H> {
         Ok(rows)
     }
 
-    /// The numbers of the group for `key` and of those that follow it, until they have `max_bytes`.
-    pub fn groups_from(&self, key: &Key, max_bytes: u64) -> Range<usize> {
+    /// The numbers of the group for `key` and of those that follow it, up to `count` in all.
+    pub fn groups_from(&self, key: &Key, count: usize) -> Range<usize> {
         let first = self.groups.partition_point(|group| group.first_key <= *key).saturating_sub(1);
-        let limit = self.groups.get(first).map_or(0, |group| group.offset + max_bytes.max(1));
-        first..self.groups.partition_point(|group| group.offset < limit)
+        first..self.groups.len().min(first + count)
     }
 }
 
@@ -159,7 +166,7 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
     while let Some(first) = rows.first() {
         let part = rows.split_off(..R::group_length(rows)).expect("a group is no longer than the rows");
         let (first_key, column_bytes) = (first.key(), vec![0; R::schema().num_columns()]);
-        index.groups.push(Group { first_key, rows: part.len() as u32, offset: 0, column_bytes, checksum: 0 });
+        index.groups.push(Group { first_key, rows: part.len() as u32, column_bytes, ..Group::default() });
         parts.push(part);
     }
 
@@ -169,7 +176,7 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
     let file = &mut buffer.0;
     let mut writer = SerializedFileWriter::new(&mut *file, R::schema().root_schema_ptr(), properties())?;
     // The index has its final length already, and is filled in below.
-    writer.write_all(&frame::encode(ledger, &index))?;
+    writer.write_all(&frame::encode_as(R::VERSION, ledger, &index))?;
     for (part, group) in parts.into_iter().zip(&mut index.groups) {
         group.offset = writer.bytes_written() as u64;
         let mut columns = GroupWriter { schema: R::schema(), writer: writer.next_row_group()?, column: 0 };
@@ -184,14 +191,18 @@ fn try_encode<R: Row>(ledger: LedgerId, header: R::Header, mut rows: &[R]) -> Pa
         group.checksum = crc32fast::hash(&file[group.offset as usize..group.range().end as usize]);
     }
     index.footer_checksum = crc32fast::hash(&file[index.footer_offset as usize..]);
-    (&mut file[INDEX_OFFSET..]).write_all(&frame::encode(ledger, &index))?;
+    (&mut file[INDEX_OFFSET..]).write_all(&frame::encode_as(R::VERSION, ledger, &index))?;
     Ok(buffer.into_bytes())
 }
 
-/// Keys and signatures are random, so neither compression nor a dictionary is used.
+fn compression() -> Compression {
+    Compression::ZSTD(ZstdLevel::try_new(ZSTD_LEVEL).expect("zstd has this level"))
+}
+
 fn properties() -> Arc<WriterProperties> {
     let builder = WriterProperties::builder()
         .set_dictionary_enabled(false)
+        .set_column_compression(COMPRESSED_COLUMN.into(), compression())
         .set_offset_index_disabled(true)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_column_statistics_enabled("serial".into(), EnabledStatistics::Chunk)
@@ -202,7 +213,8 @@ fn properties() -> Arc<WriterProperties> {
 /// Reads the index from the first bytes of the file `name`.
 pub(crate) fn decode_index<R: Row>(name: &str, ledger: LedgerId, head: &[u8]) -> Result<Index<R::Header>> {
     let framed = head.strip_prefix(b"PAR1").ok_or_else(|| Error::damaged(name, "it is not Parquet"))?;
-    let index: Index<R::Header> = frame::decode(name, ledger, framed)?;
+    let (version, mut index) = frame::decode_with_version::<Index<R::Header>>(name, ledger, framed)?;
+    index.groups.iter_mut().for_each(|group| group.is_compressed = version >= frame::COMPRESSED_VERSION);
     match R::name(&index.header) {
         own if own == name => Ok(index),
         own => Err(Error::damaged(name, format!("it has the contents of {own}"))),
@@ -327,7 +339,10 @@ impl GroupReader<'_> {
 
     fn pages(&mut self) -> ParquetResult<SerializedPageReader<Bytes>> {
         let length = *self.group.column_bytes.get(self.column).ok_or_else(short)?;
-        let chunk = ColumnChunkMetaData::builder(self.schema.column(self.column))
+        let column = self.schema.column(self.column);
+        let is_compressed = self.group.is_compressed && column.name() == COMPRESSED_COLUMN;
+        let chunk = ColumnChunkMetaData::builder(column)
+            .set_compression(if is_compressed { compression() } else { Compression::UNCOMPRESSED })
             .set_data_page_offset(0)
             .set_total_compressed_size(length.into())
             .build()?;
