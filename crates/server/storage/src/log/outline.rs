@@ -11,6 +11,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zstd::bulk::Compressor;
 
 use super::{index::Groups, record::ALIGNMENT, sectors::Stamp};
 use crate::{
@@ -20,6 +21,8 @@ use crate::{
 
 /// The length of the body, and its CRC.
 const FRAME_BYTES: usize = 8;
+/// Groups have small numbers and the same partners, so even this quick level leaves a quarter of their bytes.
+const ZSTD_LEVEL: i32 = -1;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct OutlineHead {
@@ -39,24 +42,36 @@ impl Outline {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let mut rest = bytes;
         let (length, crc) = <(u32, u32)>::deserialize(&mut rest).ok()?;
-        let body = rest.get(..length as usize).filter(|body| crc32fast::hash(body) == crc)?;
-        borsh::from_slice(body).ok().map(|(head, groups)| Self { head, groups })
+        let mut body = rest.get(..length as usize).filter(|body| crc32fast::hash(body) == crc)?;
+        let head = OutlineHead::deserialize(&mut body).ok()?;
+        Some(Self { head, groups: borsh::from_slice(&zstd::decode_all(body).ok()?).ok()? })
     }
 }
 
 /// An outline that is being encoded. Its size is known before its head, which depends on that.
-#[derive(Default)]
 pub struct OutlineBuffer {
     bytes: Vec<u8>,
     body_end: usize,
+    groups: Vec<u8>,
+    compressor: Compressor<'static>,
+}
+
+impl Default for OutlineBuffer {
+    fn default() -> Self {
+        let compressor = Compressor::new(ZSTD_LEVEL).expect("zstd has this level");
+        Self { bytes: Vec::new(), body_end: 0, groups: Vec::new(), compressor }
+    }
 }
 
 impl OutlineBuffer {
     /// Returns the size of the outline.
     pub fn begin(&mut self, groups: &Groups) -> usize {
         self.bytes.clear();
-        let parts = ([0u8; FRAME_BYTES], OutlineHead::default(), groups);
-        borsh::to_writer(&mut self.bytes, &parts).expect("encoding into memory cannot fail");
+        self.groups.clear();
+        let compressed = borsh::to_writer(&mut self.bytes, &([0u8; FRAME_BYTES], OutlineHead::default()))
+            .and_then(|()| borsh::to_writer(&mut self.groups, groups))
+            .and_then(|()| self.compressor.compress(&self.groups));
+        self.bytes.extend(compressed.expect("encoding into memory cannot fail"));
         self.body_end = self.bytes.len();
         self.bytes.resize(self.body_end.next_multiple_of(ALIGNMENT), 0);
         self.bytes.len()
