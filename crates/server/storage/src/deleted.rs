@@ -5,7 +5,12 @@
 //! holds such files and lets go of them in steps. Errors do no harm: closing a file frees the rest.
 
 use std::{
-    collections::VecDeque, fs::File, os::unix::fs::MetadataExt, sync::LazyLock, thread, time::Duration,
+    collections::VecDeque,
+    fs::File,
+    os::unix::fs::MetadataExt,
+    sync::LazyLock,
+    thread,
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::{Receiver, Sender};
@@ -13,10 +18,12 @@ use crossbeam_channel::{Receiver, Sender};
 /// Smaller files are freed at once, and so is any file for which the queue has no room.
 const SMALLEST_BYTES: u64 = 1 << 20;
 const MAX_WAITING_FILES: usize = 256;
-const STEP_BYTES: u64 = 8 << 20;
-const BYTES_PER_S: u64 = 128_000_000;
+const STEP_BYTES: u64 = 2 << 20;
+/// A step may hold up the whole disk, so the thread then rests for this many times as long.
+const REST_PER_WORK: u32 = 16;
+const LEAST_BYTES_PER_S: u64 = 16_000_000;
 /// The disk may be short of room, so the pace is always enough to free all that waits within this time.
-const LONGEST_BACKLOG_S: u64 = 4;
+const LONGEST_BACKLOG_S: u64 = 30;
 
 static WAITING: LazyLock<Sender<(File, u64)>> = LazyLock::new(|| {
     let (sender, files) = crossbeam_channel::bounded(MAX_WAITING_FILES);
@@ -42,6 +49,7 @@ fn serve(files: &Receiver<(File, u64)>) {
     while let Some((file, bytes)) = held.pop_front().or_else(|| files.recv().ok()) {
         held.extend(files.try_iter().take(MAX_WAITING_FILES.saturating_sub(held.len())));
         let backlog = bytes + held.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        let began = Instant::now();
         let freed = if bytes > STEP_BYTES && file.set_len(bytes - STEP_BYTES).is_ok() {
             held.push_front((file, bytes - STEP_BYTES));
             STEP_BYTES
@@ -49,7 +57,8 @@ fn serve(files: &Receiver<(File, u64)>) {
             drop(file);
             bytes
         };
-        let bytes_per_s = BYTES_PER_S.max(backlog / LONGEST_BACKLOG_S);
-        thread::sleep(Duration::from_secs_f64(freed as f64 / bytes_per_s as f64));
+        let bytes_per_s = LEAST_BYTES_PER_S.max(backlog / LONGEST_BACKLOG_S);
+        let longest_rest = Duration::from_secs_f64(freed as f64 / bytes_per_s as f64);
+        thread::sleep(longest_rest.min(REST_PER_WORK * began.elapsed()));
     }
 }
