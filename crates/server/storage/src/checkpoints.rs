@@ -7,11 +7,15 @@
 //! A new group has no checkpoint, so a missing file does not prove damage. A separate list names the groups
 //! that have one. A group is added to the list after its first checkpoint is in place, and removed from it
 //! before its file is deleted.
+//!
+//! A replaced checkpoint stays as a *spare*, and the next one of any group is written over it. A disk may be slow to free
+//! blocks and to provide new ones (journal/decisions/new-blocks.md).
 
 use std::{
     collections::{BTreeSet, HashMap},
     fs,
     ops::Range,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -22,7 +26,7 @@ use tollgate_multiraft::disk::CheckpointHeader;
 use tollgate_topology::GroupId;
 
 use crate::{
-    dir,
+    deleted, dir,
     failure::{At, Failure, Result},
     history::{CheckpointAge, CheckpointAges},
     layout::{CHECKPOINTED, CHECKPOINTS, FORMAT_VERSION},
@@ -30,6 +34,8 @@ use crate::{
     sealed::{SealedFile, Writer},
     small_file,
 };
+
+const SMALLEST_SPARE_BYTES: u64 = 4 << 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct CheckpointSummary {
@@ -93,6 +99,8 @@ pub struct Checkpoints {
     dir: PathBuf,
     list: PathBuf,
     by_group: Mutex<HashMap<GroupId, Arc<CheckpointFile>>>,
+    /// There are at most as many as checkpoints have been written at once.
+    spares: Mutex<Vec<PathBuf>>,
 }
 
 impl Checkpoints {
@@ -114,7 +122,8 @@ impl Checkpoints {
         // Makes those deletions durable, and also any checkpoint that was renamed just before a crash.
         dir::sync(dir)?;
         let is_list_right = listed == Some(by_group.keys().copied().collect());
-        let checkpoints = Self { dir: dir.to_owned(), list, by_group: Mutex::new(by_group) };
+        let checkpoints =
+            Self { dir: dir.to_owned(), list, by_group: Mutex::new(by_group), spares: Mutex::default() };
         if !is_list_right {
             checkpoints.save_list()?;
         }
@@ -148,7 +157,7 @@ impl Checkpoints {
     }
 
     pub fn begin(&self, group: GroupId, header: CheckpointHeader) -> Result<CheckpointWriter> {
-        let writer = Writer::create(&path_of(&self.dir, group), FORMAT_VERSION)?;
+        let writer = self.draft(group)?;
         Ok(CheckpointWriter {
             writer,
             summary: CheckpointSummary {
@@ -161,21 +170,55 @@ impl Checkpoints {
         })
     }
 
+    fn draft(&self, group: GroupId) -> Result<Writer> {
+        let path = path_of(&self.dir, group);
+        if let Some(bytes) = self.size_if_large(group)
+            && let Some(spare) = self.spares.lock().pop()
+        {
+            // A file that has been set aside must stay as it is. Cutting a far longer one would free too much at once.
+            if fs::metadata(&spare).is_ok_and(|it| it.nlink() == 1 && it.len() <= 2 * bytes) {
+                return Writer::over(&spare, &path, FORMAT_VERSION);
+            }
+            delete_spare(&spare);
+        }
+        Writer::create(&path, FORMAT_VERSION)
+    }
+
+    /// Only groups with large checkpoints take spares, and leave them.
+    fn size_if_large(&self, group: GroupId) -> Option<u64> {
+        Some(self.get(group)?.summary.pieces.last()?.end).filter(|&bytes| bytes >= SMALLEST_SPARE_BYTES)
+    }
+
     /// Makes the finished file the group's checkpoint.
     pub fn finish(&self, draft: CheckpointWriter, history_edition: u64) -> Result<()> {
         let summary = CheckpointSummary { history_edition, ..draft.summary };
+        let spare = self.link_as_spare(summary.group);
         let file = draft.writer.seal(&summary)?;
         let replaced = self.by_group.lock().insert(summary.group, Arc::new(CheckpointFile { file, summary }));
-        if replaced.is_none() {
-            self.save_list()?;
+        match (replaced, spare) {
+            (None, _) => self.save_list()?,
+            // Somebody is still reading it.
+            (Some(replaced), Some(spare)) if Arc::strong_count(&replaced) > 1 => {
+                fs::remove_file(&spare).at(&spare)?
+            }
+            (Some(_), spare) => self.spares.lock().extend(spare),
         }
         Ok(())
+    }
+
+    /// Gives the group's checkpoint a second name, if it is worth keeping.
+    fn link_as_spare(&self, group: GroupId) -> Option<PathBuf> {
+        self.size_if_large(group)?;
+        let spare = self.dir.join(format!("spare-{:016x}", rand::random::<u64>()));
+        fs::hard_link(path_of(&self.dir, group), &spare).is_ok().then_some(spare)
     }
 
     pub fn delete(&self, group: GroupId) -> Result<()> {
         let Some(checkpoint) = self.by_group.lock().remove(&group) else { return Ok(()) };
         self.save_list()?;
         checkpoint.file.delete()?;
+        // A node that gives up its shards gives up their room too.
+        self.spares.lock().drain(..).for_each(|spare| delete_spare(&spare));
         dir::sync(&self.dir)
     }
 }
@@ -206,6 +249,13 @@ pub fn verify(
 
 pub fn path_in(data_dir: &Path, group: GroupId) -> PathBuf {
     path_of(&data_dir.join(CHECKPOINTS), group)
+}
+
+/// Errors and power cuts do no harm, since a start deletes all spares.
+fn delete_spare(path: &Path) {
+    if let (Ok(file), Ok(())) = (fs::File::options().write(true).open(path), fs::remove_file(path)) {
+        deleted::free_slowly(file);
+    }
 }
 
 fn path_of(dir: &Path, group: GroupId) -> PathBuf {

@@ -25,6 +25,7 @@ use crate::{
 };
 
 pub const MAGIC: [u8; 8] = *b"tollgate";
+const UNFINISHED: &str = "new";
 const CHECKSUM_BYTES: u64 = 8;
 const KEY_OFFSET: u64 = 12;
 const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
@@ -56,8 +57,18 @@ pub struct Writer {
 
 impl Writer {
     pub fn create(path: &Path, version: u32) -> Result<Self> {
-        let temporary = path.with_added_extension("new");
-        let file = File::options().read(true).write(true).create(true).truncate(true).open(&temporary);
+        Self::open(path, version, File::options().create(true).truncate(true))
+    }
+
+    /// Writes over the blocks of `spare`, which nothing may need any more.
+    pub fn over(spare: &Path, path: &Path, version: u32) -> Result<Self> {
+        fs::rename(spare, path.with_added_extension(UNFINISHED)).at(spare)?;
+        Self::open(path, version, &mut File::options())
+    }
+
+    fn open(path: &Path, version: u32, options: &mut fs::OpenOptions) -> Result<Self> {
+        let temporary = path.with_added_extension(UNFINISHED);
+        let file = options.read(true).write(true).open(&temporary);
         let key = rand::random();
         let file =
             SealedFile { file: file.at(&temporary)?, path: temporary, key, bytes: 0, unfinished: true };
@@ -97,6 +108,7 @@ impl Writer {
         let summary = self.append(&encode(summary))?;
         self.append(&encode(&summary.start))?;
         self.write(self.unwritten.len())?;
+        self.file.file.set_len(self.file.bytes).at(&self.file.path)?;
         self.sync()?;
         fs::rename(&self.file.path, &self.path).at(&self.path)?;
         dir::sync_parent(&self.path)?;

@@ -1,3 +1,5 @@
+use std::{collections::BTreeSet, fs, os::unix::fs::MetadataExt, path::Path};
+
 use tempfile::tempdir;
 use tollgate_multiraft::disk::{CheckpointHeader, Disk, DiskJob, LogWrite, OpenSplit, Piece};
 use tollgate_topology::{GroupId, IdRange, LogHash};
@@ -100,13 +102,78 @@ fn the_room_of_a_replaced_checkpoint_comes_back() {
     let dir = tempdir().unwrap();
     let node = TestStorage::open(dir.path()).unwrap();
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 20 << 20)]).unwrap();
-    node.checkpoint(shard(0), header(2, IdRange::ALL), &[state(2, 2 << 20)]).unwrap();
+    node.checkpoint(shard(0), header(2, IdRange::ALL), &[state(2, 20 << 20)]).unwrap();
+    for index in 3..=5 {
+        node.checkpoint(shard(0), header(index, IdRange::ALL), &[state(2, 2 << 20)]).unwrap();
+    }
+    assert!(node.storage.checkpoint_disk_bytes() < 3 << 20);
     eventually("no deleted file is open", || {
-        let open = std::fs::read_dir("/proc/self/fd").unwrap().flatten();
+        let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
         let mut paths = open.flat_map(|link| link.path().read_link());
         !paths.any(|path| path.starts_with(&dir) && path.to_string_lossy().ends_with("(deleted)"))
     });
     assert!(loaded(&node, shard(0)) == [state(2, 2 << 20)]);
+}
+
+fn inodes(dir: &Path) -> BTreeSet<u64> {
+    files(&dir.join("checkpoints")).iter().map(|it| it.metadata().unwrap().ino()).collect()
+}
+
+#[test]
+fn checkpoints_are_written_over_replaced_ones_of_any_size_and_group() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    let write = |round: u8, mib: [usize; 2]| {
+        for (key, mib) in (0..).zip(mib) {
+            node.host(shard(key));
+            let pieces = [state(2 * round + key, mib << 20)];
+            node.checkpoint(shard(key), header(round.into(), IdRange::ALL), &pieces).unwrap();
+        }
+        inodes(dir.path())
+    };
+    write(1, [6, 4]);
+    let before = write(2, [4, 5]);
+    // No new file can take the number of one that is open.
+    let _open = Vec::from_iter(files(dir.path()).iter().map(|it| fs::File::open(it).unwrap()));
+    assert_eq!((before.len(), write(3, [5, 4])), (3, before));
+
+    let crashed = tempdir().unwrap();
+    copy_dir(dir.path(), crashed.path());
+    let restarted = TestStorage::open(crashed.path()).unwrap();
+    assert!(loaded(&restarted, shard(0)) == [state(6, 5 << 20)]);
+    assert!(loaded(&restarted, shard(1)) == [state(7, 4 << 20)]);
+    assert_eq!(inodes(crashed.path()).len(), 2);
+
+    node.disk.submit(DiskJob::DeleteCheckpoint(shard(0)));
+    assert_eq!(node.snapshot(shard(0), 3).unwrap(), []);
+    assert_eq!(inodes(dir.path()).len(), 1);
+}
+
+#[test]
+fn a_checkpoint_that_is_being_read_or_has_another_name_is_not_written_over() {
+    let dir = tempdir().unwrap();
+    let node = TestStorage::open(dir.path()).unwrap();
+    let pieces = |index: u8| [state(index, 10), state(index, 4 << 20)];
+    let write =
+        |index: u8| node.checkpoint(shard(0), header(index.into(), IdRange::ALL), &pieces(index)).unwrap();
+    write(1);
+    let (mut read, mut later) = (Vec::new(), 2..=3);
+    let mut on_piece = |piece: &[u8]| {
+        read.push(Piece::State(piece.to_vec().into()));
+        later.by_ref().for_each(write);
+    };
+    node.disk.load_checkpoint(shard(0), &mut on_piece).unwrap();
+    assert!(read == pieces(1));
+
+    // A backup may consist of hard links.
+    let links = (0..).zip(files(&dir.path().join("checkpoints"))).map(|(number, file)| {
+        let link = dir.path().join(format!("link-{number}"));
+        fs::hard_link(file, &link).unwrap();
+        (fs::read(&link).unwrap(), link)
+    });
+    let links = Vec::from_iter(links);
+    (4..=5).for_each(write);
+    assert!(links.iter().all(|(bytes, link)| fs::read(link).unwrap() == *bytes));
 }
 
 #[test]
