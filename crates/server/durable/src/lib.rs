@@ -13,7 +13,7 @@ use std::path::Path;
 
 use tempfile::NamedTempFile;
 
-pub use self::uncached::{AlignedBytes, BLOCK_BYTES, write_uncached};
+pub use self::uncached::{AlignedBytes, BLOCK_BYTES, take_turns_beside, write_uncached};
 
 /// Who may read a file, from the moment that it is created.
 #[derive(Debug, Clone, Copy)]

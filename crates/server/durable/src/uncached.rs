@@ -6,10 +6,26 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::{Deref, DerefMut};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::sync::OnceLock;
+
+use parking_lot::FairMutex;
 
 /// A direct write's memory, offset and length must be multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
+const STEP_BYTES: usize = 128 << 10;
+
+/// The device that has the log, and the turn to write a step to it.
+static TURNS: OnceLock<(u64, FairMutex<()>)> = OnceLock::new();
+
+/// From now on, this process gives the disk of `log` one step of [`write_uncached`] at a time. So a sync of the log waits
+/// behind no more than that, however many files pile up while the disk is slow (journal/decisions/new-blocks.md).
+pub fn take_turns_beside(log: &Path) -> io::Result<()> {
+    let device = log.metadata()?.dev();
+    TURNS.get_or_init(|| (device, FairMutex::new(())));
+    Ok(())
+}
 
 /// Bytes that begin at a block's boundary in memory.
 #[derive(Default)]
@@ -73,6 +89,15 @@ impl Write for AlignedBytes {
 /// Writes the whole blocks of `bytes` directly, if they are aligned and the file system can, and the rest through the
 /// cache. The file must still be synced.
 pub fn write_uncached(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    let device = file.metadata()?.dev();
+    let turns = TURNS.get().filter(|(of_log, _)| *of_log == device);
+    (offset..).step_by(STEP_BYTES).zip(bytes.chunks(STEP_BYTES)).try_for_each(|(offset, step)| {
+        let _turn = turns.map(|(_, turn)| turn.lock());
+        write_step(file, offset, step)
+    })
+}
+
+fn write_step(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     let blocks = &bytes[..bytes.len() - bytes.len() % BLOCK_BYTES];
     let written = if !blocks.is_empty() && write_directly(file, offset, blocks)? { blocks.len() } else { 0 };
     file.write_all_at(&bytes[written..], offset + written as u64)
@@ -106,7 +131,7 @@ mod tests {
     #[test]
     fn a_file_gets_the_same_bytes_however_they_are_aligned() {
         let mut bytes = AlignedBytes::default();
-        (0..5_000u32).for_each(|number| bytes.extend_from_slice(&number.to_le_bytes()));
+        (0..80_000u32).for_each(|number| bytes.extend_from_slice(&number.to_le_bytes()));
         bytes.remove_first(4);
         assert_eq!((bytes.as_ptr().addr() % BLOCK_BYTES, bytes[0]), (0, 1));
         for (offset, part) in [(0, &bytes[..]), (4096, &bytes[..8192]), (7, &bytes[..]), (0, &bytes[1..])] {

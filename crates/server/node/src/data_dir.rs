@@ -112,6 +112,7 @@ impl DataDir {
         }
         drop(lock);
         let storage = Storage::open(&self.0, config.storage_options(), |failure| die_of(failure))?;
+        tollgate_durable::take_turns_beside(&self.0)?;
         if storage.may_lack_last_write() {
             tracing::error!(
                 "the log's last write is damaged together with its copy, so this disk may have forgotten it"

@@ -33,7 +33,7 @@ const END_MARK_BYTES: u64 = 8 + CHECKSUM_BYTES;
 /// Where the caller's first frame starts.
 pub const BODY_OFFSET: u64 = KEY_OFFSET + 8 + CHECKSUM_BYTES;
 
-/// The log's syncs wait behind all other I/O on the disk, so files are written in steps of this size, past the page cache.
+/// Frames are gathered to this size, and then written past the page cache.
 const WRITE_STEP_BYTES: usize = 512 << 10;
 /// For writes that go through the cache, this bounds what one sync has to write.
 const SYNC_STEP_BYTES: u64 = 2 << 20;
