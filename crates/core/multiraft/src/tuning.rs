@@ -43,7 +43,7 @@ impl ReplicaTuning {
     /// A log that is long for its states saves few writes, and takes long to reach its full size. Until then it needs new
     /// blocks, which a disk may be slow to provide (journal/decisions/new-blocks.md).
     pub fn replay_bytes(&self, state_bytes: u64) -> u64 {
-        let wanted = (state_bytes as f64 * self.log_to_state_ratio) as u64;
+        let wanted = state_bytes + state_bytes / 2;
         wanted.max(self.min_replay_bytes).min(self.max_replay_bytes).max(state_bytes)
     }
 }
@@ -66,7 +66,7 @@ impl Default for ReplicaTuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 192 << 20,
             log_to_state_ratio: 2.0,
-            min_replay_bytes: 256 << 20,
+            min_replay_bytes: 192 << 20,
             max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,
             keep_log_for: Duration::from_secs(60),
@@ -86,6 +86,6 @@ mod tests {
     fn a_lanes_logs_follow_its_states_within_the_bound_on_a_replay() {
         let tuning = ReplicaTuning { max_replay_bytes: 1024 << 20, ..ReplicaTuning::default() };
         let mib = [0, 100, 300, 700, 5_000].map(|state| tuning.replay_bytes(state << 20) >> 20);
-        assert_eq!(mib, [256, 256, 600, 1024, 5_000]);
+        assert_eq!(mib, [192, 192, 450, 1024, 5_000]);
     }
 }

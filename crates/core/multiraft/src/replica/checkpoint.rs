@@ -13,6 +13,9 @@ use crate::io::{AwaitedBy, HostContext};
 use crate::log::RaftLog;
 use crate::timeouts::{FETCH_TIMEOUT, SLOW_FETCH_TIMEOUT};
 
+/// A larger head start would upset the order in which a lane's replicas take turns, and the longest log sets the room for all.
+const MAX_HEAD_START_BYTES: u64 = 4 << 20;
+
 /// Writes a replica's own checkpoints, and keeps the last one while another replica fetches it.
 pub(super) struct Checkpoints {
     group: GroupId,
@@ -100,7 +103,7 @@ impl Checkpoints {
         state.machine.begin_capture();
         state.write_pages(self.group, &io.disk);
         // A random head start keeps replicas whose logs grow at the same rate from all writing checkpoints at once.
-        state.log_bytes = io.random.random_range(0..=state.log_bytes / 4);
+        state.log_bytes = io.random.random_range(0..=MAX_HEAD_START_BYTES.min(state.log_bytes / 4));
         let stage = CaptureStage::Resting(io.now);
         self.capture = Some(Capture { header, token: io.token(), stage, soonest: io.now });
     }
