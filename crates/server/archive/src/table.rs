@@ -203,6 +203,8 @@ fn properties() -> Arc<WriterProperties> {
     let builder = WriterProperties::builder()
         .set_dictionary_enabled(false)
         .set_column_compression(COMPRESSED_COLUMN.into(), compression())
+        .set_column_encoding("serial".into(), Encoding::DELTA_BINARY_PACKED)
+        .set_column_encoding("timestamp".into(), Encoding::DELTA_BINARY_PACKED)
         .set_offset_index_disabled(true)
         .set_statistics_enabled(EnabledStatistics::None)
         .set_column_statistics_enabled("serial".into(), EnabledStatistics::Chunk)
