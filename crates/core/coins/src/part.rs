@@ -13,8 +13,8 @@ use crate::bucket::{Bucket, CELLS};
 /// Load factors, as percentages of cells in use. A new part starts at or a little below the target, and is replaced
 /// when its load leaves the range from the minimum to the maximum.
 const MIN_LOAD: usize = 70;
-const TARGET_LOAD: usize = 82;
-const MAX_LOAD: usize = 88;
+const TARGET_LOAD: usize = 85;
+const MAX_LOAD: usize = 91;
 /// The allocator hands out large blocks in multiples of this.
 const BLOCK_BYTES: usize = 64 << 10;
 
