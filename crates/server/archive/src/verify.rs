@@ -42,20 +42,23 @@ impl Walk {
     fn at(file: DueFile) -> Self {
         Self { file, covered_from: 0 }
     }
+
+    /// The start of the shard's stream, unless nothing has been archived. A walk from there comes to whatever is wrong.
+    pub fn from_origin(extent: &Extent) -> Option<Self> {
+        Some(Self::at(DueFile::Origin { shard: extent.archived?.shard() }))
+    }
 }
 
 impl Archive {
-    /// A random place in the shard's stream, unless nothing has been archived.
+    /// A random place in the shard's stream, unless nothing has been archived. It fails if it meets a damaged file.
     pub async fn stream_walk(&self, extent: &Extent) -> Result<Option<Walk>> {
         let Some(end) = extent.archived else { return Ok(None) };
         let serial = end.serial.saturating_sub(rand::random_range(1..=end.position));
-        let file = match self.last_segment_from(end.epoch, end.shard(), end.position - 1, serial).await {
-            Ok(Some(segment)) => DueFile::Segment(segment.header().start),
-            Err(error) if error.is_transient() => return Err(error),
-            // The walk will come to whatever is wrong there.
-            Ok(None) | Err(_) => DueFile::Origin { shard: end.shard() },
-        };
-        Ok(Some(Walk::at(file)))
+        match self.last_segment_from(end.epoch, end.shard(), end.position - 1, serial).await {
+            Ok(Some(segment)) => Ok(Some(Walk::at(DueFile::Segment(segment.header().start)))),
+            Err(error) if error.is_transient() || matches!(error, Error::Damaged { .. }) => Err(error),
+            Ok(None) | Err(_) => Ok(Walk::from_origin(extent)),
+        }
     }
 
     /// A random place among the shard's sealed files, unless it has none.

@@ -63,7 +63,16 @@ impl Verifier {
             let extent = Extent { range: route.range, archived: shard.spool.archived, horizon: *horizon };
             let [stream, sealed] = walks.remove(&route.group).unwrap_or_default();
             let stream = match stream {
-                None => any.stream_walk(&extent).await.unwrap_or_default(),
+                None => match any.stream_walk(&extent).await {
+                    // No walk might come to that file for days.
+                    Err(tollgate_archive::Error::Damaged { name, .. }) => {
+                        if archive.restore(&name).await.unwrap_or(false) {
+                            self.archiver.archive.health.note_restored(vec![name]);
+                        }
+                        Walk::from_origin(&extent)
+                    }
+                    walk => walk.unwrap_or_default(),
+                },
                 begun => begun,
             };
             let sealed = sealed.or_else(|| any.sealed_walk(&extent));
