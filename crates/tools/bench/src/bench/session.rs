@@ -185,10 +185,6 @@ impl<'a> BenchSession<'a> {
 
     async fn measure_all(&self, mut load: Load, results: &mut Results) -> Result<()> {
         let notes = self.options.remote.resume.as_deref();
-        if let Some(notes) = notes {
-            // The file is emptied during the run, since a run that dies would leave it naming spent coins.
-            File::create(notes).with_context(|| format!("cannot write {}", notes.display()))?;
-        }
         while let Some(rate) = self.next_rate(results) {
             if self.options.remote.part.among(self.options.coins) < FEWEST_COINS_PER_RATE * rate {
                 eprintln!(
@@ -245,6 +241,10 @@ impl<'a> BenchSession<'a> {
             eprintln!("Signing {} payments.", whole((rate * (warm_up_s + seconds)) as f64));
         }
         let run = load.start(&self.endpoints, Plan { conduct, ..plan }).await?;
+        if let Some(notes) = &self.options.remote.resume {
+            // The file is emptied once the run is sure to begin, since a run that dies would leave it naming spent coins.
+            File::create(notes).with_context(|| format!("cannot write {}", notes.display()))?;
+        }
         let start = run.window_starts();
         let unix_time_s =
             (SystemTime::now() + (start - Instant::now())).duration_since(UNIX_EPOCH)?.as_secs_f64();

@@ -65,9 +65,10 @@ impl Launch {
         }
         try_join_all(connections).await?;
         let wait = match launch.plan.start_at {
-            Some(time) => {
-                time.duration_since(SystemTime::now()).context("the start time passed during the set-up")?
-            }
+            Some(time) => time
+                .duration_since(SystemTime::now())
+                .ok()
+                .context("the start time passed during the set-up")?,
             None => Duration::from_millis(10),
         };
         let start = Instant::now() + wait;
