@@ -192,7 +192,7 @@ impl Checkpoints {
     /// Makes the finished file the group's checkpoint.
     pub fn finish(&self, draft: CheckpointWriter, history_edition: u64) -> Result<()> {
         let summary = CheckpointSummary { history_edition, ..draft.summary };
-        let spare = self.link_as_spare(summary.group);
+        let spare = self.link_as_spare(&summary);
         let file = draft.writer.seal(&summary)?;
         let replaced = self.by_group.lock().insert(summary.group, Arc::new(CheckpointFile { file, summary }));
         match (replaced, spare) {
@@ -206,9 +206,10 @@ impl Checkpoints {
         Ok(())
     }
 
-    /// Gives the group's checkpoint a second name, if it is worth keeping.
-    fn link_as_spare(&self, group: GroupId) -> Option<PathBuf> {
-        self.size_if_large(group)?;
+    /// Gives the group's checkpoint a second name, if it is large and the `next` is not far smaller.
+    fn link_as_spare(&self, next: &CheckpointSummary) -> Option<PathBuf> {
+        let (group, next_bytes) = (next.group, next.pieces.last()?.end);
+        self.size_if_large(group).filter(|&bytes| bytes <= 2 * next_bytes)?;
         let spare = self.dir.join(format!("spare-{:016x}", rand::random::<u64>()));
         fs::hard_link(path_of(&self.dir, group), &spare).is_ok().then_some(spare)
     }

@@ -103,9 +103,7 @@ fn the_room_of_a_replaced_checkpoint_comes_back() {
     let node = TestStorage::open(dir.path()).unwrap();
     node.checkpoint(shard(0), header(1, IdRange::ALL), &[state(1, 20 << 20)]).unwrap();
     node.checkpoint(shard(0), header(2, IdRange::ALL), &[state(2, 20 << 20)]).unwrap();
-    for index in 3..=5 {
-        node.checkpoint(shard(0), header(index, IdRange::ALL), &[state(2, 2 << 20)]).unwrap();
-    }
+    node.checkpoint(shard(0), header(3, IdRange::ALL), &[state(2, 2 << 20)]).unwrap();
     assert!(node.storage.checkpoint_disk_bytes() < 3 << 20);
     eventually("no deleted file is open", || {
         let open = fs::read_dir("/proc/self/fd").unwrap().flatten();
