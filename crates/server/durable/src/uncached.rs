@@ -14,7 +14,7 @@ use parking_lot::FairMutex;
 
 /// A direct write's memory, offset and length must be multiples of this.
 pub const BLOCK_BYTES: usize = 4096;
-const STEP_BYTES: usize = 128 << 10;
+const STEP_BYTES: usize = 64 << 10;
 
 /// The device that has the log, and the turn to write a step to it.
 static TURNS: OnceLock<(u64, FairMutex<()>)> = OnceLock::new();
