@@ -13,14 +13,14 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tollgate_payment::Amount;
+use tollgate_payment::{Amount, Packer, Unpacker};
 
 use crate::bucket::VACANT;
 use crate::part::Part;
 use crate::starts::Starts;
 use crate::{CoinTag, CoinTotals, Fetches};
 
-/// A coin's size in a checkpoint: its tag, and then its amount.
+/// A coin's size in a capture: its tag, and then its amount. A checkpoint packs the amount, and so usually takes less.
 pub const STORED_COIN_BYTES: usize = 24;
 /// About 1.8 MB, which takes about a millisecond to copy.
 const MAX_PART_COINS: usize = if cfg!(test) { 100 } else { 60_000 };
@@ -182,7 +182,15 @@ impl CoinTable {
     pub fn capture(&mut self, max_bytes: usize) -> Option<CoinChunk> {
         let mut rest = self.copied.take().or_else(|| self.copy_next_part())?;
         let bytes = max_bytes.max(1).next_multiple_of(STORED_COIN_BYTES);
-        let chunk = CoinChunk { coins: rest.coins.split_off(rest.coins.len().saturating_sub(bytes)), ..rest };
+        let first = rest.coins.len().saturating_sub(bytes);
+        let mut packed = Packer::with_capacity(rest.coins.len() - first);
+        for coin in rest.coins[first..].as_chunks::<STORED_COIN_BYTES>().0 {
+            let (tag, amount) = coin.split_last_chunk().expect("a coin is longer");
+            packed.verbatim(tag);
+            packed.number(u64::from_le_bytes(*amount));
+        }
+        rest.coins.truncate(first);
+        let chunk = CoinChunk { coins: packed.finish(), ..rest };
         self.copied = (!rest.coins.is_empty()).then_some(rest);
         Some(chunk)
     }
@@ -204,13 +212,9 @@ impl CoinTable {
                 Part::with_room_for(chunk.part_coins as usize);
         }
         let part = self.parts.last_mut().expect("there is always a part");
-        for coin in chunk.coins.as_chunks::<STORED_COIN_BYTES>().0 {
-            let tag = u128::from_le_bytes(*coin.first_chunk().expect("a coin is longer"));
-            let amount = u64::from_le_bytes(*coin.last_chunk().expect("a coin is longer"));
-            part.insert(
-                CoinTag(tag),
-                Amount::new(amount).expect("a chunk that passed its checksum is whole"),
-            );
+        let mut packed = Unpacker::new(&chunk.coins);
+        while !packed.rest().is_empty() {
+            part.insert(CoinTag(u128::from_le_bytes(*packed.take())), packed.amount());
             self.count += 1;
         }
     }
