@@ -66,7 +66,7 @@ impl Default for ReplicaTuning {
             log_cache_bytes: 8 << 20,
             min_checkpoint_log_bytes: 192 << 20,
             log_to_state_ratio: 2.0,
-            min_replay_bytes: 192 << 20,
+            min_replay_bytes: 200 << 20,
             max_replay_bytes: 256 << 20,
             max_horizon_lag_s: 3600,
             keep_log_for: Duration::from_secs(60),
@@ -86,6 +86,6 @@ mod tests {
     fn a_lanes_logs_follow_its_states_within_the_bound_on_a_replay() {
         let tuning = ReplicaTuning { max_replay_bytes: 1024 << 20, ..ReplicaTuning::default() };
         let mib = [0, 100, 300, 700, 5_000].map(|state| tuning.replay_bytes(state << 20) >> 20);
-        assert_eq!(mib, [192, 192, 450, 1024, 5_000]);
+        assert_eq!(mib, [200, 200, 450, 1024, 5_000]);
     }
 }
