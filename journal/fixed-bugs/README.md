@@ -91,6 +91,7 @@
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
 - [A stranger flooded a node's log](log-flood.md)
+- [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
 - [After a loss had been accepted, a holder that came back late deleted the lost entries](lost-entries-deleted-unseen.md)
 - [The holder of a move that was given up stopped the shard](lost-move-stops-the-group.md)
@@ -100,11 +101,13 @@
 - [A rotation's file was never restored, so a restore could revive a stolen key](lost-rotation-file.md)
 - [A small file that was lost whole cost a node all its replicas](lost-small-file-costs-every-replica.md)
 - [After the directory had gone back twice, a lost view could bring back a revoked token](lost-view-spreads.md)
+- [A client with about 31,000 old statuses waiting at one lane was refused more](many-old-statuses-at-one-lane.md)
 - [With many shards and a slow store, no old record could be read](many-streams.md)
 - [A store that replaced another was believed without the marks of dead nodes](marks-not-copied.md)
 - [`move-disk` run as root left a file that the node could not use](move-disk-as-root.md)
 - [A new leader accepted payments on a full disk](new-leader-on-a-full-disk.md)
 - [A node with a new peer address was shown as up, and nobody could reach it](new-peer-address.md)
+- [A new shard added coins for a moment although a follower's memory was full](new-shard-on-full-memory.md)
 - [A store that had been replaced went unread until the next regular comparison](new-store-waits-for-a-round.md)
 - [A token that had just been issued got a final 401](new-token-refused.md)
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
@@ -188,6 +191,7 @@
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
 - [Setting data aside deleted what had been set aside before](set-aside-deleted.md)
 - [Damage to the structure of the log cost a node all its replicas](shared-files-cost-every-replica.md)
+- [Clients that share a proxy's connection were evicted together](shared-proxy-connection.md)
 - [A shop's feed was complete, and lacked the payments of its orders](shop-feed.md)
 - [Two voters that forgot an answer which every voter had could spend a coin twice](shortcut-forgotten.md)
 - [Python's `FeedReader` gave empty batches for ever](silent-feed-reader.md)

@@ -1,14 +1,20 @@
 //! The messages that wait for a link between two nodes which cannot carry them all.
 //!
 //! In one queue, heartbeats and the writes that end claims would wait behind payments, and behind the copies that their
-//! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link equally by
-//! bytes. A kind that needs little then hardly waits. What its sender will repeat anyway is dropped once it is stale.
+//! senders add every second. So each kind of traffic has a queue of its own, and the queues share the link by bytes.
+//! A kind that needs little then hardly waits, and new work gets a smaller share than what finishes work.
+//! What its sender will repeat anyway is dropped once it is stale.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// About half of the time after which a request is sent again.
 const STALE_AFTER: Duration = Duration::from_millis(500);
+/// A link is narrow if a message has waited this long for it, and counts as that for the next time.
+const NARROW_AFTER: Duration = Duration::from_millis(100);
+const NARROW_FOR: Duration = Duration::from_secs(5);
+/// Each other kind of traffic gets this many times the share of one that begins work.
+const FINISHING_SHARE: usize = 8;
 /// With this much in all, a message is taken only if its own queue stays short.
 const FULL_BYTES: usize = 16 << 20;
 const SHORT_QUEUE_BYTES: usize = 16 << 10;
@@ -37,6 +43,16 @@ impl LinkTraffic {
         if may_relay { Self::Relayable(lane_key) } else { Self::Direct(lane_key) }
     }
 
+    /// Whether it is a kind of request. Those are told apart only on a congested link or in a burst, and so always queue.
+    pub fn is_request(self) -> bool {
+        matches!(self, Self::NewWork | Self::Commits | Self::LookUps)
+    }
+
+    /// What a byte of it costs in virtual time.
+    fn cost(self) -> usize {
+        if matches!(self, Self::NewWork | Self::Probes) { FINISHING_SHARE } else { 1 }
+    }
+
     fn goes_stale(self) -> bool {
         matches!(self, Self::NewWork | Self::Commits | Self::Probes | Self::Relayed(_))
     }
@@ -49,6 +65,7 @@ pub struct LinkQueue<T> {
     /// The virtual time, in bytes, at which the last message that left was finished.
     clock: usize,
     bytes: usize,
+    narrow_until: Option<Duration>,
 }
 
 struct Queue<T> {
@@ -61,13 +78,19 @@ struct Queue<T> {
 
 impl<T> Default for LinkQueue<T> {
     fn default() -> Self {
-        Self { queues: BTreeMap::new(), clock: 0, bytes: 0 }
+        Self { queues: BTreeMap::new(), clock: 0, bytes: 0, narrow_until: None }
     }
 }
 
 impl<T> LinkQueue<T> {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    /// Whether a new message should come here even if the link has room. On a narrow link, one burst that went straight out
+    /// would hold up all others for seconds.
+    pub fn is_needed(&self) -> bool {
+        !self.is_empty() || self.narrow_until.is_some()
     }
 
     /// How many messages wait.
@@ -89,8 +112,12 @@ impl<T> LinkQueue<T> {
         true
     }
 
-    /// Returns how many messages it dropped.
+    /// Call it before taking messages out. It notes how long they have waited, and returns how many it dropped.
     pub fn drop_stale(&mut self, now: Duration) -> usize {
+        if self.queues.values().any(|queue| queue.messages[0].0 + NARROW_AFTER < now) {
+            self.narrow_until = Some(now + NARROW_FOR);
+        }
+        self.narrow_until.take_if(|until| *until <= now);
         let mut dropped = 0;
         self.queues.retain(|traffic, queue| {
             let is_stale =
@@ -106,10 +133,12 @@ impl<T> LinkQueue<T> {
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let finish = |queue: &Queue<T>| queue.start + queue.messages[0].1;
-        let (&traffic, queue) = self.queues.iter_mut().min_by_key(|(_, queue)| finish(queue))?;
+        let (&traffic, queue) = self
+            .queues
+            .iter_mut()
+            .min_by_key(|(traffic, it)| it.start + it.messages[0].1 * traffic.cost())?;
         let (_, bytes, message) = queue.messages.pop_front().expect("no queue is empty");
-        queue.start += bytes;
+        queue.start += bytes * traffic.cost();
         queue.bytes -= bytes;
         self.bytes -= bytes;
         self.clock = self.clock.max(queue.start);
@@ -133,5 +162,26 @@ mod tests {
         assert!(queue.push(now, LinkTraffic::Direct(2), 100, "heartbeat"));
         assert_eq!((pieces, queue.drop_stale(2 * STALE_AFTER)), (16, 1));
         assert_eq!([queue.pop(), queue.pop(), queue.pop()], ["heartbeat", "status", "piece"].map(Some));
+    }
+
+    #[test]
+    fn new_work_gets_a_small_share_but_is_never_shut_out() {
+        let mut queue = LinkQueue::default();
+        for traffic in [LinkTraffic::NewWork, LinkTraffic::Direct(1)].repeat(100) {
+            assert!(queue.push(Duration::ZERO, traffic, 100, traffic));
+        }
+        assert_eq!((0..90).filter(|_| queue.pop() == Some(LinkTraffic::NewWork)).count(), 10);
+    }
+
+    #[test]
+    fn only_a_long_wait_keeps_the_empty_queue_in_use_and_only_for_a_while() {
+        for (wait, is_narrow) in [(NARROW_AFTER / 2, false), (2 * NARROW_AFTER, true)] {
+            let mut queue = LinkQueue::default();
+            assert!(queue.push(Duration::ZERO, LinkTraffic::Direct(1), 100, ()));
+            queue.drop_stale(wait);
+            assert_eq!((queue.pop(), queue.is_needed()), (Some(()), is_narrow));
+            queue.drop_stale(wait + NARROW_FOR);
+            assert!(!queue.is_needed());
+        }
     }
 }

@@ -16,6 +16,7 @@ mod known_stores;
 mod lanes;
 mod location;
 mod node_archive;
+mod old_ids;
 mod party_queues;
 mod peers;
 mod ration;
@@ -40,7 +41,7 @@ pub use self::location::ArchiveLocation;
 pub use self::node_archive::{ARCHIVE_THREAD, NodeArchive};
 pub use self::peers::{ArchiveCall, Peers, SpoolQuery};
 pub use self::reads::start_query;
-pub use self::records::{find_record, start_spool_read};
+pub use self::records::{find_record, locate_here, read_record, start_spool_read};
 pub use self::seal::start_seal;
 pub use self::settings::ArchiverSettings;
 pub use self::upload::{start_upload, start_witnessing};
@@ -50,6 +51,7 @@ pub fn start(archiver: &Arc<Archiver>, genesis: Arc<Genesis>) {
     for number in 0..archiver.archive.stores.stores().len() {
         archiver.spawn(sharing::keep_confirming(archiver.clone(), number, genesis.clone()));
     }
+    archiver.spawn(reads::answer_queries(archiver.clone()));
     if !archiver.archive.discards() {
         archiver.spawn(verify::run(archiver.clone()));
         archiver.spawn(scrub::run(archiver.clone()));

@@ -10,41 +10,45 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::party_queues::PartyQueues;
 
 /// The longest that a read may take once it has its turn.
 pub const READ_WITHIN: Duration = Duration::from_millis(2500);
 /// A read waits for its turn for as long as other reads succeed. It gives up once none has for this long.
-const STALLED_AFTER: Duration = READ_WITHIN;
-/// A read keeps its turn for at least this long.
+pub const STALLED_AFTER: Duration = READ_WITHIN;
+/// A read counts as taking at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_millis(8);
 /// For each party. It bounds memory, and is over a minute of reads.
 const MAX_WAITING_READS: usize = 1 << 17;
 
 /// Runs a few reads at a time. The parties that want some take turns.
 pub struct ReadRation<P> {
-    turns: Arc<Semaphore>,
+    at_once: u32,
+    turns: Semaphore,
+    /// When the reads so far would have ended, if each had taken its shortest turn.
+    due: Mutex<Instant>,
     queues: PartyQueues<P>,
     successes: AtomicU64,
 }
 
 impl<P: Eq + Hash> ReadRation<P> {
     /// Allows 125 reads a second for each one `at_once`.
-    pub fn new(at_once: usize) -> Self {
+    pub fn new(at_once: u32) -> Self {
         Self {
-            turns: Arc::new(Semaphore::new(at_once)),
+            at_once,
+            turns: Semaphore::new(at_once as usize),
+            due: Instant::now().into(),
             queues: PartyQueues::new(),
             successes: AtomicU64::new(0),
         }
     }
 
-    pub fn has_room_for(&self, party: P) -> bool {
-        Arc::strong_count(&self.queues.of(party)) <= MAX_WAITING_READS
+    pub fn at_once(&self) -> usize {
+        self.at_once as usize
     }
 
     /// `None` if there is no room, or the read fails or takes too long.
@@ -56,7 +60,7 @@ impl<P: Eq + Hash> ReadRation<P> {
         self.run_for(SHORTEST_TURN, party, read)
     }
 
-    /// Like [`Self::run`], for a cheaper read, which need not keep its turn as long.
+    /// Like [`Self::run`], for a cheaper read, which counts as a shorter turn.
     pub async fn run_for<T, F: Future<Output = Option<T>>>(
         &self,
         shortest_turn: Duration,
@@ -66,48 +70,35 @@ impl<P: Eq + Hash> ReadRation<P> {
         let queue = Some(self.queues.of(party)).filter(|it| Arc::strong_count(it) <= MAX_WAITING_READS)?;
         let mut wait_for_turn = pin!(async {
             let _first = queue.lock().await;
-            self.turns.clone().acquire_owned().await.expect("it is never closed")
+            let turn = self.turns.acquire().await.expect("it is never closed");
+            self.keep_pace(shortest_turn).await;
+            turn
         });
-        let turn = loop {
+        let _turn = loop {
             let successes = self.successes.load(Relaxed);
             match timeout(STALLED_AFTER, &mut wait_for_turn).await {
-                Ok(turn) => break Arc::new(turn),
+                Ok(turn) => break turn,
                 Err(_) if self.successes.load(Relaxed) == successes => return None,
                 Err(_) => {}
             }
         };
-        let (kept, shortest) = (turn.clone(), sleep(shortest_turn));
-        tokio::spawn(async move {
-            shortest.await;
-            drop(kept);
-        });
         // It is made only now, and boxed, so that a read which waits takes little memory.
         let answer = timeout(READ_WITHIN, Box::pin(read())).await.ok()??;
         self.successes.fetch_add(1, Relaxed);
         Some(answer)
     }
-}
 
-/// Lets a question that is asked again wait for the read which it has in the queue already.
-///
-/// A client gives up an attempt after a few seconds, and the node is not told. If each attempt had a read of its own, a
-/// backlog of those few seconds would grow to its limit, and every answer would come too late for as long as clients retried.
-pub struct SharedReads<K, T>(Mutex<HashMap<K, Arc<OnceCell<T>>>>);
-
-impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
-    pub fn new() -> Self {
-        Self(Mutex::default())
-    }
-
-    /// The caller must wait for the end.
-    pub async fn share(&self, question: K, read: impl Future<Output = T>) -> T {
-        let answer = self.0.lock().entry(question).or_default().clone();
-        let first = async || {
-            let answer = read.await;
-            self.0.lock().remove(&question);
-            answer
+    /// Reads may be one turn ahead of the pace. Only those beyond that need a timer, which costs a thread's waking.
+    async fn keep_pace(&self, shortest_turn: Duration) {
+        let now = Instant::now();
+        let due = {
+            let mut due = self.due.lock();
+            *due = now.max(*due) + shortest_turn / self.at_once;
+            *due
         };
-        *answer.get_or_init(first).await
+        if due > now + SHORTEST_TURN {
+            sleep_until(due - SHORTEST_TURN).await;
+        }
     }
 }
 
@@ -115,7 +106,16 @@ impl<K: Eq + Hash + Copy, T: Copy> SharedReads<K, T> {
 mod tests {
     use std::cell::Cell;
 
+    use tokio::time::sleep;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_that_take_no_time_are_still_rationed() {
+        let (ration, began) = (ReadRation::new(16), Instant::now());
+        futures::future::join_all((0..2016).map(|_| ration.run((), async || Some(())))).await;
+        assert_eq!(began.elapsed().as_millis(), 1000);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn under_overload_every_read_is_delayed_and_none_is_refused() {
@@ -133,22 +133,9 @@ mod tests {
         assert_eq!((finished, begun.get()), (200, 200));
     }
 
-    /// The backlog takes 16 s, and each caller asks again whenever it has waited for 4 s.
-    #[tokio::test(start_paused = true)]
-    async fn a_backlog_ends_although_its_callers_give_up_and_ask_again() {
-        let reads = Arc::new((ReadRation::new(1), SharedReads::new()));
-        let attempt = |question: u32| {
-            let reads = reads.clone();
-            tokio::spawn(async move { reads.1.share(question, reads.0.run((), async || Some(()))).await })
-        };
-        let ask = async |question| while timeout(Duration::from_secs(4), attempt(question)).await.is_err() {};
-        let all = timeout(Duration::from_secs(30), futures::future::join_all((0..2000).map(ask)));
-        assert!(all.await.is_ok(), "every answer comes after its caller has given up");
-    }
-
     #[tokio::test(start_paused = true)]
     async fn reads_that_wait_for_an_archive_which_hangs_are_soon_given_up() {
-        let (ration, began) = (ReadRation::new(1), tokio::time::Instant::now());
+        let (ration, began) = (ReadRation::new(1), Instant::now());
         futures::future::join_all((0..200).map(|_| ration.run((), std::future::pending::<Option<()>>))).await;
         assert!(began.elapsed() <= STALLED_AFTER + READ_WITHIN, "{:?}", began.elapsed());
     }

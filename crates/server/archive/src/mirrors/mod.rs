@@ -29,7 +29,7 @@ use tollgate_topology::NodeId;
 pub use self::repair::{Comparison, Verified};
 pub use self::scrub::{Scrub, ScrubFolder, ScrubStep};
 pub use self::writes::Writer;
-use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result};
+use crate::{Archive, Error, IdleMark, Lookup, OpenSegment, Probe, Result, SealedPart};
 
 /// How long a read waits for one store before it asks the next as well.
 const NEXT_STORE_AFTER: Duration = Duration::from_millis(250);
@@ -83,7 +83,8 @@ impl Mirror {
         self.confirmed.lock().is_some()
     }
 
-    fn is_write_only(&self) -> bool {
+    /// See [`LeftProbe::is_write_only`].
+    pub fn is_write_only(&self) -> bool {
         self.confirmed.lock().as_ref().is_some_and(|left| left.is_write_only)
     }
 
@@ -116,7 +117,7 @@ impl Mirror {
         if !archive.store.is_directory() {
             return Ok(());
         }
-        if archive.store.stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
+        if archive.store.quick_stamp(&left.probe.name()).await?.as_ref() == Some(&left.stamp) {
             return Ok(());
         }
         // The true store may be back before the next check, which would then keep what was read from this one.
@@ -185,7 +186,7 @@ impl Mirrors {
         let archive = store.opened().ok_or(Error::Untrusted)?;
         let probe = archive.leave_probe(node, slot).await?;
         // In this order, a copy that is mounted in between is never taken for the store of that identity.
-        let stamp = archive.store.stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
+        let stamp = archive.store.quick_stamp(&probe.name()).await?.ok_or(Error::Untrusted)?;
         let identity = archive.identity().await?;
         // A store that hangs must not keep this one from being confirmed.
         let others = self.stores.iter().filter(|other| other.number != store.number);
@@ -251,7 +252,12 @@ impl Mirrors {
 
     /// See [`Archive::lookup`].
     pub async fn lookup(&self, id: &PaymentId) -> Result<Lookup> {
-        self.on_first(|store| store.lookup(id), |it| *it != Lookup::Unknown).await
+        Ok(self.sealed_part(id).await?.map_or(Lookup::Unknown, |part| part.lookup(id)))
+    }
+
+    /// See [`Archive::sealed_part`].
+    pub async fn sealed_part(&self, id: &PaymentId) -> Result<Option<SealedPart>> {
+        self.on_first(|store| store.sealed_part(id), Option::is_some).await
     }
 
     /// See [`Archive::fetch`].

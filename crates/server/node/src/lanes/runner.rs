@@ -220,8 +220,8 @@ impl<'a> LaneRunner<'a> {
             LaneInput::AskShard(client, op, reply) => {
                 lane.handle(now, LaneEvent::AskShard(self.shard_replies.add(reply), client, op))
             }
-            LaneInput::Locate(payment, reply) => {
-                lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment))
+            LaneInput::Locate(payment, whom, reply) => {
+                lane.handle(now, LaneEvent::Locate(self.locations.add(reply), payment, whom))
             }
             LaneInput::ReadSpool { group, position, max_bytes, reply } => {
                 _ = reply.send(lane.spool_tail(group, position, max_bytes));
@@ -295,7 +295,7 @@ impl<'a> LaneRunner<'a> {
         for (to, message) in self.output.messages.drain(..) {
             if to == *id {
                 lanes.0[lanes.index_of(message.lane_key())].post([LaneInput::FromLane(message)]);
-            } else if batch.is_congested(to) {
+            } else if batch.is_congested(to) || message.is_burst() {
                 for (traffic, part) in message.by_traffic() {
                     batch.send_as(traffic, to, part.lane_key(), options_for(&part), |it| encode(&part, it));
                 }
