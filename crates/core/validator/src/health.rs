@@ -193,7 +193,7 @@ impl ShardHealth {
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
             self.empty_periods = if ended.replies == 0 { self.empty_periods.saturating_add(1) } else { 0 };
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
-            self.recent_replies = ended.replies + self.recent_replies * KEPT_PERCENT / 100;
+            self.recent_replies = ended.replies + self.recent_replies * if ended.replies == 0 && u64::from(self.empty_periods) <= knob!("Q_EMPTY", 0) { 100 } else { knob!("Q_KEPT", KEPT_PERCENT as u64) as usize } / 100;
             let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
             // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
             // would be used up by the next burst, or by payments that fail elsewhere, and so would never end.
