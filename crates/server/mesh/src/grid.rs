@@ -22,7 +22,12 @@ impl Grid {
         let mut nodes: Vec<NodeId> = nodes.into_iter().collect();
         nodes.sort_unstable();
         nodes.dedup();
-        Self { width: nodes.len().saturating_sub(1).isqrt() + 1, nodes }
+        let square = nodes.len().saturating_sub(1).isqrt() + 1;
+        let (links, is_full) =
+            (|width| width + nodes.len().div_ceil(width), |width| nodes.len().is_multiple_of(width));
+        // A node in a short last row lacks some first corners. So a narrower grid is better, if it is full and needs no more links.
+        let narrower = (3..square).find(|&width| is_full(width) && links(width) <= links(square));
+        Self { width: narrower.filter(|_| !is_full(square)).unwrap_or(square), nodes }
     }
 
     /// The relays between two nodes, best first: the corner in the sender's row, then the one in its
@@ -79,6 +84,12 @@ mod tests {
         for (from, to) in [(1, 3), (1, 7), (1, 1), (1, 99)] {
             assert!(corners(from, to).is_empty());
         }
+    }
+
+    #[test]
+    fn a_full_grid_is_preferred_if_it_needs_no_more_links() {
+        let columns = [12, 18, 53, 54, 60].map(|count| Grid::new((0..count).map(NodeId)).columns());
+        assert_eq!(columns, [4, 3, 8, 6, 6]);
     }
 
     #[test]
