@@ -24,8 +24,8 @@ pub enum FrameKind {
     /// Asks for an echo by way of the same relay.
     Probe,
     Echo,
-    /// Ends every packet, and holds the sender's condition. Alone it is a keepalive, which tells a peer that its writes
-    /// arrive.
+    /// Ends every packet, and holds the sender's condition and its reading of the common clock. Alone it is a keepalive, which tells
+    /// a peer that its writes arrive.
     Heard,
     /// An urgent message that is never relayed. The receiver should not leave it for its next round.
     Replication,

@@ -52,6 +52,11 @@ impl Grid {
         &self.nodes
     }
 
+    /// The members in this node's row.
+    pub(crate) fn row_of(&self, node: NodeId) -> &[NodeId] {
+        self.place(node).and_then(|(row, _)| self.nodes.chunks(self.width).nth(row)).unwrap_or_default()
+    }
+
     pub(crate) fn contains(&self, node: NodeId) -> bool {
         self.place(node).is_some()
     }

@@ -25,6 +25,7 @@ use crate::{
     peer::{Flush, Peer},
     receive::Inbox,
     relay::{ECHO_TIMEOUT, RoutingChooser},
+    timetable::CommonClock,
 };
 
 pub struct Hub {
@@ -38,6 +39,7 @@ pub struct Hub {
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
     pub condition: Mutex<Condition>,
+    pub clock: CommonClock,
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
@@ -81,6 +83,7 @@ impl Hub {
             dials: Dials::new(),
             stats: Mutex::default(),
             condition: Mutex::default(),
+            clock: CommonClock::default(),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
@@ -130,6 +133,7 @@ impl Hub {
         for (node, address) in addresses {
             peer_table.enter(node, address);
         }
+        self.pacer.lock().set_place(&peer_table.grid, self.config.node);
         *current = Arc::new(peer_table);
     }
 
@@ -204,12 +208,11 @@ impl Hub {
         self.chooser.review(now, &peer_table.grid);
     }
 
-    /// Writes one packet: these frames, and this node's condition.
+    /// Writes one packet: these frames, this node's condition and its reading of the common clock.
     pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
-        let condition = *self.condition.lock();
-        FrameHeader::signal(FrameKind::Heard, self.config.node, to).append(&mut frames, |bytes| {
-            borsh::to_writer(bytes, &condition).expect("a vector takes any bytes")
-        });
+        let news = (*self.condition.lock(), self.clock.reading_us(self.now()));
+        FrameHeader::signal(FrameKind::Heard, self.config.node, to)
+            .append(&mut frames, |bytes| borsh::to_writer(bytes, &news).expect("a vector takes any bytes"));
         link.write(&frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;

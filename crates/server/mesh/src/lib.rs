@@ -9,6 +9,7 @@
 //!   with certificates on both sides, and watched by its `keepalive`.
 //! - While a link is congested, messages wait in a [fair queue](tollgate_flow::LinkQueue) instead.
 //! - When a node has too many busy links for its budget, requests take one `relay` on a [`Grid`].
+//! - The busy nodes of a large grid keep their rounds to one `timetable`.
 //!
 //! Nothing is ever sent again. A full outbox or a dead link drops messages, and the protocols above
 //! repeat what still matters.
@@ -36,6 +37,7 @@ mod receive;
 mod relay;
 mod round;
 mod stats;
+mod timetable;
 mod waiting_room;
 
 use std::sync::Arc;
@@ -52,6 +54,7 @@ pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use round::{FinishedTurn, Round};
 pub use stats::MeshStats;
+pub use timetable::{BEAT, Stop};
 use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
 use tollgate_topology::{NodeId, Slowness};
@@ -183,6 +186,18 @@ impl Mesh {
         self.hub.condition.lock().lane_wait = wait;
         self.hub.chooser.set_pressed(is_crowded || self.hub.condition.lock().is_starved);
         self.hub.pacer.lock().set_frugal(is_crowded && self.hub.chooser.using_grid());
+    }
+
+    /// A node that `is_busy` on a large grid keeps to its timetable. Call it often, since that also follows the common clock.
+    pub fn set_busy(&self, is_busy: bool) {
+        let timetable = (is_busy && self.hub.chooser.using_grid()).then(|| self.hub.clock.timetable());
+        self.hub.pacer.lock().keep_to(self.hub.now(), timetable);
+    }
+
+    /// When this stop next comes, if the node keeps to the timetable.
+    pub fn next_stop(&self, stop: Stop, after: Instant) -> Option<Instant> {
+        let (started, timetable) = (self.hub.started.into_std(), self.hub.pacer.lock().timetable()?);
+        Some(started + timetable.next(stop, after.saturating_duration_since(started)))
     }
 
     pub fn stats(&self) -> MeshStats {

@@ -6,6 +6,8 @@
 //!
 //! Lanes [join](crate::Round) a round, make their messages when it is due, and send it themselves. The flusher
 //! sends the rounds that no lane has joined, which carry relayed messages, and those that a lane is late for.
+//!
+//! Where rounds would be long anyway, a [timetable](crate::timetable) takes the place of the budget.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +16,9 @@ use std::{
 };
 
 use tollgate_topology::{NodeId, Now};
+
+use crate::Grid;
+use crate::timetable::{Stop, Timetable};
 
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to grid routing.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
@@ -25,6 +30,8 @@ const LONGEST_ROUND_FOR_TURN: Duration = Duration::from_millis(8);
 const FRUGAL_SHARE: f64 = 2.0 / 3.0;
 /// A round's entries cost six syncs and ten packets in the cluster, however few payments they hold.
 const ROUND_WITH_ENTRIES: Duration = Duration::from_millis(4);
+/// A round has about this many packets of entries and acknowledgements.
+const REPLICATION_PACKETS: u32 = 4;
 /// How much unspent budget is kept, so that the bursts of a quiet node never wait.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// How long a round that is due waits for a lane that has joined it.
@@ -44,6 +51,13 @@ pub enum Class {
 /// The outboxes to flush, the most pressing first.
 pub type Taken = Vec<(Class, NodeId)>;
 
+/// When a node that keeps to the timetable next writes to its row, and to all its other links.
+struct Departures {
+    timetable: Timetable,
+    row: Now,
+    column: Now,
+}
+
 #[derive(Default)]
 pub struct Pacer {
     packet_cost: Duration,
@@ -57,6 +71,11 @@ pub struct Pacer {
     has_entries: bool,
     has_committed: bool,
     is_frugal: bool,
+    departures: Option<Departures>,
+    /// The members in this node's row of the grid.
+    row: Vec<NodeId>,
+    /// The grid has so many links that a frugal round lasts about a beat.
+    has_long_rounds: bool,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -88,6 +107,23 @@ impl Pacer {
     /// A node on a grid has many links. If its lanes are crowded too, longer rounds save more waiting for a core than they add.
     pub fn set_frugal(&mut self, is_frugal: bool) {
         self.is_frugal = is_frugal;
+    }
+
+    pub fn set_place(&mut self, grid: &Grid, node: NodeId) {
+        let packets = grid.links_per_node() as u32 + REPLICATION_PACKETS;
+        self.has_long_rounds = (self.packet_cost * packets).div_f64(FRUGAL_SHARE) > LONGEST_ROUND_FOR_TURN;
+        self.row = grid.row_of(node).to_vec();
+    }
+
+    /// The timetable is ignored unless rounds are long.
+    pub fn keep_to(&mut self, now: Now, timetable: Option<Timetable>) {
+        let (row, column) = self.departures.as_ref().map_or((now, now), |it| (it.row, it.column));
+        self.departures =
+            timetable.filter(|_| self.has_long_rounds).map(|timetable| Departures { timetable, row, column });
+    }
+
+    pub fn timetable(&self) -> Option<Timetable> {
+        self.departures.as_ref().map(|it| it.timetable)
     }
 
     pub fn note_entries(&mut self) {
@@ -127,8 +163,18 @@ impl Pacer {
 
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
-        if self.due().is_some_and(|due| due <= now) {
-            self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
+        if let Some(Departures { timetable, row, column }) = &mut self.departures {
+            // A node that is late makes up for both stops at once.
+            let (is_row_due, is_column_due) = (*row <= now, *column <= now);
+            (*row, *column) = (timetable.next(Stop::Row, now), timetable.next(Stop::Column, now));
+            (self.paid, self.last_cost) = (*row.min(column), row.abs_diff(*column));
+            self.take(taken, |class, wanted, is_in_row| {
+                let is_due = if is_in_row { is_row_due } else { is_column_due };
+                class == Class::Replication || (is_due && wanted <= now + LAZY_SLACK)
+            });
+            (self.unpaid_packets, self.longest_turn) = Default::default();
+        } else if self.due().is_some_and(|due| due <= now) {
+            self.take(taken, |_, wanted, _| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
             let (share, longest_for_turn) =
                 if self.is_frugal { (FRUGAL_SHARE, LONGEST_ROUND) } else { (1.0, LONGEST_ROUND_FOR_TURN) };
@@ -153,14 +199,18 @@ impl Pacer {
     /// commit it takes those of requests too, if the round is paced by its turns or entries and so has packets to spare.
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
         let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
-        let has_room = self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES);
+        let has_room =
+            self.departures.is_none() && self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES);
         let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
-        self.take(taken, |class, _| class >= least);
+        self.take(taken, |class, _, _| class >= least);
     }
 
-    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) {
+    /// `goes` gets an outbox's class, when it wants to go, and whether its peer is in this row.
+    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now, bool) -> bool) {
         self.has_committed = false;
-        let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
+        let going = self
+            .waiting
+            .extract_if(.., |node, &mut (class, wanted)| goes(class, wanted, self.row.contains(node)));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));
         self.unpaid_packets += taken.len() as u32;
@@ -302,6 +352,48 @@ mod tests {
             assert!(pacer.finish(1, STEP));
             pacer.join(1);
         }
+    }
+
+    /// Node 0 of a grid, whose next stop is that of its row. Node 1 is in that row, and node 6 in its column.
+    fn on_timetable() -> (Pacer, Now) {
+        let (mut pacer, timetable) = (Pacer::new(3_000), Timetable::default());
+        let now = timetable.next(Stop::Column, START);
+        pacer.set_place(&Grid::new((0..54).map(NodeId)), NodeId(0));
+        pacer.keep_to(now, Some(timetable));
+        pacer.take_prepared_round(now, &mut Vec::new());
+        (pacer, now)
+    }
+
+    #[test]
+    fn on_a_timetable_rows_and_columns_take_turns() {
+        let ((mut pacer, mut now), timetable) = (on_timetable(), Timetable::default());
+        for (stop, node) in [(Stop::Row, 1), (Stop::Column, 6)].repeat(2) {
+            [1, 6].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
+            now = timetable.next(stop, now);
+            assert_eq!(flushed(&mut pacer, now - STEP), []);
+            assert_eq!(flushed(&mut pacer, now), [(Class::Request, NodeId(node))]);
+        }
+    }
+
+    #[test]
+    fn nothing_is_left_behind_by_a_node_that_is_late_or_leaves_the_timetable() {
+        for timetable in [Some(Timetable::default()), None] {
+            let (mut pacer, now) = on_timetable();
+            [1, 6, 99].into_iter().for_each(|it| pacer.add(now, NodeId(it), Class::Request));
+            pacer.keep_to(now, timetable);
+            assert_eq!(flushed(&mut pacer, now + crate::BEAT).len(), 3);
+        }
+    }
+
+    #[test]
+    fn a_node_whose_rounds_are_short_keeps_to_no_timetable() {
+        let keeps = [(54, 3_000), (54, 6_000), (18, 3_000)].map(|(nodes, packets_per_s)| {
+            let mut pacer = Pacer::new(packets_per_s);
+            pacer.set_place(&Grid::new((0..nodes).map(NodeId)), NodeId(0));
+            pacer.keep_to(START, Some(Timetable::default()));
+            pacer.timetable().is_some()
+        });
+        assert_eq!(keeps, [true, false, false]);
     }
 
     #[test]

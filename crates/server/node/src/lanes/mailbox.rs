@@ -53,6 +53,8 @@ pub enum Turn {
     Replication,
     /// It follows one for replication and takes the other input, so that the round's turn is short.
     Remainder,
+    /// One at the timetable's stop for entries. It takes all input.
+    Entries,
 }
 
 impl Mail {
@@ -156,6 +158,11 @@ impl Mailbox {
             mail.inputs.extract_if(.., |input| input.is_replication()).chain(mail.unhurried.drain(..)),
         );
         (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
+    }
+
+    /// Leaves the input that is not of replication for the next turn that takes all.
+    pub fn skip_remainder(&self) {
+        self.mail.lock().has_remainder = false;
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.

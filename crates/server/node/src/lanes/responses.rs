@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use tollgate_admission::AdmittedStream;
 use tollgate_api::Tag;
+use tollgate_mesh::BEAT;
 use tollgate_payment::ClientResponse;
 
 /// What a write to one stream costs of the budget.
@@ -26,6 +27,8 @@ struct Gathered {
     streams: HashMap<u64, StreamResponses>,
     /// When the writes so far are paid for, or when the first response was gathered if that is later.
     due: Instant,
+    /// The next write ends a beat of the timetable.
+    ends_beat: bool,
 }
 
 struct StreamResponses {
@@ -36,7 +39,7 @@ struct StreamResponses {
 
 impl Default for Responses {
     fn default() -> Self {
-        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now() }))
+        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now(), ends_beat: false }))
     }
 }
 
@@ -65,6 +68,12 @@ impl Responses {
         (!gathered.streams.is_empty()).then_some(gathered.due + ROUND_GRACE)
     }
 
+    /// On a timetable, a beat's replies have all arrived by its last stop. So the responses are due now, and the next a beat later.
+    pub fn end_beat(&self) {
+        let gathered = &mut *self.0.lock();
+        (gathered.due, gathered.ends_beat) = (Instant::now(), true);
+    }
+
     /// Call it when no other lane is about to add responses.
     pub fn send_due(&self) {
         self.send_after(Duration::ZERO);
@@ -80,7 +89,8 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        let cost = (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        gathered.due = now + if std::mem::take(&mut gathered.ends_beat) { BEAT } else { cost };
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

@@ -4,6 +4,8 @@
 //! A request or a reply must wait for a round anyway, so the lane does not wake for each one: a batch is what has arrived
 //! since the last round. Replication has only a few links, and does not wait. An entry, an acknowledgement, a finished
 //! sync or a witness's reply gets a turn between the rounds, which sends only replication, marks and responses to clients.
+//!
+//! On a timetable a beat has two rounds, and entries are made in a third turn.
 
 use std::panic::resume_unwind;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,7 +21,7 @@ use tollgate_lane::{
     GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace,
     ShardReply, Superseded,
 };
-use tollgate_mesh::{Round, SendOptions};
+use tollgate_mesh::{Round, SendOptions, Stop};
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_payment::Retry;
 use tollgate_process as process;
@@ -151,7 +153,10 @@ impl<'a> LaneRunner<'a> {
             responses.send_overdue();
             (mesh.join_round(self.index), mesh.round_due(self.index))
         });
-        mailbox.turn_wanted(due, bell).ok_or(due)
+        let entries = mesh.next_stop(Stop::Entries, self.last_entries).filter(|&stop| stop.max(now) < due);
+        let due = entries.unwrap_or(due);
+        let turn = mailbox.turn_wanted(due, bell).ok_or(due)?;
+        Ok(if turn == Turn::Round && entries.is_some() { Turn::Entries } else { turn })
     }
 
     /// The caller must send the `marks`, and then finish the round if it is returned, or else flush replication.
@@ -160,8 +165,17 @@ impl<'a> LaneRunner<'a> {
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
         let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED;
-        let may_make_entries = turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far));
+        let stop = self.shared.mesh.next_stop(Stop::Entries, self.last_entries);
+        let may_make_entries = match stop {
+            Some(stop) => stop <= now,
+            None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
+        };
         self.turn(mailbox, turn, may_make_entries);
+        match stop {
+            Some(_) if may_make_entries => self.shared.responses.end_beat(),
+            Some(_) => mailbox.skip_remainder(),
+            None => {}
+        }
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)

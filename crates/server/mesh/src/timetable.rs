@@ -1,0 +1,90 @@
+//! The timetable of a large and busy grid, by which a message finds each next step about to begin.
+//!
+//! A request waits for its sender's round, for its relay's, and for its leader's next entry. If the nodes' rounds fall at random, each
+//! wait lasts up to a whole round, and a payment waits for the unluckiest of its requests. So busy nodes keep a common *beat*, with
+//! three *stops*: all write along their rows, then along their columns, and then they make entries.
+//!
+//! It is only a matter of speed. A node that is out of step makes its messages wait for up to a beat. See journal/decisions/timetable.md.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tollgate_topology::Now;
+
+pub const BEAT: Duration = Duration::from_millis(9);
+
+/// They come in this order, evenly spaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    Row,
+    Column,
+    Entries,
+}
+
+/// The times of the stops, by one node's clock.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Timetable {
+    /// How far the common clock is ahead of the node's.
+    ahead: Duration,
+}
+
+impl Timetable {
+    pub fn next(self, stop: Stop, after: Now) -> Now {
+        let past = (after + self.ahead + BEAT - BEAT * stop as u32 / 3).as_nanos() % BEAT.as_nanos();
+        after + BEAT - Duration::from_nanos(past as u64)
+    }
+}
+
+/// Every packet states its sender's reading, and a node that is behind jumps to it. So all follow the foremost, to within the
+/// quickest trips of packets, whatever their wall clocks say.
+#[derive(Default)]
+pub struct CommonClock {
+    ahead_us: AtomicU64,
+}
+
+impl CommonClock {
+    pub fn reading_us(&self, now: Now) -> u64 {
+        self.ahead_us.load(Relaxed).saturating_add(now.as_micros() as u64)
+    }
+
+    pub fn hear(&self, now: Now, reading_us: u64) {
+        self.ahead_us.fetch_max(reading_us.saturating_sub(now.as_micros() as u64), Relaxed);
+    }
+
+    pub fn timetable(&self) -> Timetable {
+        Timetable { ahead: Duration::from_micros(self.ahead_us.load(Relaxed)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_newcomer_falls_into_step_to_within_the_quickest_trip_and_moves_nobody() {
+        let (old, new, age) =
+            (CommonClock::default(), CommonClock::default(), Duration::from_micros(77_777_777));
+        for (sent_ms, trip_us) in [(10, 4_000), (20, 300), (30, 2_000)] {
+            let (sent, trip) = (Now::from_millis(sent_ms), Duration::from_micros(trip_us));
+            new.hear(sent + trip, old.reading_us(age + sent));
+            old.hear(age + sent + 2 * trip, new.reading_us(sent + trip));
+        }
+        let now = Now::from_secs(1);
+        let stop = old.timetable().next(Stop::Column, age + now);
+        assert_eq!(stop, Timetable::default().next(Stop::Column, age + now));
+        assert_eq!(age + new.timetable().next(Stop::Column, now), stop + Duration::from_micros(300));
+    }
+
+    #[test]
+    fn no_reading_puts_a_stop_more_than_a_beat_away() {
+        let clock = CommonClock::default();
+        for (reading_us, now) in [0, 1, 1 << 40, u64::MAX].into_iter().zip((0..).map(Now::from_secs)) {
+            clock.hear(now, reading_us);
+            for stop in [Stop::Row, Stop::Column, Stop::Entries] {
+                let next = clock.timetable().next(stop, now);
+                assert!(now < next && next <= now + BEAT);
+                assert_eq!(clock.timetable().next(stop, next), next + BEAT);
+            }
+        }
+    }
+}
