@@ -11,13 +11,15 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, task::yield_now};
 use tollgate_admission::LaneQueues;
 use tollgate_directory::Genesis;
+use tollgate_mesh::Stop;
 use tollgate_process as process;
+use tollgate_storage::LogHold;
 use tollgate_topology::Slowness;
 
 use super::bell::{Bell, FineTimer};
 use super::crowding::{BUSY, CROWDED, Crowding};
 use super::sharing::{Layout, Sharing};
-use super::{runner::LaneRunner, shared::LaneShared};
+use super::{mailbox::Turn, runner::LaneRunner, shared::LaneShared};
 use crate::config::NETWORK_THREAD;
 
 /// The thread that runs the tasks of the links while it is shared.
@@ -54,6 +56,12 @@ struct Usage {
     in_turns: Duration,
 }
 
+/// On a timetable, the entries of a node's partners come soon after its own. The log waits for them, so that one sync serves all.
+struct HeldLog {
+    _hold: LogHold<'static>,
+    until: Instant,
+}
+
 /// Loads each lane's replicas, and then runs the lanes and the tasks of `links` until the process ends.
 pub fn start(shared: &'static LaneShared, genesis: &Arc<Genesis>, links: &'static Runtime) {
     let lanes = 0..shared.lanes.count();
@@ -85,21 +93,25 @@ impl LaneThreads {
             FineTimer::new().unwrap_or_else(|it| process::die(format_args!("cannot make a timer: {it}")))
         });
         thread.bell.claim();
+        let mut held_log = None;
         loop {
             let (layout, first) = *self.layout.lock();
             let own = |threads| (index..count).step_by(threads).map(move |lane| (first + lane) % count);
             match (layout, &mut timer) {
                 (Layout::Shared, Some(timer)) => {
-                    if let Some(until) = self.take_turns(thread, own(1), true) {
+                    if let Some(until) = self.take_turns(thread, own(1), true, &mut held_log) {
                         self.links.block_on(thread.bell.wait_in_runtime(timer, until));
                     }
                 }
                 (Layout::Apart(threads), _) if index < threads => {
-                    if let Some(until) = self.take_turns(thread, own(threads), false) {
+                    if let Some(until) = self.take_turns(thread, own(threads), false, &mut held_log) {
                         thread.bell.wait(until);
                     }
                 }
-                _ => thread.bell.wait(Instant::now() + LONGEST_SLEEP),
+                _ => {
+                    held_log = None;
+                    thread.bell.wait(Instant::now() + LONGEST_SLEEP);
+                }
             }
         }
     }
@@ -110,10 +122,13 @@ impl LaneThreads {
         thread: &'static LaneThread,
         lanes: impl Iterator<Item = usize>,
         reads: bool,
+        held_log: &mut Option<HeldLog>,
     ) -> Option<Instant> {
         let LaneShared { mesh, storage, responses, witnesses, .. } = self.shared;
         let began = Instant::now();
-        let (mut due, mut until) = (Vec::new(), began + LONGEST_SLEEP);
+        held_log.take_if(|it| it.until <= began);
+        let (mut due, mut until) =
+            (Vec::new(), held_log.as_ref().map_or(began + LONGEST_SLEEP, |it| it.until));
         // Only the lane whose turn it is stays locked, so that the others can be taken over if it sticks.
         let with_lane = |lane: usize, work: &mut dyn FnMut(&mut LaneRunner<'static>)| {
             self.runners[lane].try_lock().and_then(|mut runner| runner.as_mut().map(work)).is_some()
@@ -130,7 +145,12 @@ impl LaneThreads {
             return Some(until);
         }
 
-        let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
+        let log = held_log.take().unwrap_or_else(|| {
+            let entries = due.iter().find(|&&(_, turn)| turn == Turn::Entries);
+            let until = entries.and_then(|_| mesh.next_stop(Stop::Row, began)).unwrap_or(began);
+            HeldLog { _hold: storage.hold_log(), until }
+        });
+        let (mut marks, mut rounds) = (Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
@@ -140,7 +160,8 @@ impl LaneThreads {
         }
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
         *usage = Usage { turn: None, busy: usage.busy + busy, ..*usage };
-        drop((usage, log));
+        drop(usage);
+        *held_log = Some(log).filter(|it| began < it.until);
         if marks.iter().any(|(_, request)| !request.slots.is_empty()) {
             mesh.note_entries();
         }
