@@ -254,7 +254,8 @@ impl<P: Purpose> Dispatcher<P> {
         if now >= self.tend_at {
             self.tend(now);
         }
-        if now >= self.gathers_until || self.due() >= FULL_BATCH_REQUESTS * self.pool.fan_out() {
+        // A long backlog is no reason to hurry. Only a little of it can go, and small packets would add to the nodes' overload.
+        if now >= self.gathers_until {
             let mut chosen = None;
             (0..KINDS).for_each(|kind| self.send_due(now, kind, &mut chosen));
             self.pool.flush_all();
@@ -527,5 +528,31 @@ impl<P: Purpose> Dispatcher<P> {
             Some(Try { endpoint, purpose, request, asked, ended, response })
         };
         observer(&Vec::from_iter(ends.filter_map(one_try)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_payment::PaymentId;
+
+    use super::*;
+
+    struct Nothing;
+    impl Purpose for Nothing {}
+
+    /// It never yields, so the link's task does not start.
+    #[tokio::test]
+    async fn a_long_backlog_does_not_end_the_gathering() {
+        let endpoints = vec![Endpoint::new("http://127.0.0.1:7400").unwrap()];
+        let (policy, hour) = (Policy::balanced(&endpoints, 1), Duration::from_secs(3_600));
+        let mut dispatcher = Dispatcher::new(endpoints, policy, hour);
+        (0..10_000).for_each(|_| dispatcher.ask(Nothing, ClientRequest::Status(PaymentId([0; 32]))));
+        dispatcher.pool.peers[0].is_up = true;
+        let has_sent = [hour, Duration::ZERO].map(|gathers_for| {
+            dispatcher.gathers_until = Instant::now() + gathers_for;
+            dispatcher.dispatch();
+            dispatcher.due() < 10_000
+        });
+        assert_eq!(has_sent, [false, true]);
     }
 }
