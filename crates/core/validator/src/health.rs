@@ -221,6 +221,12 @@ impl ShardHealth {
         self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY * 2_u32.saturating_pow(losses)
     }
 
+    /// Whether requests that have all waited this long may be lost, since the shard was quick until then.
+    pub fn may_have_lost(&self, waited: Duration, losses: u32) -> bool {
+        let was_quick = self.slow_periods == 0 && self.reached > Now::ZERO && !self.leaderless;
+        was_quick && waited >= PASSED_OVER_BY * 2_u32.saturating_pow(losses + 1)
+    }
+
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {
         self.silence(now) >= UNREACHABLE_AFTER + restraint
     }

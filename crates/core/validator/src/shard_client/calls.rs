@@ -77,6 +77,8 @@ pub(super) struct SingleCall<T> {
     pub copied: bool,
     /// How many copies in a row have seemed lost. One that is sent for another reason, such as a new leader, begins the count again.
     pub losses: u32,
+    /// True if its last copy was a [scout](super::tail), so that a reply counts as one to that copy.
+    pub is_scout: bool,
     /// True if the leader has parked the call, so that its delay says nothing about the shard's health.
     pub parked: bool,
 }
@@ -118,6 +120,7 @@ impl<T> SingleCall<T> {
             owed_since: (RequestKind::of(&request.op) != RequestKind::Offer).then_some(sent),
             copied: false,
             losses: 0,
+            is_scout: false,
             parked: false,
             request,
         }

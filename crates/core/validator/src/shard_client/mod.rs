@@ -7,6 +7,7 @@
 mod batches;
 mod calls;
 mod recall;
+mod tail;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -194,7 +195,7 @@ impl<T: Copy> ShardClient<T> {
         let call = &mut self.calls.singles[place];
         (call.sent_to, call.sent, call.resend_at) = (sent_to, now, call.next_copy(now));
         (call.owed_since, call.copied, call.parked) = (call.owed_since.and(Some(now)), true, false);
-        call.losses = 0;
+        (call.losses, call.is_scout) = (0, false);
     }
 
     #[inline]
@@ -276,9 +277,15 @@ impl<T: Copy> ShardClient<T> {
             return Some(outstanding.purpose);
         }
         if *reply != ShardReply::Elsewhere {
-            let SingleCall { sent, owed_since, copied, parked, .. } = *outstanding;
+            let SingleCall { sent, owed_since, copied, parked, is_scout, .. } = *outstanding;
             let kind = RequestKind::of(&outstanding.request.op);
-            self.count_reply(now, reply, kind, (!copied).then_some(sent), owed_since.filter(|_| !parked));
+            self.count_reply(
+                now,
+                reply,
+                kind,
+                (!copied || is_scout).then_some(sent),
+                owed_since.filter(|_| !parked),
+            );
             return Some(self.calls.remove(call));
         }
         let (denied, prefix) = (outstanding.sent_to.take()?, outstanding.request.op.prefix());
@@ -430,6 +437,7 @@ impl<T: Copy> ShardClient<T> {
         }
         if ticked {
             self.watch_shards(now, &owed);
+            self.send_scouts(now, wanted);
             self.recall(now);
             self.log_oldest_call(now);
             self.calls.shrink();

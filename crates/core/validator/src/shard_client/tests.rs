@@ -258,6 +258,22 @@ fn a_call_is_sent_again_once_as_soon_as_a_much_later_one_is_answered() {
 }
 
 #[test]
+fn a_lost_burst_with_nothing_after_it_is_found_by_one_copy() {
+    let ((mut shard_client, group), at) = (to_one_shard(), Duration::from_millis);
+    let [answered, first, second, last] = [10, 20, 30, 40].map(|ms| ask_to_abort(&mut shard_client, ms));
+    let mut sent_after = |ms, reply: Option<u64>| {
+        reply.into_iter().for_each(|call| _ = shard_client.take_reply(at(ms), call, &ShardReply::Accepted));
+        shard_client.heard(at(ms), group);
+        shard_client.review(at(ms), true, |()| true);
+        calls_sent(&mut shard_client)
+    };
+    assert!(sent_after(50, Some(answered)).is_empty() && sent_after(300, None).is_empty());
+    assert_eq!(sent_after(350, None), [last]);
+    assert!(sent_after(400, None).is_empty());
+    assert_eq!(sent_after(450, Some(last)), [first, second]);
+}
+
+#[test]
 fn a_congested_shard_is_sent_again_only_what_it_has_passed_over() {
     let (mut shard_client, group) = to_one_shard();
     let [lost, answered, _queued] = [0, 10, 20].map(|at_ms| ask_to_abort(&mut shard_client, at_ms));

@@ -1,0 +1,36 @@
+//! Finds out whether the last calls to a shard were lost, when no later one is there to pass them over.
+//!
+//! The shard may only have stalled, and copies of them all would then add to its queue. So only the newest write is repeated, as a
+//! *scout*, and its reply passes the others over. TCP's tail loss probe reasons in the same way.
+
+use std::collections::BTreeMap;
+
+use tollgate_topology::Now;
+
+use super::ShardClient;
+use super::calls::RequestKind;
+
+impl<T: Copy> ShardClient<T> {
+    pub(super) fn send_scouts(&mut self, now: Now, wanted: impl Fn(&T) -> bool) {
+        // For each shard, when it was last sent a call that it owes, and the newest write among those.
+        let mut tails = BTreeMap::new();
+        for (place, call) in self.calls.singles.iter().filter(|(_, call)| !call.parked) {
+            let (Some(since), Some((_, group, ..))) = (call.owed_since, call.sent_to) else { continue };
+            let (latest, write) = tails.entry(group).or_insert((since, None));
+            *latest = since.max(*latest);
+            if RequestKind::of(&call.request.op) == RequestKind::Write && wanted(&call.purpose) {
+                *write = Some((since, call.request.call, place)).max(*write);
+            }
+        }
+        self.batches.owed().filter(|&(_, calls)| calls > 0).for_each(|(group, _)| _ = tails.remove(&group));
+        for (group, (latest, write)) in tails {
+            let Some((.., place)) = write else { continue };
+            let losses = self.calls.singles[place].losses;
+            if self.healths.get(&group).is_some_and(|it| it.may_have_lost(now - latest, losses)) {
+                self.resend(now, place);
+                let scout = &mut self.calls.singles[place];
+                (scout.losses, scout.is_scout) = (losses + 1, true);
+            }
+        }
+    }
+}
