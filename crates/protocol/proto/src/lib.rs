@@ -27,6 +27,8 @@ pub type Tag = u64;
 pub const MAX_BATCH_REQUESTS: usize = 16_384;
 /// The largest gRPC message or HTTP body.
 pub const MAX_BATCH_BYTES: usize = 4 << 20;
+/// A node that states this much slowness asks clients to use it only if no other will do.
+pub const LAST_RESORT_SLOWNESS_US: u32 = 500_000;
 
 /// A message that is valid protobuf, but breaks the protocol.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]

@@ -1,7 +1,8 @@
 //! Counters of responses, and histograms of the time spent in each stage. Each is locked once for a whole
 //! batch.
 
-use std::{collections::BTreeMap, sync::atomic::AtomicU32, time::Duration};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::{collections::BTreeMap, time::Duration};
 
 use parking_lot::Mutex;
 use tollgate_api::Tag;
@@ -26,6 +27,8 @@ pub struct Meters {
     pub slowness_us: AtomicU32,
     /// How long input must expect to wait for the busiest lane.
     pub lane_wait_us: AtomicU32,
+    /// Whether the node waits far longer for a processor than most of its peers.
+    pub is_starved: AtomicBool,
 }
 
 impl Meters {

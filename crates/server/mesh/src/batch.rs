@@ -98,16 +98,17 @@ impl<'a> SendBatch<'a> {
     }
 
     /// Chooses a working relay to `to`, if grid routing is in use: the first corner, unless it is clearly the slower.
+    /// A direct link is better than a starved relay.
     fn relay_to(&mut self, to: NodeId) -> Option<NodeId> {
         self.hub.chooser.count(self.now, &self.peer(to)?.paths);
         if !self.hub.chooser.using_grid() {
             return None;
         }
-        let mut last_resort = None;
+        let (mut starved, mut last_resort) = (None, None);
         let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
         let mut corners = [ranked.next(), ranked.next()];
         if let [Some((_, first)), Some((_, second))] = corners
-            && self.peer(first)?.slowness().is_clearly_above(self.peer(second)?.slowness())
+            && self.peer(first)?.condition().delay().is_clearly_above(self.peer(second)?.condition().delay())
         {
             corners.reverse();
         }
@@ -119,15 +120,21 @@ impl<'a> SendBatch<'a> {
             if self.peer(relay)?.is_unreachable() {
                 continue;
             }
-            if health.works {
+            if health.works && !self.peer(relay)?.condition().is_starved {
                 return Some(relay);
+            }
+            if health.works {
+                starved.get_or_insert(relay);
             }
             // A cluster that is merely slow would only be slowed further by N² direct dials.
             if rank == 0 && health.is_new || health.silence < self.hub.echo_timeout.limit() {
                 last_resort.get_or_insert(relay);
             }
         }
-        last_resort
+        match starved {
+            Some(relay) => self.peer(to)?.is_unreachable().then_some(relay),
+            None => last_resort,
+        }
     }
 
     fn push(

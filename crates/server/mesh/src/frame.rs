@@ -24,7 +24,7 @@ pub enum FrameKind {
     /// Asks for an echo by way of the same relay.
     Probe,
     Echo,
-    /// Ends every packet, and holds the sender's slowness. Alone it is a keepalive, which tells a peer that its writes
+    /// Ends every packet, and holds the sender's condition. Alone it is a keepalive, which tells a peer that its writes
     /// arrive.
     Heard,
     /// An urgent message that is never relayed. The receiver should not leave it for its next round.

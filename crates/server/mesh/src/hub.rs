@@ -1,6 +1,5 @@
 //! What the mesh's tasks share, and the flusher: the task that writes the rounds that no lane does.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{net::IpAddr, sync::Arc};
 
 use hashbrown::HashMap;
@@ -18,6 +17,7 @@ use tollgate_topology::{NodeId, Now};
 use crate::{
     Grid, Handler, MeshConfig, MeshStats,
     adaptive_timeout::AdaptiveTimeout,
+    condition::Condition,
     frame::{FrameHeader, FrameKind},
     lifecycle::Dials,
     link::Link,
@@ -37,8 +37,7 @@ pub struct Hub {
     pub echo_timeout: AdaptiveTimeout,
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
-    pub slowness_us: AtomicU32,
-    pub lane_wait_us: AtomicU32,
+    pub condition: Mutex<Condition>,
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
@@ -81,8 +80,7 @@ impl Hub {
             echo_timeout: AdaptiveTimeout::new(ECHO_TIMEOUT),
             dials: Dials::new(),
             stats: Mutex::default(),
-            slowness_us: AtomicU32::new(0),
-            lane_wait_us: AtomicU32::new(0),
+            condition: Mutex::default(),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
@@ -206,11 +204,12 @@ impl Hub {
         self.chooser.review(now, &peer_table.grid);
     }
 
-    /// Writes one packet: these frames, and this node's slowness.
+    /// Writes one packet: these frames, and this node's condition.
     pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
-        let slowness_us = self.slowness_us.load(Relaxed).saturating_add(self.lane_wait_us.load(Relaxed));
-        FrameHeader::signal(FrameKind::Heard, self.config.node, to)
-            .append(&mut frames, |bytes| bytes.extend(slowness_us.to_le_bytes()));
+        let condition = *self.condition.lock();
+        FrameHeader::signal(FrameKind::Heard, self.config.node, to).append(&mut frames, |bytes| {
+            borsh::to_writer(bytes, &condition).expect("a vector takes any bytes")
+        });
         link.write(&frames);
         let mut stats = self.stats.lock();
         stats.packets_sent += 1;

@@ -18,6 +18,7 @@
 mod adaptive_timeout;
 mod batch;
 mod channel;
+mod condition;
 mod config;
 pub mod frame;
 mod gate;
@@ -37,7 +38,7 @@ mod round;
 mod stats;
 mod waiting_room;
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 use std::{io, pin::Pin, time::Instant, vec};
 
 pub use batch::{SendBatch, SendOptions};
@@ -160,12 +161,23 @@ impl Mesh {
 
     /// Sets what this node's packets say of its slowness. Other nodes avoid a slow one as a relay.
     pub fn set_slowness(&self, slowness: Slowness) {
-        self.hub.slowness_us.store(slowness.0, Relaxed);
+        self.hub.condition.lock().slowness = slowness;
+    }
+
+    /// Sets how long this node waits for a processor. Returns whether that makes it starved, so that no peer sends through it.
+    pub fn set_lateness(&self, lateness: Slowness) -> bool {
+        let table = self.hub.peer_table();
+        let is_starved =
+            condition::is_starved(self.hub.now(), lateness, table.peers.values().map(|it| it.last_heard()));
+        let mut condition = self.hub.condition.lock();
+        (condition.lateness, condition.is_starved) = (lateness, is_starved);
+        is_starved
     }
 
     /// Sets how long input waits for a lane, which packets add to the slowness. A node that `is_crowded` sends fewer of them on a grid.
     pub fn set_lane_wait(&self, wait: Slowness, is_crowded: bool) {
-        self.hub.lane_wait_us.store(wait.0, Relaxed);
+        self.hub.condition.lock().lane_wait = wait;
+        self.hub.chooser.set_pressed(is_crowded || self.hub.condition.lock().is_starved);
         self.hub.pacer.lock().set_frugal(is_crowded && self.hub.chooser.using_grid());
     }
 

@@ -1,14 +1,15 @@
 //! Another node: its address, its outbox, and the link that the outbox is flushed to.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{mem, sync::Arc, time::Duration};
 
 use backon::{BackoffBuilder, ExponentialBackoff, ExponentialBuilder};
 use parking_lot::Mutex;
 use tollgate_flow::{LinkQueue, LinkTraffic};
-use tollgate_topology::{NodeId, Now, Slowness};
+use tollgate_topology::{NodeId, Now};
 
-use crate::{frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths};
+use crate::{
+    condition::Condition, frame::FrameHeader, handshake::STEP_WITHIN, link::Link, pacer::Class, relay::Paths,
+};
 
 /// An outbox takes no further message once it holds this much.
 const MAX_OUTBOX_BYTES: usize = 16 << 20;
@@ -25,8 +26,8 @@ const BACKOFF: ExponentialBuilder = ExponentialBuilder::new()
 pub struct Peer {
     pub node: NodeId,
     pub paths: Paths,
-    /// What the peer said of itself in its last packet.
-    slowness_us: AtomicU32,
+    /// What the peer said of itself in its last packet, and when that came.
+    condition: Mutex<(Condition, Now)>,
     state: Mutex<PeerState>,
 }
 
@@ -76,15 +77,19 @@ pub enum Flush {
 
 impl Peer {
     pub fn new(node: NodeId) -> Self {
-        Self { node, paths: Paths::default(), slowness_us: AtomicU32::new(0), state: Mutex::default() }
+        Self { node, paths: Paths::default(), condition: Mutex::default(), state: Mutex::default() }
     }
 
-    pub fn slowness(&self) -> Slowness {
-        Slowness(self.slowness_us.load(Relaxed))
+    pub fn last_heard(&self) -> (Condition, Now) {
+        *self.condition.lock()
     }
 
-    pub fn set_slowness(&self, slowness: Slowness) {
-        self.slowness_us.store(slowness.0, Relaxed);
+    pub fn condition(&self) -> Condition {
+        self.last_heard().0
+    }
+
+    pub fn hear(&self, now: Now, condition: Condition) {
+        *self.condition.lock() = (condition, now);
     }
 
     pub fn address(&self) -> String {

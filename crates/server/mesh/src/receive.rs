@@ -122,7 +122,7 @@ fn sort(
                 }
             }
             (FrameKind::Heard, Some(writer)) if from == peer => {
-                writer.set_slowness(borsh::from_slice(&burst[payload]).unwrap_or_default());
+                writer.hear(hub.now(), borsh::from_slice(&burst[payload]).unwrap_or_default());
             }
             // A probe from an unknown node gets no echo, since we could not reply to its requests. It will
             // then dial us directly, and so tell us its address.

@@ -90,6 +90,7 @@ impl Paths {
 pub struct RoutingChooser {
     tuning: MeshTuning,
     using_grid: AtomicBool,
+    is_pressed: AtomicBool,
     window_start: Mutex<Now>,
     /// What this node's own requests need in this window, if they go direct in the slowest rounds.
     direct_packets: AtomicU64,
@@ -101,6 +102,7 @@ impl RoutingChooser {
         Self {
             tuning,
             using_grid: AtomicBool::new(tuning.routing == MeshRouting::Grid),
+            is_pressed: AtomicBool::new(false),
             window_start: Mutex::default(),
             direct_packets: AtomicU64::new(0),
             relayed_messages: AtomicU64::new(0),
@@ -109,6 +111,12 @@ impl RoutingChooser {
 
     pub fn using_grid(&self) -> bool {
         self.using_grid.load(Relaxed)
+    }
+
+    /// A node that is short of processor time takes few turns, and so seems to need few packets. But direct links would add dozens to
+    /// each turn, so it stays on the grid.
+    pub fn set_pressed(&self, is_pressed: bool) {
+        self.is_pressed.store(is_pressed, Relaxed);
     }
 
     /// Notes a message that may be relayed.
@@ -136,7 +144,10 @@ impl RoutingChooser {
         *start = now;
         let to_beat =
             grid_per_s(direct_per_s, grid).max(f64::from(self.tuning.packets_per_s) * REQUESTS_SHARE);
-        let using_grid = direct_per_s > if self.using_grid() { to_beat } else { to_beat * MARGIN };
+        let using_grid = match self.using_grid() {
+            true => direct_per_s > to_beat || self.is_pressed.load(Relaxed),
+            false => direct_per_s > to_beat * MARGIN,
+        };
         if self.using_grid.swap(using_grid, Relaxed) != using_grid {
             tracing::info!(using_grid, direct_per_s = direct_per_s.round(), "requests change their route");
         }
@@ -208,6 +219,19 @@ mod tests {
             chooser.using_grid()
         });
         assert_eq!(choices, [true, true, false]);
+    }
+
+    #[test]
+    fn a_node_that_is_short_of_time_keeps_its_route() {
+        let (chooser, grid) = (RoutingChooser::new(MeshTuning::default()), Grid::new((1..=64).map(NodeId)));
+        let seconds = [(1, 0, true), (2, 20_000, true), (3, 0, true), (4, 0, false)];
+        let choices = seconds.map(|(second, relayed, is_pressed)| {
+            chooser.set_pressed(is_pressed);
+            chooser.count_relayed(relayed);
+            chooser.review(Now::from_secs(second), &grid);
+            chooser.using_grid()
+        });
+        assert_eq!(choices, [false, true, true, false]);
     }
 
     #[test]

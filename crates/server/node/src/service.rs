@@ -93,6 +93,9 @@ impl Service for PublicService {
 
     fn slowness_us(&self) -> u32 {
         let meters = self.admission.meters();
+        if meters.is_starved.load(Relaxed) {
+            return tollgate_api::LAST_RESORT_SLOWNESS_US;
+        }
         // Validating is the only work that can leave a crowded lane at once, so clients are told of four waits for it.
         meters.slowness_us.load(Relaxed).saturating_add(4 * meters.lane_wait_us.load(Relaxed))
     }

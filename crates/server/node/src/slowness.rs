@@ -44,7 +44,7 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
     // Each thread sets its own name, and some were only just started.
     std::thread::sleep(WINDOW);
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
-    let (mut stated, mut hung_for) = (Duration::ZERO, Duration::ZERO);
+    let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = storage.totals();
@@ -69,9 +69,12 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
 
         let present = lateness.median() + syncs.median();
         stated = fade(stated).max(present);
-        let slowness = Slowness::from(stated);
+        stated_lateness = fade(stated_lateness).max(lateness.median());
+        let (slowness, is_starved) = (Slowness::from(stated), mesh.set_lateness(stated_lateness.into()));
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
-        tracing::debug!(late_us, sync_us, stated_us = slowness.0, "measured a window");
+        let lane_us = meters.lane_wait_us.load(Relaxed);
+        tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");
+        meters.is_starved.store(is_starved, Relaxed);
         meters.slowness_us.store(slowness.0, Relaxed);
         mesh.set_slowness(slowness);
         lanes.set_slowness(OwnSlowness { present: present.into(), stated: slowness });

@@ -61,6 +61,27 @@ async fn a_slow_relay_is_avoided_until_it_has_recovered_or_the_other_is_dead() {
 }
 
 #[tokio::test]
+async fn a_starved_relay_serves_only_if_there_is_no_direct_link() {
+    let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
+    drop(c);
+    reach_by(&b, &a, &d).await;
+    a.mesh.set_lateness(Slowness(500));
+    until("the relay is starved", || {
+        a.send(&b, REPLICATION, b"quick");
+        b.mesh.set_lateness(Slowness(10_000))
+    })
+    .await;
+    b.reach(&a, REPLICATION).await;
+    until("the sender has dialled the destination", || {
+        a.send(&d, REQUEST, b"request");
+        d.proxy.connections_from(a.listener.ip()) > 0
+    })
+    .await;
+    a.cut_from(&d);
+    reach_by(&b, &a, &d).await;
+}
+
+#[tokio::test]
 async fn with_both_corners_dead_requests_go_direct() {
     let (_, [a, b, c, d]) = cluster(MeshRouting::Grid).await;
     reach_by(&b, &a, &d).await;

@@ -7,6 +7,7 @@
 use std::time::{Duration, Instant};
 
 use rand::{Rng, seq::SliceRandom};
+use tollgate_proto::LAST_RESORT_SLOWNESS_US;
 
 use crate::Endpoint;
 
@@ -16,7 +17,7 @@ const REST_WHEN_SLOW: Duration = Duration::from_secs(30);
 const REVIEW_EVERY: Duration = Duration::from_secs(10);
 /// At one review in so many it rests anyway, since all the endpoints in use may be slow.
 const EXPLORE_ONE_IN: u32 = 6;
-/// An endpoint that has refused is the last choice for this long. It owes nothing, and would otherwise look the best.
+/// An endpoint that has refused, or is starved, is the last choice for this long. It owes nothing, and would otherwise look the best.
 const SHUN_FOR: Duration = Duration::from_millis(500);
 /// A dead shard makes every endpoint look cut off. If each were then replaced, the client would do little but connect.
 const SUSPECT_EVERY: Duration = Duration::from_millis(500);
@@ -159,6 +160,9 @@ impl Balancer {
         record.latency.add(now, mean_s, count);
         record.slowness_s = slowness.min(LONGEST_SAMPLE).as_secs_f64();
         self.typical.add(now, mean_s, count);
+        if slowness.as_micros() >= LAST_RESORT_SLOWNESS_US.into() {
+            self.shun(now, endpoint);
+        }
     }
 
     pub fn shun(&mut self, now: Instant, endpoint: usize) {
@@ -227,6 +231,16 @@ mod tests {
         let later = now + 6000 * MS;
         balancer.note_answers(later, 1, 1, 50 * MS, Duration::ZERO);
         assert!(balancer.latency(later, 0) < balancer.latency(later, 1));
+    }
+
+    #[test]
+    fn a_starved_endpoint_is_the_last_choice_until_it_is_time_to_ask_it_again() {
+        let now = Instant::now();
+        let mut balancer = Balancer::new(now, vec![0, 1], 2);
+        balancer.note_answers(now, 0, 1, 40 * MS, Duration::from_micros(LAST_RESORT_SLOWNESS_US.into()));
+        balancer.note_answers(now, 1, 1, 40 * MS, 150 * MS);
+        assert_eq!([0, 1].map(|it| balancer.is_shunned(now, it)), [true, false]);
+        assert!(!balancer.is_shunned(now + SHUN_FOR, 0));
     }
 
     #[test]

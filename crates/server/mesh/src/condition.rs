@@ -1,0 +1,62 @@
+//! What each packet says of its sender, and the rule by which a node finds itself starved.
+//!
+//! A node that validates or relays even a little exchanges packets with its whole row and column in every round. Those cost a small
+//! machine more than its payments do, so a smaller share hardly relieves it. A *starved* node therefore asks for no share at all.
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_topology::{Now, Slowness};
+
+/// An older figure may be from before a load that has slowed every node.
+const COUNTS_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct Condition {
+    pub slowness: Slowness,
+    /// The part of the slowness that is spent waiting for a processor.
+    pub lateness: Slowness,
+    pub lane_wait: Slowness,
+    pub is_starved: bool,
+}
+
+impl Condition {
+    /// The figure by which two relays are compared.
+    pub fn delay(self) -> Slowness {
+        Slowness(self.slowness.0.saturating_add(self.lane_wait.0))
+    }
+}
+
+/// Whether this `lateness` is far above that of most peers, each given with when it was last heard. So most nodes are never starved.
+pub fn is_starved(now: Now, lateness: Slowness, peers: impl Iterator<Item = (Condition, Now)>) -> bool {
+    let recent = peers.filter(|&(it, heard)| now < heard + COUNTS_FOR && it.lateness > Slowness::default());
+    let (far_quicker, others): (Vec<_>, Vec<_>) =
+        recent.partition(|(it, _)| lateness.is_far_above(it.lateness));
+    far_quicker.len() > others.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each peer has its lateness in microseconds, and the second in which it was last heard.
+    fn is_starved_among(own_us: u32, peers: &[(u32, u64)]) -> bool {
+        let heard = |&(us, s): &(u32, u64)| {
+            (Condition { lateness: Slowness(us), ..Condition::default() }, Now::from_secs(s))
+        };
+        is_starved(Now::from_secs(10), Slowness(own_us), peers.iter().map(heard))
+    }
+
+    #[test]
+    fn only_a_node_far_behind_most_of_its_peers_is_starved() {
+        assert!(is_starved_among(5_000, &[(600, 10), (700, 9), (5_000, 10)]));
+        assert!(!is_starved_among(2_000, &[(600, 10), (700, 9)]));
+        assert!(!is_starved_among(5_000, &[(600, 10), (5_000, 10)]));
+    }
+
+    #[test]
+    fn peers_that_are_silent_or_have_yet_to_measure_themselves_do_not_count() {
+        assert!(!is_starved_among(5_000, &[(600, 7), (600, 7), (4_000, 10)]));
+        assert!(!is_starved_among(5_000, &[(0, 10), (0, 10)]));
+    }
+}
