@@ -7,7 +7,7 @@ use tollgate_topology::{Membership, Now, ReplicaId};
 
 use crate::disk::Disk;
 use crate::raft_node::RaftNode;
-use crate::timeouts::ALIVE_FOR;
+use crate::timeouts::{ALIVE_FOR, SUCCESSOR_HEARD_WITHIN};
 
 /// A member this few entries behind the commit index counts as caught up.
 pub(super) const CAUGHT_UP_ENTRIES: u64 = 64;
@@ -49,6 +49,11 @@ impl<D: Disk> Leadership<'_, D> {
 
     pub fn is_alive(&self, member: ReplicaId) -> bool {
         self.has_heard(member, ALIVE_FOR)
+    }
+
+    /// Whether the member has answered the last heartbeats, and so is unlikely to have only just died.
+    pub fn is_answering(&self, member: ReplicaId) -> bool {
+        self.has_heard(member, SUCCESSOR_HEARD_WITHIN)
     }
 
     /// Whether another member is alive, is initialized, has the last membership change, and is close behind.

@@ -122,9 +122,9 @@ impl Mover {
                     MoveStep::Propose(GroupEntry::Remove(dead))
                 }),
             },
-            ChangeKind::Lead(node) => {
-                replica_on(node).filter(|&id| leader.is_caught_up(id)).map(MoveStep::HandOver)
-            }
+            ChangeKind::Lead(node) => replica_on(node)
+                .filter(|&id| leader.is_answering(id) && leader.is_caught_up(id))
+                .map(MoveStep::HandOver),
             ChangeKind::Split(at) if !membership.is_moving() && state.range.split(at).is_some() => {
                 reached("split: proposed");
                 Some(MoveStep::Split(at))

@@ -110,6 +110,15 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
             && state.applied.term == term
             && state.applied.index == self.raft.last_index()
         {
+            let staying = state.membership.voters().filter(|&id| Some(id) != state.membership.leaving);
+            let level = staying.filter(|&id| id != self.id && self.raft.matched(id) == state.applied.index);
+            if let Some(successor) = self.slowness.successor_of_winner(term, io.slowness, level) {
+                tracing::info!(group = %self.group, to = %successor.node, "elected, but handing over to a quicker node");
+                self.raft.transfer_leader(successor);
+            }
+            if self.raft.is_handing_over() {
+                return;
+            }
             tracing::info!(group = %self.group, term, "leading");
             let serving = Serving {
                 term,

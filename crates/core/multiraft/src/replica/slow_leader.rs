@@ -9,6 +9,9 @@
 //! 2. If every voter was slow as the leader, and only as the leader, the cause is the shard's own load. Rule 1 then holds
 //!    for as long as that lasts, so a hot shard goes round its voters once and stays.
 //!
+//! An election goes to the longest log, however slow its node. So a winner that is far slower than a follower hands over before it
+//! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
+//!
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
 //! planner evens out the leaderships again.
 
@@ -51,6 +54,8 @@ pub(super) struct MemberSlowness {
     slower_since: Option<Now>,
     /// Until then its commits count as slow.
     slow_commits_until: Now,
+    /// The last term that it has won.
+    won_term: u64,
 }
 
 impl MemberSlowness {
@@ -104,10 +109,13 @@ impl MemberSlowness {
     }
 
     /// For a leader, the voters that would be clearly slower leaders than the quickest, perhaps including itself. A voter
-    /// that has not said counts as slow, or the planner could choose a slow one that a new leader has yet to hear from.
+    /// that is not answering counts as slow, or the planner could choose a dead one, or a slow one that a new leader has yet to hear from.
     pub fn slow_voters<D: Disk>(&self, leader: &Leadership<D>, own: Slowness) -> Vec<NodeId> {
         let membership = leader.membership;
-        let expected = |id: ReplicaId| if id == leader.id { Some(own) } else { self.expected(id.node) };
+        let expected = |id: ReplicaId| match id == leader.id {
+            true => Some(own),
+            false => self.expected(id.node).filter(|_| leader.is_answering(id)),
+        };
         let quickest = membership.voters().filter_map(expected).fold(own, Slowness::min);
         // A handover takes several commits, and then the successor gets the whole backlog. While commits are slow, one that is
         // any slower than the leader may never work that off.
@@ -123,6 +131,20 @@ impl MemberSlowness {
         let is_slow =
             |&id: &ReplicaId| expected(id).is_none_or(|it| it.is_clearly_above(quickest)) || is_unfit(id);
         membership.voters().filter(is_slow).map(|id| id.node).collect()
+    }
+
+    /// Returns the follower, of those that have its whole log, to which the winner of an election should hand over. It tries once a term.
+    pub fn successor_of_winner(
+        &mut self,
+        term: u64,
+        own: Option<Slowness>,
+        followers: impl Iterator<Item = ReplicaId>,
+    ) -> Option<ReplicaId> {
+        if std::mem::replace(&mut self.won_term, term) == term {
+            return None;
+        }
+        let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
+        (own?.is_far_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER).then_some(quickest)
     }
 
     /// Returns the follower to which a `leader` should now hand over.

@@ -59,6 +59,36 @@ fn the_quicker_follower_succeeds_a_silent_leader() {
 }
 
 #[test]
+fn a_starved_follower_that_wins_by_its_longer_log_never_serves() {
+    with_members(|script, [first, starved, quick]| {
+        set_slowness(script, starved, 6 * USUAL_US, 6 * USUAL_US);
+        script.link_only(&[(first, starved), (starved, quick)]);
+        script.pay(first);
+        let term = script.term_on(first);
+        script.crash(first);
+        script.wait_for("a leader", |script| script.has_leader(SHARD));
+        assert_eq!(leader(script, SHARD), Some(quick));
+        assert!(script.term_on(quick) >= term + 2, "the starved follower never won");
+    });
+}
+
+fn slow_voters(script: &AttackScript, leader: NodeId) -> Vec<NodeId> {
+    let mut replicas = script.world.replicas();
+    replicas.find(|(node, it)| *node == leader && it.status.group == SHARD).unwrap().1.slow_voters.clone()
+}
+
+#[test]
+fn the_planner_is_kept_from_a_voter_that_has_just_fallen_silent() {
+    with_members(|script, [first, silent, _]| {
+        script.wait(Duration::from_millis(500));
+        assert_eq!(slow_voters(script, first), []);
+        script.crash(silent);
+        script.wait(Duration::from_millis(400));
+        assert_eq!(slow_voters(script, first), [silent]);
+    });
+}
+
+#[test]
 fn while_commits_are_slow_the_planner_is_kept_from_a_slightly_slower_voter() {
     with_members(|script, [first, slower, quicker]| {
         for (sync_ms, expected) in [(0, vec![]), (120, vec![slower])] {
@@ -68,10 +98,7 @@ fn while_commits_are_slow_the_planner_is_kept_from_a_slightly_slower_voter() {
             }
             script.wait(Duration::from_millis(500));
             script.pay(first);
-            let mut replicas = script.world.replicas();
-            let (_, leading) =
-                replicas.find(|(node, it)| *node == first && it.status.group == SHARD).unwrap();
-            assert_eq!(leading.slow_voters, expected);
+            assert_eq!(slow_voters(script, first), expected);
         }
     });
 }
