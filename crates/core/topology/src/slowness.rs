@@ -18,11 +18,6 @@ impl Slowness {
     pub fn is_clearly_above(self, other: Self) -> bool {
         u64::from(self.0) > u64::from(other.0) * 3 / 2 + 1_500
     }
-
-    /// Whether the difference is too large to come from an uneven load: three times `other`, and 1 ms more.
-    pub fn is_far_above(self, other: Self) -> bool {
-        u64::from(self.0) > u64::from(other.0) * 3 + 1_000
-    }
 }
 
 /// What a node knows of itself.

@@ -10,6 +10,7 @@ use tollgate_topology::{Now, Slowness};
 
 /// An older figure may be from before a load that has slowed every node.
 const COUNTS_FOR: Duration = Duration::from_secs(2);
+const NOISE: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Condition {
@@ -27,11 +28,11 @@ impl Condition {
     }
 }
 
-/// Whether this `lateness` is far above that of most peers, each given with when it was last heard. So most nodes are never starved.
+/// Whether this `lateness` is over twice that of most peers, each given with when it was last heard. So most nodes are never starved.
 pub fn is_starved(now: Now, lateness: Slowness, peers: impl Iterator<Item = (Condition, Now)>) -> bool {
     let recent = peers.filter(|&(it, heard)| now < heard + COUNTS_FOR && it.lateness > Slowness::default());
     let (far_quicker, others): (Vec<_>, Vec<_>) =
-        recent.partition(|(it, _)| lateness.is_far_above(it.lateness));
+        recent.partition(|(it, _)| Duration::from(lateness) > 2 * Duration::from(it.lateness) + NOISE);
     far_quicker.len() > others.len()
 }
 

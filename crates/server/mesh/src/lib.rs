@@ -164,11 +164,15 @@ impl Mesh {
         self.hub.condition.lock().slowness = slowness;
     }
 
-    /// Sets how long this node waits for a processor. Returns whether that makes it starved, so that no peer sends through it.
+    /// Sets how long this node waits for a processor. Returns whether that makes it starved, which only a node on the grid can be.
     pub fn set_lateness(&self, lateness: Slowness) -> bool {
         let table = self.hub.peer_table();
-        let is_starved =
-            condition::is_starved(self.hub.now(), lateness, table.peers.values().map(|it| it.last_heard()));
+        let is_starved = self.hub.chooser.using_grid()
+            && condition::is_starved(
+                self.hub.now(),
+                lateness,
+                table.peers.values().map(|it| it.last_heard()),
+            );
         let mut condition = self.hub.condition.lock();
         (condition.lateness, condition.is_starved) = (lateness, is_starved);
         is_starved

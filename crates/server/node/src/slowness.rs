@@ -29,6 +29,8 @@ const WINDOW: Duration = Duration::from_millis(250);
 const WINDOWS: usize = 5;
 /// A node that has recovered from something worse is not held to it.
 const MOST_REMEMBERED: Duration = Duration::from_millis(25);
+/// A starved node is given no work but its replicas. With its share again, it would be about this many times as slow as it then measures.
+const SPARED_FACTOR: u32 = 2;
 /// A node whose log hangs for this long exits. It would otherwise count as up and never be repaired, and would queue
 /// entries until its memory was full. This is counted in windows, so that a pause of the whole process does not count.
 const LONGEST_SYNC: Duration = Duration::from_secs(30);
@@ -45,6 +47,7 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
     std::thread::sleep(WINDOW);
     let (mut stages, mut before) = (STAGES.map(StageThreads::named), storage.totals());
     let [mut stated, mut stated_lateness, mut hung_for] = [Duration::ZERO; 3];
+    let mut is_starved = false;
     loop {
         lateness.add(mean_lateness() + stages.iter_mut().map(StageThreads::take_mean_wait).sum::<Duration>());
         let after = storage.totals();
@@ -67,10 +70,12 @@ pub fn measure(storage: &Storage, meters: &Meters, mesh: &Mesh, lanes: &Lanes) {
             continue;
         }
 
-        let present = lateness.median() + syncs.median();
+        let factor = if is_starved { SPARED_FACTOR } else { 1 };
+        let present = factor * (lateness.median() + syncs.median());
         stated = fade(stated).max(present);
-        stated_lateness = fade(stated_lateness).max(lateness.median());
-        let (slowness, is_starved) = (Slowness::from(stated), mesh.set_lateness(stated_lateness.into()));
+        stated_lateness = fade(stated_lateness).max(factor * lateness.median());
+        is_starved = mesh.set_lateness(stated_lateness.into());
+        let slowness = Slowness::from(stated);
         let [late_us, sync_us] = [&lateness, &syncs].map(|it| it.0.front().map(Duration::as_micros));
         let lane_us = meters.lane_wait_us.load(Relaxed);
         tracing::debug!(late_us, sync_us, stated_us = slowness.0, lane_us, is_starved, "measured a window");

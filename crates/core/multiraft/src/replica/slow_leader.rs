@@ -9,7 +9,7 @@
 //! 2. If every voter was slow as the leader, and only as the leader, the cause is the shard's own load. Rule 1 then holds
 //!    for as long as that lasts, so a hot shard goes round its voters once and stays.
 //!
-//! An election goes to the longest log, however slow its node. So a winner that is far slower than a follower hands over before it
+//! An election goes to the longest log, however slow its node. So a winner that is clearly slower than a follower hands over before it
 //! serves. It would otherwise get the whole backlog first, and need seconds to be rid of the shard.
 //!
 //! The leader reports which voters count as slow, and the planner gives those no leadership. When they no longer do, the
@@ -144,7 +144,7 @@ impl MemberSlowness {
             return None;
         }
         let (its, quickest) = followers.filter_map(|id| Some((self.expected(id.node)?, id))).min()?;
-        (own?.is_far_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER).then_some(quickest)
+        (own?.is_clearly_above(its) && Duration::from(its) <= TOO_SLOW_TO_TAKE_OVER).then_some(quickest)
     }
 
     /// Returns the follower to which a `leader` should now hand over.
