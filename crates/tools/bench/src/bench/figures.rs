@@ -56,7 +56,7 @@ pub struct Figures {
     pub traces: Option<TraceSummary>,
 }
 
-/// A run over time. The first five fields have a value for each second, and the others for each interval between
+/// A run over time. The first six fields have a value for each second, and the others for each interval between
 /// samples.
 #[derive(Serialize)]
 pub struct Series {
@@ -65,6 +65,8 @@ pub struct Series {
     pub p99_ms: Vec<f64>,
     /// The slowest of the payments that were planned for that second.
     pub max_ms: Vec<f64>,
+    /// The slowest of those that were answered and had no rival.
+    pub max_without_rival_ms: Vec<f64>,
     pub backlog: Vec<u64>,
     pub span_ends_s: Vec<u64>,
     pub server_cpu_us_per_payment: Vec<f64>,
@@ -147,6 +149,7 @@ impl Measurement {
             p50_ms: quantile(0.5),
             p99_ms: quantile(0.99),
             max_ms: quantile(1.0),
+            max_without_rival_ms: seconds.iter().map(|second| second.max_without_rival_ms).collect(),
             backlog: seconds.iter().map(|second| second.backlog).collect(),
             span_ends_s: spans.keys().copied().collect(),
             server_cpu_us_per_payment: spans

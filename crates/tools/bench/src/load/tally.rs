@@ -50,6 +50,9 @@ pub struct Second {
     pub planned: u64,
     /// How long those took to be decided, if they were.
     pub latencies: Latencies,
+    /// The slowest of those that had no rival. Two rivals need several times as many writes, and would hide any other delay.
+    #[serde(default)]
+    pub max_without_rival_ms: f64,
     /// Distinct payments that were first accepted in this second, whenever they were planned.
     pub accepted: u64,
     /// Payments that were due but undecided as this second ended.
@@ -153,6 +156,7 @@ impl AddAssign<&Self> for Second {
         self.latencies.0 += &other.latencies.0;
         self.accepted += other.accepted;
         self.backlog += other.backlog;
+        self.max_without_rival_ms = self.max_without_rival_ms.max(other.max_without_rival_ms);
         self.send_lag_ms = self.send_lag_ms.max(other.send_lag_ms);
     }
 }

@@ -49,6 +49,7 @@ pub(super) struct Decision {
     pub planned: Instant,
     pub decided: Instant,
     pub accepted: Option<Instant>,
+    pub had_rival: bool,
 }
 
 struct Undecided {
@@ -332,7 +333,13 @@ impl LoadTracker {
             });
         }
         let decided = responses().map(|(_, at)| at).max()?;
-        Some(Decision { id, planned, decided, accepted: accepted.map(|(_, at)| at) })
+        Some(Decision {
+            id,
+            planned,
+            decided,
+            accepted: accepted.map(|(_, at)| at),
+            had_rival: first_answer.is_some(),
+        })
     }
 
     /// Gives up the payment and its descendants, which have been waiting for it.
