@@ -73,6 +73,8 @@ pub(crate) struct ShardHealth {
     limited_until: Now,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
+    /// Whether it answered that write without a standing delay.
+    was_quick: bool,
 }
 
 #[derive(Default)]
@@ -102,9 +104,11 @@ impl Period {
 
 impl ShardHealth {
     /// Records that the leader has been heard from, perhaps by way of the detour.
-    pub fn heard(&mut self, replies: &Period) {
+    pub fn heard(&mut self, now: Now, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
-        self.reached = self.reached.max(replies.reached);
+        if replies.reached > self.reached {
+            (self.reached, self.was_quick) = (replies.reached, now <= replies.reached + STANDING_DELAY);
+        }
         self.period.replies += replies.replies;
         self.period.writes += replies.writes;
         self.period.slow_writes += replies.slow_writes;
@@ -223,8 +227,7 @@ impl ShardHealth {
 
     /// Whether requests that have all waited this long may be lost, since the shard was quick until then.
     pub fn may_have_lost(&self, waited: Duration, losses: u32) -> bool {
-        let was_quick = self.slow_periods == 0 && self.reached > Now::ZERO && !self.leaderless;
-        was_quick && waited >= PASSED_OVER_BY * 2_u32.saturating_pow(losses + 1)
+        self.was_quick && !self.leaderless && waited >= PASSED_OVER_BY * 2_u32.saturating_pow(losses + 1)
     }
 
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {

@@ -305,7 +305,7 @@ impl<T: Copy> ShardClient<T> {
         if health.is_down(now) {
             self.limits.retain(|limit| limit.range.first != group.first());
         }
-        health.heard(&std::mem::take(&mut self.replies));
+        health.heard(now, &std::mem::take(&mut self.replies));
     }
 
     pub fn learn(&mut self, route: &Route) {
