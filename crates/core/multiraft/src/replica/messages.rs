@@ -90,7 +90,8 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
     /// It is `None` if this replica would refuse the leadership, or would first have much to apply.
     fn stated_slowness(&self, io: &HostContext<D>) -> Option<Slowness> {
         let is_behind = self.raft.applied_index() + CAUGHT_UP_ENTRIES < self.raft.commit_index();
-        io.slowness.filter(|_| self.is_active() && self.may_campaign(io) && !is_behind)
+        let is_willing = self.is_active() && self.witnessing.may_soon_lead(&self.raft) && !io.stopping;
+        io.slowness.filter(|_| is_willing && !is_behind)
     }
 
     pub(super) fn send_raft(&mut self, io: &mut HostContext<D>, mut message: Message, after_sync: bool) {

@@ -313,6 +313,11 @@ impl Witnessing {
         self.reaches_quorum && self.fence(raft).is_none()
     }
 
+    /// Like [`Self::may_lead`], but it overlooks a fence that the log has just reached, and that the next poll is likely to lift.
+    pub fn may_soon_lead<D: Disk>(&self, raft: &RaftNode<D>) -> bool {
+        self.reaches_quorum && self.fence(raft).is_none_or(|fence| fence <= raft.last_position())
+    }
+
     pub fn may_send(&self, message: &Message) -> bool {
         !matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
             || self.marker.as_ref().is_some_and(|marker| marker.term() == message.term && marker.is_sealed())
