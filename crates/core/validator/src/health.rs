@@ -73,8 +73,6 @@ pub(crate) struct ShardHealth {
     limited_until: Now,
     /// When the latest write that the shard has answered was sent.
     reached: Now,
-    /// Whether it answered that write without a standing delay.
-    was_quick: bool,
 }
 
 #[derive(Default)]
@@ -100,15 +98,18 @@ impl Period {
     pub fn reach(&mut self, sent: Now) {
         self.reached = self.reached.max(sent);
     }
+
+    /// Whether the latest of those writes met no standing delay, if there is one.
+    pub fn was_quick(&self, now: Now) -> Option<bool> {
+        (self.reached > Now::ZERO).then(|| now <= self.reached + STANDING_DELAY)
+    }
 }
 
 impl ShardHealth {
     /// Records that the leader has been heard from, perhaps by way of the detour.
-    pub fn heard(&mut self, now: Now, replies: &Period) {
+    pub fn heard(&mut self, replies: &Period) {
         (self.silent_since, self.leaderless) = (None, false);
-        if replies.reached > self.reached {
-            (self.reached, self.was_quick) = (replies.reached, now <= replies.reached + STANDING_DELAY);
-        }
+        self.reached = self.reached.max(replies.reached);
         self.period.replies += replies.replies;
         self.period.writes += replies.writes;
         self.period.slow_writes += replies.slow_writes;
@@ -223,11 +224,6 @@ impl ShardHealth {
     /// The margin doubles with each copy that has seemed lost, since the request may only be waiting.
     pub fn has_passed_over(&self, sent: Now, losses: u32) -> bool {
         self.slow_periods == 0 && self.reached >= sent + PASSED_OVER_BY * 2_u32.saturating_pow(losses)
-    }
-
-    /// Whether requests that have all waited this long may be lost, since the shard was quick until then.
-    pub fn may_have_lost(&self, waited: Duration, losses: u32) -> bool {
-        self.was_quick && !self.leaderless && waited >= PASSED_OVER_BY * 2_u32.saturating_pow(losses + 1)
     }
 
     pub fn is_unreachable(&self, now: Now, restraint: Duration) -> bool {

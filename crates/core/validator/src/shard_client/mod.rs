@@ -9,7 +9,7 @@ mod calls;
 mod recall;
 mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
@@ -54,6 +54,8 @@ pub(crate) struct ShardClient<T> {
     batches: Batches,
     probes: Vec<(NodeId, Dispatch)>,
     healths: BTreeMap<GroupId, ShardHealth>,
+    /// The shards whose last write was quick, however long ago.
+    quick: BTreeSet<GroupId>,
     /// In ID order, and nearly always empty.
     limits: Vec<ShardLimit>,
     /// Statistics of the batch of replies that is being processed.
@@ -78,10 +80,10 @@ struct ShardLimit {
 
 impl<T: Copy> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
-        let (probes, healths, limits, replies) = Default::default();
+        let (probes, healths, quick, limits, replies) = Default::default();
         let mut batches = Batches::default();
         batches.follow(&map);
-        Self { map, calls: Calls::new(), batches, probes, healths, limits, replies, news: false }
+        Self { map, calls: Calls::new(), batches, probes, healths, quick, limits, replies, news: false }
     }
 
     pub fn map(&self) -> &RangeMap {
@@ -305,7 +307,12 @@ impl<T: Copy> ShardClient<T> {
         if health.is_down(now) {
             self.limits.retain(|limit| limit.range.first != group.first());
         }
-        health.heard(now, &std::mem::take(&mut self.replies));
+        match self.replies.was_quick(now) {
+            Some(true) => _ = self.quick.insert(group),
+            Some(false) => _ = self.quick.remove(&group),
+            None => {}
+        }
+        health.heard(&std::mem::take(&mut self.replies));
     }
 
     pub fn learn(&mut self, route: &Route) {

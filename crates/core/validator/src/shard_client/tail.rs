@@ -3,12 +3,15 @@
 //! The shard may only have stalled, and copies of them all would then add to its queue. So only the newest write is repeated, as a
 //! *scout*, and its reply passes the others over. TCP's tail loss probe reasons in the same way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use tollgate_topology::Now;
 
 use super::ShardClient;
 use super::calls::RequestKind;
+
+/// By then a dead relay is no longer used. It doubles with each scout that is lost.
+const SCOUT_AFTER: Duration = Duration::from_millis(300);
 
 impl<T: Copy> ShardClient<T> {
     pub(super) fn send_scouts(&mut self, now: Now, wanted: impl Fn(&T) -> bool) {
@@ -26,7 +29,7 @@ impl<T: Copy> ShardClient<T> {
         for (group, (latest, write)) in tails {
             let Some((.., place)) = write else { continue };
             let losses = self.calls.singles[place].losses;
-            if self.healths.get(&group).is_some_and(|it| it.may_have_lost(now - latest, losses)) {
+            if self.quick.contains(&group) && now >= latest + SCOUT_AFTER * 2_u32.saturating_pow(losses) {
                 self.resend(now, place);
                 let scout = &mut self.calls.singles[place];
                 (scout.losses, scout.is_scout) = (losses + 1, true);
