@@ -92,6 +92,7 @@ enum Command {
 
 fn main() -> ExitCode {
     BUILD.declare();
+    tollgate_payment::knobs::start();
     end_quietly_when_the_reader_does();
     match run(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,

@@ -11,6 +11,7 @@ mod expiry;
 mod id;
 mod issuer;
 mod keys;
+pub mod knobs;
 mod messages;
 mod packing;
 mod payment;

@@ -25,6 +25,7 @@ pub struct Meters {
     pub accepted: Mutex<Histogram>,
     /// The latest measure of the node's slowness.
     pub slowness_us: AtomicU32,
+    pub cue: Mutex<Option<std::time::Instant>>,
     /// How long input must expect to wait for the busiest lane.
     pub lane_wait_us: AtomicU32,
     /// Whether the node waits far longer for a processor than most of its peers.

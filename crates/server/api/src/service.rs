@@ -42,6 +42,8 @@ pub trait Service: Send + Sync + 'static {
     }
 
     /// How late the node runs, in microseconds. Each batch of answers says so, and clients choose endpoints by it.
+    fn cue_us(&self) -> (u32, u32) { (0, 0) }
+
     fn slowness_us(&self) -> u32 {
         0
     }

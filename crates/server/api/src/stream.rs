@@ -203,6 +203,7 @@ impl RequestStream {
             self.refusal_bytes.split_off_all_but(self.refusals.bytes());
         }
         let slowness_us = self.opening.service.slowness_us();
-        (!answers.is_empty()).then(|| v1::Answers { slowness_us, ..v1::Answers::pack(answers) })
+        let (send_in_us, beat_us) = self.opening.service.cue_us();
+        (!answers.is_empty()).then(|| v1::Answers { slowness_us, send_in_us, beat_us, ..v1::Answers::pack(answers) })
     }
 }

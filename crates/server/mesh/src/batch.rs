@@ -108,7 +108,7 @@ impl<'a> SendBatch<'a> {
         let mut ranked = self.peer_table.grid.corners(self.hub.config.node, to).enumerate();
         let mut corners = [ranked.next(), ranked.next()];
         if let [Some((_, first)), Some((_, second))] = corners
-            && self.peer(first)?.condition().delay().is_clearly_above(self.peer(second)?.condition().delay())
+            && self.peer(first)?.condition().delay().is_clearly_above(tollgate_topology::Slowness(self.peer(second)?.condition().delay().0.saturating_add(tollgate_payment::knob!("corner", 0) as u32)))
         {
             corners.reverse();
         }

@@ -22,7 +22,12 @@ impl Grid {
         let mut nodes: Vec<NodeId> = nodes.into_iter().collect();
         nodes.sort_unstable();
         nodes.dedup();
-        Self { width: nodes.len().saturating_sub(1).isqrt() + 1, nodes }
+        let square = nodes.len().saturating_sub(1).isqrt() + 1;
+        let links = |width| width + nodes.len().div_ceil(width);
+        // A node in a short last row lacks some first corners. So a narrower grid is better if it is full and needs no more links.
+        let is_better = |&width: &usize| nodes.len() % width == 0 && links(width) <= links(square);
+        let full = (3..square).find(is_better).filter(|_| nodes.len() % square > 0);
+        Self { width: full.unwrap_or(square), nodes }
     }
 
     /// The relays between two nodes, best first: the corner in the sender's row, then the one in its
@@ -45,6 +50,11 @@ impl Grid {
     /// Row by row.
     pub fn nodes(&self) -> &[NodeId] {
         &self.nodes
+    }
+
+    /// The members in this node's row, in order.
+    pub(crate) fn row_of(&self, node: NodeId) -> &[NodeId] {
+        self.place(node).and_then(|(row, _)| self.nodes.chunks(self.width).nth(row)).unwrap_or_default()
     }
 
     pub(crate) fn contains(&self, node: NodeId) -> bool {

@@ -25,6 +25,7 @@ use crate::{
     peer::{Flush, Peer},
     receive::Inbox,
     relay::{ECHO_TIMEOUT, RoutingChooser},
+    timetable::CommonClock,
 };
 
 pub struct Hub {
@@ -38,6 +39,7 @@ pub struct Hub {
     pub dials: Dials,
     pub stats: Mutex<MeshStats>,
     pub condition: Mutex<Condition>,
+    pub clock: CommonClock,
     pub own_ip: IpAddr,
     pub started: Instant,
     peer_table: Mutex<Arc<PeerTable>>,
@@ -81,6 +83,7 @@ impl Hub {
             dials: Dials::new(),
             stats: Mutex::default(),
             condition: Mutex::default(),
+            clock: CommonClock::default(),
             own_ip,
             peer_table: Mutex::new(Arc::new(PeerTable { peers: HashMap::new(), grid: Grid::new([]) })),
             pacer: Mutex::new(Pacer::new(config.tuning.packets_per_s)),
@@ -130,6 +133,7 @@ impl Hub {
         for (node, address) in addresses {
             peer_table.enter(node, address);
         }
+        self.pacer.lock().set_row(peer_table.grid.row_of(self.config.node));
         *current = Arc::new(peer_table);
     }
 
@@ -179,6 +183,7 @@ impl Hub {
         // Read after the round is taken, so that it is no older than the table of any sender in that round.
         let peer_table = self.peer_table();
         let mut dropped = 0;
+        tollgate_payment::record!("pk", std::time::Duration::from_millis(round.len() as u64));
         for peer in round.drain(..).filter_map(|(_, node)| peer_table.peers.get(&node)) {
             let write = |link: &Link, frames| {
                 link.keepalive.lock().wrote_messages();
@@ -208,7 +213,7 @@ impl Hub {
     pub fn write(&self, link: &Link, to: NodeId, mut frames: Vec<u8>) {
         let condition = *self.condition.lock();
         FrameHeader::signal(FrameKind::Heard, self.config.node, to).append(&mut frames, |bytes| {
-            borsh::to_writer(bytes, &condition).expect("a vector takes any bytes")
+            borsh::to_writer(bytes, &(condition, self.clock.reading_us(self.now()))).expect("a vector takes any bytes")
         });
         link.write(&frames);
         let mut stats = self.stats.lock();

@@ -36,10 +36,11 @@ mod receive;
 mod relay;
 mod round;
 mod stats;
+mod timetable;
 mod waiting_room;
 
 use std::sync::Arc;
-use std::{io, pin::Pin, time::Instant, vec};
+use std::{io, pin::Pin, time::{Duration, Instant}, vec};
 
 pub use batch::{SendBatch, SendOptions};
 use bytes::Bytes;
@@ -52,6 +53,7 @@ pub use handshake_thread::HANDSHAKE_THREAD;
 use hub::Hub;
 pub use round::{FinishedTurn, Round};
 pub use stats::MeshStats;
+pub use timetable::{Stop, beat};
 use tokio::{net::TcpListener, runtime::Handle};
 use tollgate_pki::Identity;
 use tollgate_topology::{NodeId, Slowness};
@@ -182,7 +184,19 @@ impl Mesh {
     pub fn set_lane_wait(&self, wait: Slowness, is_crowded: bool) {
         self.hub.condition.lock().lane_wait = wait;
         self.hub.chooser.set_pressed(is_crowded || self.hub.condition.lock().is_starved);
-        self.hub.pacer.lock().set_frugal(is_crowded && self.hub.chooser.using_grid());
+        let mut pacer = self.hub.pacer.lock();
+        pacer.set_frugal(is_crowded && self.hub.chooser.using_grid());
+        let on = tollgate_payment::knob!("beat", 1) > 0 && wait.0 as u64 >= tollgate_payment::knob!("least", 60) && self.hub.chooser.using_grid();
+        if on {
+            tollgate_payment::record!("on", Duration::from(wait));
+        }
+        pacer.keep_to(self.hub.now(), on.then(|| self.hub.clock.timetable()));
+    }
+
+    /// When this stop next comes, if the node keeps to the grid's timetable.
+    pub fn next_stop(&self, stop: Stop, after: Instant) -> Option<Instant> {
+        let (started, timetable) = (self.hub.started.into_std(), self.hub.pacer.lock().timetable()?);
+        Some(started + timetable.next(stop, after.saturating_duration_since(started)))
     }
 
     pub fn stats(&self) -> MeshStats {

@@ -15,6 +15,8 @@ use std::{
 
 use tollgate_topology::{NodeId, Now};
 
+use crate::timetable::{Stop, Timetable};
+
 /// Debt beyond this is forgiven, so a node with too many busy links overspends until it turns to grid routing.
 const LONGEST_ROUND: Duration = Duration::from_millis(10);
 /// A turn has a fixed cost too: wake-ups, an entry for each shard, and a sync at every replica. So on a node with few
@@ -44,6 +46,13 @@ pub enum Class {
 /// The outboxes to flush, the most pressing first.
 pub type Taken = Vec<(Class, NodeId)>;
 
+/// When a node that keeps to the timetable next writes to its row, and to all its other links.
+struct Departures {
+    timetable: Timetable,
+    row: Now,
+    column: Now,
+}
+
 #[derive(Default)]
 pub struct Pacer {
     packet_cost: Duration,
@@ -57,6 +66,9 @@ pub struct Pacer {
     has_entries: bool,
     has_committed: bool,
     is_frugal: bool,
+    departures: Option<Departures>,
+    /// The members in this node's row of the grid, in order.
+    row: Vec<NodeId>,
     /// The packets written since the last round, which the next one pays for.
     unpaid_packets: u32,
     /// Each outbox's strongest reason, and when it wants to go.
@@ -88,6 +100,20 @@ impl Pacer {
     /// A node on a grid has many links. If its lanes are crowded too, longer rounds save more waiting for a core than they add.
     pub fn set_frugal(&mut self, is_frugal: bool) {
         self.is_frugal = is_frugal;
+    }
+
+    pub fn set_row(&mut self, row: &[NodeId]) {
+        self.row = row.to_vec();
+    }
+
+    /// A timetable takes the place of the budget.
+    pub fn keep_to(&mut self, now: Now, timetable: Option<Timetable>) {
+        let (row, column) = self.departures.as_ref().map_or((now, now), |it| (it.row, it.column));
+        self.departures = timetable.map(|timetable| Departures { timetable, row, column });
+    }
+
+    pub fn timetable(&self) -> Option<Timetable> {
+        self.departures.as_ref().map(|it| it.timetable)
     }
 
     pub fn note_entries(&mut self) {
@@ -127,8 +153,16 @@ impl Pacer {
 
     /// For the last lane of a round.
     pub fn take_prepared_round(&mut self, now: Now, taken: &mut Taken) {
-        if self.due().is_some_and(|due| due <= now) {
-            self.take(taken, |_, wanted| wanted <= now + LAZY_SLACK);
+        if let Some(Departures { timetable, row, column }) = &mut self.departures {
+            let (is_row_due, is_column_due) = (*row <= now, *column <= now);
+            (*row, *column) = (timetable.next(Stop::Row, now), timetable.next(Stop::Column, now));
+            (self.paid, self.last_cost) = (*row.min(column), row.abs_diff(*column));
+            self.take(taken, |class, wanted, is_in_row| {
+                class == Class::Replication || wanted <= now + LAZY_SLACK && if is_in_row { is_row_due } else { is_column_due }
+            });
+            (self.unpaid_packets, self.longest_turn) = Default::default();
+        } else if self.due().is_some_and(|due| due <= now) {
+            self.take(taken, |_, wanted, _| wanted <= now + LAZY_SLACK);
             self.last_links = taken.len();
             let (share, longest_for_turn) =
                 if self.is_frugal { (FRUGAL_SHARE, LONGEST_ROUND) } else { (1.0, LONGEST_ROUND_FOR_TURN) };
@@ -154,13 +188,14 @@ impl Pacer {
     pub fn take_replication(&mut self, _: Now, taken: &mut Taken) {
         let packets = self.unpaid_packets + (self.waiting.len() + self.last_links) as u32;
         let has_room = self.packet_cost * packets <= self.last_cost.min(ROUND_WITH_ENTRIES);
-        let least = if self.has_committed && has_room { Class::Request } else { Class::Replication };
-        self.take(taken, |class, _| class >= least);
+        let least = if self.has_committed && has_room && self.departures.is_none() { Class::Request } else { Class::Replication };
+        self.take(taken, |class, _, _| class >= least);
     }
 
-    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now) -> bool) {
+    /// `goes` gets an outbox's class, when it wants to go, and whether its peer is in this row.
+    fn take(&mut self, taken: &mut Taken, goes: impl Fn(Class, Now, bool) -> bool) {
         self.has_committed = false;
-        let going = self.waiting.extract_if(.., |_, &mut (class, wanted)| goes(class, wanted));
+        let going = self.waiting.extract_if(.., |node, &mut (class, wanted)| goes(class, wanted, self.row.contains(node)));
         taken.extend(going.map(|(node, (class, _))| (class, node)));
         taken.sort_unstable_by(|a, b| b.cmp(a));
         self.unpaid_packets += taken.len() as u32;

@@ -122,7 +122,10 @@ fn sort(
                 }
             }
             (FrameKind::Heard, Some(writer)) if from == peer => {
-                writer.hear(hub.now(), borsh::from_slice(&burst[payload]).unwrap_or_default());
+                let ((condition, reading_us), now) = (borsh::from_slice(&burst[payload]).unwrap_or_default(), hub.now());
+                writer.hear(now, condition);
+                hub.clock.hear(now, reading_us);
+                tollgate_payment::record!("trip", std::time::Duration::from_micros(hub.clock.reading_us(now).saturating_sub(reading_us)));
             }
             // A probe from an unknown node gets no echo, since we could not reply to its requests. It will
             // then dial us directly, and so tell us its address.

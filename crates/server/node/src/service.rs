@@ -91,6 +91,11 @@ impl Service for PublicService {
         (grid.columns(), grid.nodes().iter().map(|&node| url_of(&view, node)).collect())
     }
 
+    fn cue_us(&self) -> (u32, u32) {
+        let beat = tollgate_mesh::beat().as_micros() as u32;
+        self.admission.meters().cue.lock().map_or((0, 0), |it| ((it - std::time::Instant::now()).as_micros() as u32 % beat, beat))
+    }
+
     fn slowness_us(&self) -> u32 {
         let meters = self.admission.meters();
         if meters.is_starved.load(Relaxed) {

@@ -23,7 +23,7 @@ use tollgate_topology::{OwnSlowness, Slowness};
 
 use crate::{config::NETWORK_THREAD, lanes::Lanes};
 
-const WAKE_EVERY: Duration = Duration::from_millis(10);
+const WAKE_EVERY: Duration = Duration::from_millis(11);
 const WINDOW: Duration = Duration::from_millis(250);
 /// Each time is the median of this many windows. One stall is over before anybody could avoid it, and so must not count.
 const WINDOWS: usize = 5;

@@ -213,9 +213,10 @@ impl ResponseReceiver {
     /// Also gives how late the node runs, by its own measure.
     pub(crate) async fn next_with_slowness(
         &mut self,
-    ) -> Result<(Vec<(Tag, ClientResponse)>, Duration), ConnectionError> {
+    ) -> Result<(Vec<(Tag, ClientResponse)>, Duration, crate::dispatch::Cue), ConnectionError> {
         let answers = self.0.message().await?.ok_or_else(ConnectionError::closed)?;
         let slowness = Duration::from_micros(answers.slowness_us.into());
-        Ok((answers.unpack()?, slowness))
+        let [send_in, beat] = [answers.send_in_us, answers.beat_us].map(|it| Duration::from_micros(it.into()));
+        Ok((answers.unpack()?, slowness, crate::dispatch::Cue { send_in, beat }))
     }
 }

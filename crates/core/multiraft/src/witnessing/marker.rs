@@ -35,6 +35,8 @@ pub(crate) struct Marker {
     read: Read,
     /// Since when a wanted read has waited for the next mark, which spares the witnesses a request.
     read_waits_since: Option<Now>,
+    last_timed: u64,
+    timed: Vec<(u64, Now, bool)>,
 }
 
 /// What the marks that have counted oblige a leader to.
@@ -149,6 +151,8 @@ impl Marker {
             waits_since,
             read: Read::None,
             read_waits_since: None,
+            last_timed: 0,
+            timed: Vec::new(),
         }
     }
 
@@ -180,6 +184,20 @@ impl Marker {
 
     /// Sends the next mark if there is something to commit, or else repeats the last if a read needs that.
     pub fn poll<M: StateMachine, D: Disk>(&mut self, link: (&mut Contacts, Now), log: &LogView<M, D>) {
+        if log.last().index > self.last_timed {
+            self.last_timed = log.last().index;
+            self.timed.push((self.last_timed, link.1, false));
+        }
+        self.timed.retain_mut(|(index, since, stored)| {
+            if !*stored && *index <= log.stored_index() {
+                tollgate_payment::record!("e_store", (link.1 - *since));
+                *stored = true;
+            }
+            if *index <= log.commit_index() {
+                tollgate_payment::record!("e_commit", (link.1 - *since));
+            }
+            *index > log.commit_index()
+        });
         if !self.is_chosen {
             return;
         }

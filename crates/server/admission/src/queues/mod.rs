@@ -172,7 +172,7 @@ impl Admission {
         }
         let now = Instant::now();
         let batch = self.take_batch(&mut state, now);
-        state.gap_ends = now - self.began + BATCH_GAP;
+        state.gap_ends = now - self.began + Duration::from_micros(tollgate_payment::knob!("gap", BATCH_GAP.as_micros() as u64));
         let has_more = state.queued > 0;
         self.unlock_and_wake(state, has_more);
         batch

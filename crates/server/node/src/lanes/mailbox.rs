@@ -53,13 +53,15 @@ pub enum Turn {
     Replication,
     /// It follows one for replication and takes the other input, so that the round's turn is short.
     Remainder,
+    /// The timetable's stop for entries. It takes all input.
+    Entries,
 }
 
 impl Mail {
     /// A lane that blocks a signature thread has no time to spare, so it does not wait for the round.
     fn turn_wanted(&self, round: Instant) -> Option<Turn> {
         let now = Instant::now();
-        if (self.has_replication || self.has_remainder) && now + ROUND_IS_NEAR < round {
+        if (self.has_replication || self.has_remainder) && now + Duration::from_micros(tollgate_payment::knob!("near", ROUND_IS_NEAR.as_micros() as u64)) < round {
             return Some(if self.has_remainder { Turn::Remainder } else { Turn::Replication });
         }
         (round <= now || self.overloaded_after.is_some()).then_some(Turn::Round)
@@ -150,12 +152,12 @@ impl Mailbox {
     }
 
     /// Moves the input of replication to `inputs`.
-    pub fn take_replication(&self, inputs: &mut Vec<LaneInput>) {
+    pub fn take_replication(&self, inputs: &mut Vec<LaneInput>, rem: bool) {
         let mail = &mut *self.mail.lock();
         inputs.extend(
             mail.inputs.extract_if(.., |input| input.is_replication()).chain(mail.unhurried.drain(..)),
         );
-        (mail.has_replication, mail.has_remainder) = (false, !mail.inputs.is_empty());
+        (mail.has_replication, mail.has_remainder) = (false, rem && !mail.inputs.is_empty());
     }
 
     /// Swaps all input into the `empty` vector. Returns whether the lane should signal backpressure.

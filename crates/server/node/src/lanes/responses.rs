@@ -26,6 +26,8 @@ struct Gathered {
     streams: HashMap<u64, StreamResponses>,
     /// When the writes so far are paid for, or when the first response was gathered if that is later.
     due: Instant,
+    /// The timetable has set `due`.
+    is_released: bool,
 }
 
 struct StreamResponses {
@@ -36,7 +38,7 @@ struct StreamResponses {
 
 impl Default for Responses {
     fn default() -> Self {
-        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now() }))
+        Self(Mutex::new(Gathered { streams: HashMap::new(), due: Instant::now(), is_released: false }))
     }
 }
 
@@ -65,6 +67,14 @@ impl Responses {
         (!gathered.streams.is_empty()).then_some(gathered.due + ROUND_GRACE)
     }
 
+    /// For a node that keeps to the timetable: what has gathered is due now, and the next responses wait for the next call.
+    pub fn release(&self) {
+        if tollgate_payment::knob!("resp", 1) > 0 {
+            let gathered = &mut *self.0.lock();
+            (gathered.due, gathered.is_released) = (Instant::now(), true);
+        }
+    }
+
     /// Call it when no other lane is about to add responses.
     pub fn send_due(&self) {
         self.send_after(Duration::ZERO);
@@ -80,7 +90,8 @@ impl Responses {
             return;
         }
         let streams: Vec<_> = gathered.streams.drain().map(|(_, it)| it).collect();
-        gathered.due = now + (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        let cost = (WRITE_COST * streams.len() as u32).min(LONGEST_WAIT);
+        gathered.due = now + if std::mem::take(&mut gathered.is_released) { tollgate_mesh::beat() } else { cost };
         drop(gathered);
         streams.into_iter().for_each(|it| it.stream.answer(it.responses, it.cost));
     }

@@ -19,7 +19,7 @@ use tollgate_lane::{
     GroupReplay, Inspection, Lane, LaneConfig, LaneEffect, LaneEvent, LaneMessage, LaneOutput, RecordPlace,
     ShardReply, Superseded,
 };
-use tollgate_mesh::{Round, SendOptions};
+use tollgate_mesh::{Round, SendOptions, Stop};
 use tollgate_multiraft::disk::Corrupt;
 use tollgate_payment::Retry;
 use tollgate_process as process;
@@ -54,7 +54,7 @@ pub struct LaneRunner<'a> {
     abandonments: Callers<()>,
     shard_replies: Callers<Option<ShardReply>>,
     /// When the leaders here were last allowed to make entries.
-    last_entries: Instant,
+    pub last_entries: Instant,
     earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
     closed: Vec<(IdRange, Retry)>,
@@ -151,7 +151,14 @@ impl<'a> LaneRunner<'a> {
             responses.send_overdue();
             (mesh.join_round(self.index), mesh.round_due(self.index))
         });
-        mailbox.turn_wanted(due, bell).ok_or(due)
+        match mesh.next_stop(Stop::Entries, self.last_entries).filter(|&stop| stop.max(now) < due) {
+            Some(stop) if stop <= now => Ok(Turn::Entries),
+            Some(stop) => {
+                let turn = mailbox.turn_wanted(stop, bell).ok_or(stop)?;
+                Ok(if turn == Turn::Round { Turn::Entries } else { turn })
+            }
+            None => mailbox.turn_wanted(due, bell).ok_or(due),
+        }
     }
 
     /// The caller must send the `marks`, and then finish the round if it is returned, or else flush replication.
@@ -160,8 +167,23 @@ impl<'a> LaneRunner<'a> {
         let is_far =
             |&(_, due): &(_, Instant)| self.last_entries + ENTRY_GAP <= now && now + ENTRY_GAP <= due;
         let has_time = Duration::from_micros(self.shared.meters.lane_wait_us.load(Relaxed).into()) < CROWDED;
-        let may_make_entries = turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far));
+        let may_make_entries = match self.shared.mesh.next_stop(Stop::Entries, self.last_entries) {
+            Some(stop) => {
+                if stop <= now {
+                    tollgate_payment::record!("e_late", now - stop);
+                    self.shared.responses.release();
+                }
+                stop <= now
+            }
+            None => turn == Turn::Round || (has_time && self.round.as_ref().is_some_and(is_far)),
+        };
         self.turn(mailbox, turn, may_make_entries);
+        match turn {
+            Turn::Round => tollgate_payment::record!("t_round", now.elapsed()),
+            Turn::Entries => tollgate_payment::record!("t_ent", now.elapsed()),
+            Turn::Replication => tollgate_payment::record!("t_repl", now.elapsed()),
+            Turn::Remainder => tollgate_payment::record!("t_rem", now.elapsed()),
+        }
         mailbox.expect_mark_replies(&self.output.mark_requests);
         marks.append(&mut self.output.mark_requests);
         self.round.take_if(|_| turn == Turn::Round).map(|(round, _)| round)
@@ -174,7 +196,7 @@ impl<'a> LaneRunner<'a> {
         }
         let mut inputs = std::mem::take(&mut self.inputs);
         match turn {
-            Turn::Replication if !may_make_entries => mailbox.take_replication(&mut inputs),
+            Turn::Replication if !may_make_entries => mailbox.take_replication(&mut inputs, tollgate_payment::knob!("rem", 0) > 0 || self.shared.mesh.next_stop(Stop::Row, self.last_entries).is_none()),
             _ => self.lane.set_backpressure(mailbox.take(&mut inputs)),
         }
         let now = self.shared.started.elapsed();

@@ -85,21 +85,22 @@ impl LaneThreads {
             FineTimer::new().unwrap_or_else(|it| process::die(format_args!("cannot make a timer: {it}")))
         });
         thread.bell.claim();
+        let mut held = None;
         loop {
             let (layout, first) = *self.layout.lock();
             let own = |threads| (index..count).step_by(threads).map(move |lane| (first + lane) % count);
             match (layout, &mut timer) {
                 (Layout::Shared, Some(timer)) => {
-                    if let Some(until) = self.take_turns(thread, own(1), true) {
+                    if let Some(until) = self.take_turns(thread, own(1), true, &mut held) {
                         self.links.block_on(thread.bell.wait_in_runtime(timer, until));
                     }
                 }
                 (Layout::Apart(threads), _) if index < threads => {
-                    if let Some(until) = self.take_turns(thread, own(threads), false) {
+                    if let Some(until) = self.take_turns(thread, own(threads), false, &mut held) {
                         thread.bell.wait(until);
                     }
                 }
-                _ => thread.bell.wait(Instant::now() + LONGEST_SLEEP),
+                _ => { held = None; thread.bell.wait(Instant::now() + LONGEST_SLEEP) }
             }
         }
     }
@@ -110,6 +111,7 @@ impl LaneThreads {
         thread: &'static LaneThread,
         lanes: impl Iterator<Item = usize>,
         reads: bool,
+        held: &mut Option<tollgate_storage::LogHold<'static>>,
     ) -> Option<Instant> {
         let LaneShared { mesh, storage, responses, witnesses, .. } = self.shared;
         let began = Instant::now();
@@ -130,16 +132,24 @@ impl LaneThreads {
             return Some(until);
         }
 
-        let (log, mut marks, mut rounds) = (storage.hold_log(), Vec::new(), Vec::new());
+        let (lazy, has) = (tollgate_payment::knob!("lazy", 1), |kind| due.iter().any(|it| it.1 == kind));
+        held.take_if(|_| has(super::mailbox::Turn::Round));
+        let was_held = held.is_some();
+        let mut log = Some(held.take().unwrap_or_else(|| storage.hold_log()));
+        let mut made = false;
+        let (mut marks, mut rounds) = (Vec::new(), Vec::new());
         let busy_before = thread_time();
         for &(lane, turn) in &due {
             thread.usage.lock().turn = Some((lane, began));
             with_lane(lane, &mut |runner| {
-                rounds.extend(runner.take_turn(turn, &mut marks).map(|it| it.finish(began.elapsed())))
+                rounds.extend(runner.take_turn(turn, &mut marks).map(|it| it.finish(began.elapsed())));
+                made |= runner.last_entries >= began;
             });
         }
         let (busy, mut usage) = (thread_time() - busy_before, thread.usage.lock());
         *usage = Usage { turn: None, busy: usage.busy + busy, ..*usage };
+        let keeps = (lazy > 0 && made && mesh.next_stop(tollgate_mesh::Stop::Row, began).is_some()) || (lazy > 1 && was_held);
+        *held = log.take_if(|it| keeps && (lazy < 3 || it.jobs() < 3));
         drop((usage, log));
         if marks.iter().any(|(_, request)| !request.slots.is_empty()) {
             mesh.note_entries();
@@ -160,6 +170,11 @@ impl LaneThreads {
             responses.send_due();
         }
         thread.usage.lock().in_turns += began.elapsed();
+        static NICE: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+        let nice = tollgate_payment::knob!("nice", 0);
+        if NICE.swap(nice, Relaxed) != nice {
+            _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), -(nice as i32));
+        }
         None
     }
 
@@ -186,6 +201,9 @@ impl LaneThreads {
             let wait = crowding.expected_wait(now - reviewed, &in_turns);
             self.shared.meters.lane_wait_us.store(Slowness::from(wait).0, Relaxed);
             self.shared.mesh.set_lane_wait(wait.into(), wait >= CROWDED);
+            let lead = Duration::from_micros(tollgate_payment::knob!("lead", 0));
+            let row = self.shared.mesh.next_stop(tollgate_mesh::Stop::Row, now + 5 * REVIEW_EVERY);
+            *self.shared.meters.cue.lock() = row.filter(|_| !lead.is_zero()).map(|it| it - lead);
             let layout = sharing.review(now - std::mem::replace(&mut reviewed, now), &busy, oldest.0);
             if layout != before && self.shared.lanes.are_loaded() {
                 *self.layout.lock() = (layout, oldest.1);

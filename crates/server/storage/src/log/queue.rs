@@ -76,6 +76,12 @@ impl Drop for LogSender {
     }
 }
 
+impl LogHold<'_> {
+    pub fn jobs(&self) -> usize {
+        self.0.state.lock().jobs.iter().flat_map(|it| &it.writes).filter(|it| matches!(it, LogWrite::Append(..))).count()
+    }
+}
+
 impl Drop for LogHold<'_> {
     fn drop(&mut self) {
         let mut state = self.0.state.lock();

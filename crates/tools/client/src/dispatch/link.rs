@@ -32,6 +32,7 @@ pub(super) enum LinkEvent {
     Answers {
         at: Instant,
         slowness: Duration,
+        cue: super::Cue,
         responses: Vec<(Tag, ClientResponse)>,
     },
     /// The node owes answers and gave no sign of life. The stream stays open.
@@ -138,9 +139,9 @@ async fn run(
             biased;
             ended = &mut send => return ended,
             next = answers.next_with_slowness() => {
-                let (responses, slowness) = next?;
+                let (responses, slowness, cue) = next?;
                 owed.store(owed.load(Relaxed).saturating_sub(responses.len()), Relaxed);
-                tell(LinkEvent::Answers { at: Instant::now(), slowness, responses });
+                tell(LinkEvent::Answers { at: Instant::now(), slowness, cue, responses });
             }
             () = watch => tell(LinkEvent::Unresponsive),
         }

@@ -12,6 +12,7 @@ mod backlog;
 mod balancer;
 mod link;
 mod pool;
+mod rhythm;
 mod router;
 mod window;
 
@@ -30,6 +31,8 @@ pub use self::balancer::spread_order;
 pub(crate) use self::link::open_stream;
 use self::link::{LinkEvent, LinkId};
 use self::pool::Pool;
+pub(crate) use self::rhythm::Cue;
+use self::rhythm::Rhythm;
 use self::router::Division;
 use self::window::BatchNumber;
 use crate::{ConnectionError, Endpoint, TryError};
@@ -137,6 +140,7 @@ pub struct Dispatcher<P> {
     backlogs: [Backlog; KINDS],
     replies: Vec<Reply<P>>,
     gathers_until: Instant,
+    rhythm: Rhythm,
     /// Where the last call was routed.
     last_endpoint: usize,
     tend_at: Instant,
@@ -190,6 +194,7 @@ impl<P: Purpose> Dispatcher<P> {
             calls_made: 0,
             replies: Vec::new(),
             gathers_until: now,
+            rhythm: Rhythm::default(),
             last_endpoint: 0,
             tend_at: now,
             purge_at: now,
@@ -373,7 +378,8 @@ impl<P: Purpose> Dispatcher<P> {
             pool.flush(endpoint);
         }
         if pool.is_balanced && self.gathers_until <= now {
-            self.gathers_until = now + LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            let usual = || LONGEST_GATHERING.min(pool.balancer.typical_latency() / GATHER_ONE_IN);
+            self.gathers_until = now + self.rhythm.wait(now).unwrap_or_else(usual);
         }
     }
 
@@ -385,7 +391,8 @@ impl<P: Purpose> Dispatcher<P> {
         match event {
             LinkEvent::Up => (peer.is_up, self.denials, self.tend_at) = (true, 0, Instant::now()),
             LinkEvent::Answers { responses, .. } if responses.is_empty() => {}
-            LinkEvent::Answers { at, slowness, responses } => {
+            LinkEvent::Answers { at, slowness, cue, responses } => {
+                self.rhythm.hear(at, cue);
                 (peer.heard_at, peer.failures, peer.silences) = (at, 0, 0);
                 self.hear(endpoint, at, slowness, responses);
             }
