@@ -102,6 +102,14 @@ impl<K: Clone + Eq + Hash, V> FairQueue<K, V> {
         self.turns.retain(|key| self.flows.contains_key(key));
     }
 
+    /// Like [`Self::retain`] for the flows that may have work, and in the order of their turns, which is the same in every run.
+    pub fn retain_in_turn(&mut self, mut keep: impl FnMut(&mut V) -> bool) {
+        self.turns.retain(|key| {
+            let entry = self.flows.get_mut(key).expect("every key with a turn has an entry");
+            keep(&mut entry.flow) || self.flows.remove(key).is_none()
+        });
+    }
+
     pub fn len(&self) -> usize {
         self.flows.len()
     }

@@ -5,26 +5,31 @@
 //! 1. [`Intake`] says how fast its stream is read.
 //! 2. It waits in its [`StreamQueue`], which refuses it if that takes too long.
 //! 3. A [`FairQueue`] of clients, and one of each client's streams, say whose request is served next.
-//! 4. If it was refused, [`RefusalPace`] says when its client hears that.
+//! 4. A payment for a congested shard waits in that shard's [`Line`], unless [`Closures`] say that it would wait in vain.
+//! 5. If it was refused, [`RefusalPace`] says when its client hears that.
 //!
 //! Between nodes, a [`LinkQueue`] says what a congested link carries next. Wherever parties share bounded room, [`Holdings`] says
 //! who may have more, and who loses first.
 
 mod cause;
+mod closures;
 mod demand;
 mod fair_queue;
 mod holdings;
 mod intake;
+mod line;
 mod link_queue;
 mod refusal_pace;
 mod shared_rate;
 mod stream_queue;
 
 pub use cause::{Cause, Refusals};
+pub use closures::{ClosedTo, Closure, Closures};
 pub use demand::Demand;
 pub use fair_queue::FairQueue;
 pub use holdings::Holdings;
 pub use intake::Intake;
+pub use line::Line;
 pub use link_queue::{LinkQueue, LinkTraffic};
 pub use refusal_pace::RefusalPace;
 pub use shared_rate::SharedRate;

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tollgate_payment::{ClientRequest, CoinId, Input, Payment};
+use tollgate_payment::{ClientRequest, CoinId, Input, Payment, PaymentId};
 
 use crate::{GroupId, IdRange, Membership, NodeId, Position};
 
@@ -105,6 +105,19 @@ impl RangeMap {
             ClientRequest::Status(payment)
             | ClientRequest::Coin(Input { coin: CoinId { payment, .. }, .. }) => (*payment, None),
         };
+        self.prefixes(home, payment)
+    }
+
+    /// The same for a payment.
+    pub fn prefixes_of<'a>(&self, payment: &'a Payment) -> impl Iterator<Item = u32> + Clone + use<'a> {
+        self.prefixes(payment.id(), Some(payment))
+    }
+
+    fn prefixes<'a>(
+        &self,
+        home: PaymentId,
+        payment: Option<&'a Payment>,
+    ) -> impl Iterator<Item = u32> + Clone + use<'a> {
         let at_home = self.range(home.prefix());
         let parents = payment.into_iter().flat_map(Payment::inputs).map(|input| input.coin.payment);
         parents.filter(move |parent| !at_home.contains(parent)).chain([home]).map(|id| id.prefix())

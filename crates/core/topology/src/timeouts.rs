@@ -84,6 +84,8 @@ pub const CLOCK_MEMORY: Duration = Duration::from_secs(3600);
 
 /// A validator answers a client request within this time, if only with `retry`.
 pub const REQUEST_DEADLINE: Duration = Duration::from_secs(3);
+/// A payment waits this long at most for room at congested shards. Its attempt then has its whole time, even if the client is answered first.
+pub const LONGEST_WAIT_IN_LINE: Duration = Duration::from_millis(1500);
 /// A status query waits this long instead, unless its shard is down. Load may make the answer late, but must not refuse it.
 pub const STATUS_DEADLINE: Duration = Duration::from_secs(30);
 /// An attempt whose dry run met a slow log may go on for this long after its client has been told to retry.
@@ -125,6 +127,7 @@ const _: () = {
     assert!(longest_election < ms(DETOUR_AFTER), "a dead leader must be replaced before a detour is tried");
     assert!(ms(DETOUR_AFTER) + ms(DETOUR_TRIAL) < ms(DOWN_AFTER), "a detour must be tried before giving up");
     assert!(ms(DOWN_AFTER) < ms(REQUEST_DEADLINE), "work for a dead shard must be refused before it expires");
+    assert!(ms(LONGEST_WAIT_IN_LINE) < ms(REQUEST_DEADLINE), "a payment in line must be answered in time");
 
     assert!(
         ms(GIVE_WAY_AFTER) < ms(RESOLVE_AWAITED_AFTER),

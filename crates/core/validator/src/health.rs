@@ -44,6 +44,16 @@ pub(crate) fn restraint(shards: usize) -> Duration {
     Duration::from_millis(shards.saturating_sub(128).min(1000) as u64)
 }
 
+/// How much new work a shard may be given until the next tick.
+#[derive(Clone, Copy)]
+pub(crate) struct Limit {
+    /// How many calls may be open.
+    pub calls: usize,
+    pub calls_left: usize,
+    /// Why not more.
+    pub reason: RetryReason,
+}
+
 #[derive(Default)]
 pub(crate) struct ShardHealth {
     /// The time since which the shard has had calls outstanding and answered none.
@@ -175,9 +185,8 @@ impl ShardHealth {
         self.detour.take().is_some()
     }
 
-    /// Returns how many more calls may be made until the next tick, and why not more, if there is a limit. `owed` is
-    /// `None` if the shard has no calls outstanding.
-    pub fn tick(&mut self, now: Now, owed: Option<usize>, spare: usize) -> Option<(usize, RetryReason)> {
+    /// `owed` is `None` if the shard has no calls outstanding.
+    pub fn tick(&mut self, now: Now, owed: Option<usize>, spare: usize) -> Option<Limit> {
         if owed.is_some() || self.detour.is_some() {
             self.silent_since.get_or_insert(now);
         } else if !self.is_down(now) {
@@ -200,12 +209,10 @@ impl ShardHealth {
         }
         let limit = match self.is_down(now) {
             true => Some((0, RetryReason::NoMajority)),
-            false => self
-                .congested
-                .map(|calls| ((calls + spare).saturating_sub(owed.unwrap_or(0)), RetryReason::Overloaded)),
+            false => self.congested.map(|calls| (calls + spare, RetryReason::Overloaded)),
         };
-        self.allowed = limit.map_or(0, |(calls_left, _)| calls_left);
-        limit
+        self.allowed = limit.map_or(0, |(calls, _)| calls.saturating_sub(owed.unwrap_or(0)));
+        limit.map(|(calls, reason)| Limit { calls, calls_left: self.allowed, reason })
     }
 
     pub fn note_limit_used_up(&mut self, now: Now) {

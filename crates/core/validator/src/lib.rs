@@ -7,8 +7,11 @@
 
 mod archive_queries;
 mod attempt;
+#[cfg(test)]
+mod backlog_tests;
 mod commit_order;
 mod health;
+mod lines;
 mod shard_client;
 mod task;
 mod tickets;

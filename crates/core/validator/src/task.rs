@@ -28,6 +28,8 @@ pub(crate) struct Task {
     /// The tag of the request, until it has been answered.
     pub tag: Option<u64>,
     pub client: ClientId,
+    /// When the request came. A payment may have waited in line before its task `began`.
+    pub arrived: Now,
     pub began: Now,
     /// The number of the call that carries the task's Offer, if it made one.
     pub offer: Option<u64>,

@@ -4,19 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use slab::Slab;
-use tollgate_flow::{Cause, Refusals};
+use tollgate_flow::{Cause, Closures, Refusals};
 use tollgate_ledger::{Grant, Op, Read, ShardReply, StaleTicket, Ticket, Write, prefetch};
-use tollgate_payment::{
-    ClientRequest, ClientResponse, CoinId, Payment, PaymentId, Retry, RetryReason, Verdict,
-};
+use tollgate_payment::{ClientRequest, ClientResponse, CoinId, Payment, PaymentId, RetryReason, Verdict};
 use tollgate_probe::{Bug, planted, reached};
 use tollgate_topology::timeouts::{RENEW_INTERVAL, REQUEST_DEADLINE, STATUS_DEADLINE};
-use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route, Timestamp};
+use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timestamp};
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
 use crate::attempt::retry_later;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
+use crate::lines::{Arrival, Departure, Lines};
 use crate::shard_client::{Call, ShardClient, shrink_after_burst};
 use crate::task::{CallOwner, Task, TaskContext, TaskKind, is_wanted};
 use crate::tickets::TicketClock;
@@ -34,7 +33,7 @@ pub struct ValidatorTuning {
     /// A request is answered within this time, if only with `retry`, unless it is a status query whose shard is
     /// answering. It must exceed the time for which a shard parks a request.
     pub deadline: Duration,
-    /// The most tasks that may be under way. Admission control should keep well below this.
+    /// The most tasks that may be under way or wait in line. Admission control should keep well below this.
     pub max_tasks: usize,
 }
 
@@ -54,6 +53,13 @@ pub struct ValidatorOutput {
     pub shard_replies: Vec<(u64, Option<ShardReply>)>,
 }
 
+impl ValidatorOutput {
+    /// Tells a payment's client to send it again.
+    fn put_off(&mut self, tag: u64, reason: RetryReason) {
+        self.responses.push((tag, ClientResponse::Submit(Verdict::Retry(retry_later(reason)))));
+    }
+}
+
 pub struct Validator {
     tuning: ValidatorTuning,
     tasks: Slab<Task>,
@@ -66,6 +72,8 @@ pub struct Validator {
     /// The shards that are down, and have had [`MOST_FUTILE_STATUSES`] since they went down. Each has the number of
     /// queries that may still wait for it, since a follower may be able to answer those.
     swamped: BTreeMap<GroupId, usize>,
+    lines: Lines,
+    closures: Closures,
     shard_client: ShardClient<CallOwner>,
     commit_order: CommitOrder<Call<CallOwner>>,
     tickets: TicketClock,
@@ -87,6 +95,8 @@ impl Validator {
             refusals: Refusals::default(),
             resolving,
             swamped: BTreeMap::new(),
+            lines: Lines::default(),
+            closures: Closures::default(),
             shard_client,
             commit_order: CommitOrder::new(),
             tickets,
@@ -101,27 +111,56 @@ impl Validator {
         if let Err(reason) = self.admit(&client_request) {
             return self.output.responses.push((tag, client_request.deferred(retry_later(reason))));
         }
-        self.start(now, Some(tag), client, |world| match client_request {
-            ClientRequest::Submit(payment) => TaskKind::Submit(Attempt::begin(payment, world)),
-            ClientRequest::Status(payment) => world.read(Read::Status(payment), TaskKind::Status(payment)),
-            ClientRequest::Coin(coin) => world.read(Read::Coin(coin), TaskKind::Coin),
-        });
+        let (read, work) = match client_request {
+            ClientRequest::Submit(payment) => {
+                let arrival = Arrival { at: now, tag, client, payment };
+                if let Some(departure) = self.lines.enter(arrival, &mut self.shard_client) {
+                    self.begin_or_refuse(now, departure);
+                }
+                return;
+            }
+            ClientRequest::Status(payment) => (Read::Status(payment), TaskKind::Status(payment)),
+            ClientRequest::Coin(coin) => (Read::Coin(coin), TaskKind::Coin),
+        };
+        self.start(now, Some((tag, now)), client, |world| world.read(read, work));
     }
 
     fn admit(&mut self, client_request: &ClientRequest<Payment>) -> Result<(), RetryReason> {
-        if self.tasks.len() >= self.tuning.max_tasks {
+        if self.tasks() >= self.tuning.max_tasks {
             self.refusals.count(Cause::Memory, 1);
             return Err(RetryReason::Overloaded);
         }
-        let prefixes = self.map().prefixes_needed_by(client_request);
-        let outcome = self.shard_client.admit(prefixes);
-        let may_wait = matches!(client_request, ClientRequest::Status(payment) if self.take_room(payment));
-        if may_wait || (outcome == Err(RetryReason::Overloaded) && client_request.is_look_up()) {
-            // It is the shard's writes that are slow, and a look-up adds none. A status may need no leader either.
-            return Ok(());
+        let home = match client_request {
+            ClientRequest::Submit(_) => return Ok(()),
+            // A status may need no leader.
+            ClientRequest::Status(payment) if self.take_room(payment) => return Ok(()),
+            ClientRequest::Status(payment) => payment,
+            ClientRequest::Coin(input) => &input.coin.payment,
+        };
+        // A full shard is no obstacle: it is its writes that are slow, and a look-up adds none.
+        self.shard_client
+            .obstacle(home.prefix())
+            .filter(|&it| it != RetryReason::Overloaded)
+            .map_or(Ok(()), Err)
+    }
+
+    fn begin_or_refuse(&mut self, now: Now, (Arrival { at, tag, client, payment }, outcome): Departure) {
+        match outcome {
+            Ok(()) => {
+                self.start(now, Some((tag, at)), client, |it| TaskKind::Submit(Attempt::begin(payment, it)))
+            }
+            Err(reason) => self.output.put_off(tag, reason),
         }
-        self.refusals.count(Cause::SlowShard, usize::from(outcome == Err(RetryReason::Overloaded)));
-        outcome
+    }
+
+    fn advance_lines(&mut self, now: Now) {
+        for departure in self.lines.advance(&mut self.shard_client) {
+            self.begin_or_refuse(now, departure);
+        }
+        let shed = self.lines.shed(now);
+        self.refusals.count(Cause::SlowShard, shed.len());
+        shed.into_iter().for_each(|tag| self.output.put_off(tag, RetryReason::Overloaded));
+        self.closures = self.lines.closures(&self.shard_client);
     }
 
     /// Returns whether a status query may wait for the payment's home, and if so counts it.
@@ -166,10 +205,11 @@ impl Validator {
         self.shard_client.tell(client, Op::Grant(grant));
     }
 
+    /// `request` has the tag of the client's request, if there is one, and when that came.
     fn start(
         &mut self,
         now: Now,
-        tag: Option<u64>,
+        request: Option<(u64, Now)>,
         client: ClientId,
         begin: impl FnOnce(&mut TaskContext) -> TaskKind,
     ) {
@@ -192,7 +232,9 @@ impl Validator {
             unresolved: Vec::new(),
             is_too_old: false,
         });
-        let place = self.tasks.insert(Task { number: self.started, tag, client, began: now, offer, work });
+        let (tag, arrived) = request.map_or((None, now), |(tag, arrived)| (Some(tag), arrived));
+        let place =
+            self.tasks.insert(Task { number: self.started, tag, client, arrived, began: now, offer, work });
         self.slow_at.resize(self.slow_at.len().max(place + 1), Now::MAX);
         self.slow_at[place] = now + LONGEST_COMMIT_ORDER.min(self.tuning.deadline);
     }
@@ -290,7 +332,7 @@ impl Validator {
             output: ValidatorOutput { contested, responses, shard_replies },
             ..
         } = self;
-        let Task { number, tag, client, began, offer, work } = &mut self.tasks[place];
+        let Task { number, tag, client, began, offer, work, .. } = &mut self.tasks[place];
         let mut world = TaskContext {
             now,
             deadline: *began + self.tuning.deadline,
@@ -365,9 +407,9 @@ impl Validator {
         self.shard_client.take_probe_answer(now, from, route, serving);
     }
 
-    /// The ranges whose payments would be refused just now, in ID order, each with the answer that they would get.
-    pub fn closed_ranges(&self) -> impl Iterator<Item = (IdRange, Retry)> {
-        self.shard_client.closed().map(|(range, reason)| (range, retry_later(reason)))
+    /// The payments that are not worth sending here until the next tick.
+    pub fn closures(&self) -> &Closures {
+        &self.closures
     }
 
     /// The shards that have long been silent.
@@ -384,8 +426,9 @@ impl Validator {
         self.shard_client.map()
     }
 
+    /// It includes the payments that wait in line.
     pub fn tasks(&self) -> usize {
-        self.tasks.len()
+        self.tasks.len() + self.lines.waiting()
     }
 
     pub fn refusals(&self) -> Refusals {
@@ -402,17 +445,23 @@ impl Validator {
             self.next_renewal = now + RENEW_INTERVAL;
         }
         for (place, _) in self.slow_at.iter().enumerate().filter(|(_, slow_at)| **slow_at <= now) {
-            let task = &self.tasks[place];
+            let task = &mut self.tasks[place];
+            let is_due = task.began + self.tuning.deadline <= now;
             if let TaskKind::Submit(attempt) = &task.work {
                 self.commit_order.step_aside(attempt.payment(), |it| _ = self.shard_client.ask(now, it));
                 if must_renew {
                     attempt.renewals().for_each(|renewal| self.shard_client.tell(task.client, renewal));
                 }
+                // The wait in line has used up the client's time. To end the attempt for that would waste its turn.
+                let is_answer_due = !is_due && task.arrived + self.tuning.deadline <= now;
+                if let Some(tag) = task.tag.take_if(|_| is_answer_due) {
+                    self.refusals.count(Cause::Deadline, 1);
+                    self.output.put_off(tag, attempt.cause_of_delay(RetryReason::Overloaded));
+                }
             }
             let is_finishing = task.tag.is_none() && task.may_finish(now, self.tuning.deadline);
             let is_patient = matches!(task.work, TaskKind::Status(payment)
                 if now < task.began + STATUS_DEADLINE && !self.shard_client.is_down(now, payment.prefix()));
-            let is_due = task.began + self.tuning.deadline <= now;
             late.extend((is_due && !is_finishing && !is_patient).then_some(place));
         }
         self.find_swamped(now, &late);
@@ -420,6 +469,7 @@ impl Validator {
             self.give_up(now, late);
         }
         self.shard_client.review(now, true, |purpose| is_wanted(&self.tasks, purpose));
+        self.advance_lines(now);
     }
 
     /// Looks at each shard that is down, and none of whose members has answered a status query by its deadline.
@@ -459,10 +509,9 @@ impl Validator {
             match &task.work {
                 TaskKind::Submit(attempt) if task.may_finish(now, self.tuning.deadline) => {
                     reached("validator: an attempt went on after its deadline");
-                    let verdict = Verdict::Retry(retry_later(attempt.cause_of_delay(reason)));
-                    self.output
-                        .responses
-                        .extend(task.tag.take().map(|tag| (tag, ClientResponse::Submit(verdict))));
+                    if let Some(tag) = task.tag.take() {
+                        self.output.put_off(tag, attempt.cause_of_delay(reason));
+                    }
                 }
                 _ => self.advance(now, place, |work, world| work.give_up(reason, world)),
             }
@@ -479,7 +528,7 @@ impl Validator {
 #[cfg(test)]
 mod tests {
     use tollgate_payment::{Amount, Draft, Output, PaymentStatus, SecretKey};
-    use tollgate_topology::Membership;
+    use tollgate_topology::{IdRange, Membership};
 
     use super::*;
 

@@ -1,7 +1,7 @@
 //! What the signature threads know of overloaded shards, so that they check no payment that would be refused anyway.
 //!
-//! A validator **closes** a shard that is down, or that is slow and has all the work it can take. Every payment that needs
-//! a closed shard is refused. Clients send those again and again, so they must cost next to nothing.
+//! A validator **closes** a shard that is down to every payment, and one whose line is long to those that would wait in vain.
+//! Clients send those again and again, so they must cost next to nothing.
 //!
 //! **Backpressure** comes earlier, and concerns only floods.
 //! A lane does its shards' work first, and takes new client requests in the time that is left. So floods that
@@ -17,8 +17,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
-use tollgate_payment::{ClientRequest, Payment, Retry};
-use tollgate_topology::{GroupId, IdRange, RangeMap};
+use tollgate_flow::Closures;
+use tollgate_payment::{ClientRequest, Payment};
+use tollgate_topology::{GroupId, RangeMap};
 
 /// How long a signal of backpressure lasts: a few rounds of an overloaded lane.
 const SIGNAL_LASTS: Duration = Duration::from_millis(20);
@@ -27,8 +28,8 @@ const SIGNAL_LASTS: Duration = Duration::from_millis(20);
 pub struct Backpressure {
     /// When each shard last signalled backpressure.
     signals: HashMap<GroupId, Instant>,
-    /// The ranges that each lane's validator has closed, in ID order. A lane that has closed none is not listed.
-    closed: BTreeMap<usize, Vec<(IdRange, Retry)>>,
+    /// What each lane's validator has closed. A lane that has closed nothing is not listed.
+    closed: BTreeMap<usize, Closures>,
 }
 
 impl Backpressure {
@@ -36,10 +37,10 @@ impl Backpressure {
         self.signals.insert(shard, now);
     }
 
-    pub fn close(&mut self, lane: usize, ranges: Vec<(IdRange, Retry)>) {
-        match ranges.is_empty() {
+    pub fn close(&mut self, lane: usize, closures: Closures) {
+        match closures.is_empty() {
             true => self.closed.remove(&lane),
-            false => self.closed.insert(lane, ranges),
+            false => self.closed.insert(lane, closures),
         };
     }
 
@@ -47,13 +48,8 @@ impl Backpressure {
         !self.closed.is_empty()
     }
 
-    /// The answer that this lane would give to a payment that needs these prefixes, if it would refuse it.
-    pub fn refusal_by(&self, lane: usize, mut prefixes: impl Iterator<Item = u32>) -> Option<Retry> {
-        let closed = self.closed.get(&lane)?;
-        prefixes.find_map(|prefix| {
-            let (range, retry) = closed.get(closed.partition_point(|(range, _)| range.last < prefix))?;
-            range.contains_prefix(prefix).then_some(*retry)
-        })
+    pub fn closed_by(&self, lane: usize) -> Option<&Closures> {
+        self.closed.get(&lane)
     }
 
     pub fn is_needed_by(
@@ -71,8 +67,9 @@ impl Backpressure {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_payment::{Amount, Draft, Input, Output, PaymentId, PublicKey};
-    use tollgate_topology::{Membership, NodeId, Route};
+    use tollgate_flow::{ClosedTo, Closure};
+    use tollgate_payment::{Amount, Draft, Expiry, Input, Output, PaymentId, PublicKey, Retry};
+    use tollgate_topology::{ClientId, IdRange, Membership, NodeId, Route};
 
     use super::*;
 
@@ -103,11 +100,15 @@ mod tests {
     fn a_closed_range_refuses_only_for_its_own_lane_and_until_it_opens() {
         let ([_, upper], mut backpressure) = (two_shards(1 << 31), Backpressure::default());
         let retry = Retry::new(tollgate_payment::RetryReason::NoMajority, 200);
-        backpressure.close(1, vec![(upper.range, retry)]);
-        let refusals = [(1, [0, 1]), (1, [0, u32::MAX]), (0, [0, u32::MAX])]
-            .map(|(lane, prefixes)| backpressure.refusal_by(lane, prefixes.into_iter()));
+        backpressure.close(
+            1,
+            Closures::from_iter([Closure { range: upper.range, to: ClosedTo::All, answer: retry }]),
+        );
+        let refusals = [(1, [0, 1]), (1, [0, u32::MAX]), (0, [0, u32::MAX])].map(|(lane, prefixes)| {
+            backpressure.closed_by(lane)?.refusal(ClientId(1), Expiry::ZERO, prefixes.into_iter())
+        });
         assert_eq!(refusals, [None, Some(retry), None]);
-        backpressure.close(1, Vec::new());
+        backpressure.close(1, Closures::default());
         assert!(!backpressure.has_closed_any());
     }
 

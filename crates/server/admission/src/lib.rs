@@ -23,3 +23,4 @@ pub use queues::{Admission, TaggedRequest};
 pub use screen::Screen;
 pub use signatures::{CheckedBatch, CheckedRequest, LaneQueues, SignatureChecker};
 pub use stream::AdmittedStream;
+pub use tollgate_flow::Closures;

@@ -3,8 +3,9 @@
 use std::time::Instant;
 
 use parking_lot::RwLock;
-use tollgate_payment::{CoinId, PaymentId, Retry};
-use tollgate_topology::{GroupId, IdRange};
+use tollgate_flow::Closures;
+use tollgate_payment::{CoinId, PaymentId};
+use tollgate_topology::GroupId;
 
 use crate::{backpressure::Backpressure, hot_slots::HotSlots, spent::SpentCoins};
 
@@ -26,8 +27,8 @@ impl Screen {
         self.backpressure.write().hear(now, shard);
     }
 
-    /// Replaces the ranges for which this lane refuses every payment.
-    pub fn close(&self, lane: usize, ranges: Vec<(IdRange, Retry)>) {
-        self.backpressure.write().close(lane, ranges);
+    /// Replaces what this lane cannot serve.
+    pub fn close(&self, lane: usize, closures: Closures) {
+        self.backpressure.write().close(lane, closures);
     }
 }

@@ -97,10 +97,12 @@ fn spare_overloaded_shards(checker: &SignatureChecker, now: Instant, part: &mut 
         return;
     }
     let (view, mut refusals) = (checker.view.borrow().clone(), Refusals::default());
+    let client = part.stream.party;
     part.turn_away(|request| {
         let ClientRequest::Submit(payment) = request else { return None };
-        let lane = lane_for(checker, &view.shards, payment.id());
-        if let Some(retry) = backpressure.refusal_by(lane, view.shards.prefixes_needed_by(request)) {
+        let closures = backpressure.closed_by(lane_for(checker, &view.shards, payment.id()));
+        let (expiry, prefixes) = (payment.id().expiry(), view.shards.prefixes_needed_by(request));
+        if let Some(retry) = closures.and_then(|it| it.refusal(client, expiry, prefixes)) {
             refusals.count(Cause::SlowShard, usize::from(retry.reason == RetryReason::Overloaded));
             return Some(retry);
         }

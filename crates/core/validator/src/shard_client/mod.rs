@@ -21,7 +21,7 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 
 use self::batches::{Batches, Spot};
 use self::calls::{BatchedCall, Calls, RequestKind, SingleCall, Standing};
-use crate::health::{PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
+use crate::health::{Limit, PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
 /// resend.
@@ -57,7 +57,7 @@ pub(crate) struct ShardClient<T> {
     /// The shards whose last write was quick, however long ago.
     quick: BTreeSet<GroupId>,
     /// In ID order, and nearly always empty.
-    limits: Vec<ShardLimit>,
+    limits: Vec<(IdRange, Limit)>,
     /// Statistics of the batch of replies that is being processed.
     replies: Period,
     /// True if the map has changed in a way that may affect some outstanding call.
@@ -72,12 +72,6 @@ pub struct Call<T> {
     pub op: Op,
 }
 
-struct ShardLimit {
-    range: IdRange,
-    calls_left: usize,
-    reason: RetryReason,
-}
-
 impl<T: Copy> ShardClient<T> {
     pub fn new(map: RangeMap) -> Self {
         let (probes, healths, quick, limits, replies) = Default::default();
@@ -90,30 +84,51 @@ impl<T: Copy> ShardClient<T> {
         &self.map
     }
 
-    /// Counts new work against the limits of the shards that it needs, or says why it must not start.
-    pub fn admit(&mut self, prefixes: impl Iterator<Item = u32> + Clone) -> Result<(), RetryReason> {
-        if self.limits.is_empty() {
-            return Ok(());
-        }
-        let limit_of = |limits: &[ShardLimit], prefix| {
-            let position = limits.partition_point(|limit| limit.range.last < prefix);
-            limits.get(position).is_some_and(|limit| limit.range.first <= prefix).then_some(position)
-        };
-        let mut limited = prefixes.clone().filter_map(|prefix| limit_of(&self.limits, prefix));
-        if let Some(spent) = limited.find(|&position| self.limits[position].calls_left == 0) {
-            return Err(self.limits[spent].reason);
-        }
-        for prefix in prefixes {
-            if let Some(position) = limit_of(&self.limits, prefix) {
-                self.limits[position].calls_left = self.limits[position].calls_left.saturating_sub(1);
-            }
-        }
-        Ok(())
+    #[inline]
+    pub fn limits_any(&self) -> bool {
+        !self.limits.is_empty()
     }
 
-    /// The ranges for which [`Self::admit`] refuses all work until the next tick, in ID order.
-    pub fn closed(&self) -> impl Iterator<Item = (IdRange, RetryReason)> {
-        self.limits.iter().filter(|limit| limit.calls_left == 0).map(|limit| (limit.range, limit.reason))
+    /// The position of the limit on the shard with this prefix.
+    fn limit_of(&self, prefix: u32) -> Option<usize> {
+        let position = self.limits.partition_point(|(range, _)| range.last < prefix);
+        self.limits.get(position).is_some_and(|(range, _)| range.first <= prefix).then_some(position)
+    }
+
+    /// Why the shard with this prefix takes no new work until the next tick, if so.
+    pub fn obstacle(&self, prefix: u32) -> Option<RetryReason> {
+        let (_, limit) = self.limits[self.limit_of(prefix)?];
+        (limit.calls_left == 0).then_some(limit.reason)
+    }
+
+    /// Whether that shard is answering, and has all the work that it may.
+    pub fn is_full(&self, prefix: u32) -> bool {
+        self.obstacle(prefix) == Some(RetryReason::Overloaded)
+    }
+
+    /// Counts a call for each of these prefixes, in ID order, `from` that one until a shard is full. The error has the first prefix
+    /// of that shard, or of any that is down.
+    pub fn take_room(
+        &mut self,
+        prefixes: impl Iterator<Item = u32> + Clone,
+        from: u32,
+    ) -> Result<(), (u32, RetryReason)> {
+        if let Some(down) = prefixes.clone().find(|&it| self.obstacle(it) == Some(RetryReason::NoMajority)) {
+            return Err((self.map.range(down).first, RetryReason::NoMajority));
+        }
+        let ahead = prefixes.filter(|&prefix| prefix >= from);
+        let full = ahead.clone().filter(|&it| self.is_full(it)).min().map(|it| self.map.range(it).first);
+        for prefix in ahead.filter(|&prefix| full.is_none_or(|full| prefix < full)) {
+            if let Some((_, limit)) = self.limit_of(prefix).map(|position| &mut self.limits[position]) {
+                limit.calls_left = limit.calls_left.saturating_sub(1);
+            }
+        }
+        full.map_or(Ok(()), |first| Err((first, RetryReason::Overloaded)))
+    }
+
+    /// The shards that take no new work until the next tick, in ID order.
+    pub fn without_room(&self) -> impl Iterator<Item = (IdRange, Limit)> {
+        self.limits.iter().copied().filter(|(_, limit)| limit.calls_left == 0)
     }
 
     pub fn down(&self, now: Now) -> impl Iterator<Item = GroupId> {
@@ -305,7 +320,7 @@ impl<T: Copy> ShardClient<T> {
         let health = self.healths.entry(group).or_default();
         self.news |= health.leaderless;
         if health.is_down(now) {
-            self.limits.retain(|limit| limit.range.first != group.first());
+            self.limits.retain(|(range, _)| range.first != group.first());
         }
         match self.replies.was_quick(now) {
             Some(true) => _ = self.quick.insert(group),
@@ -482,8 +497,8 @@ impl<T: Copy> ShardClient<T> {
     /// `owed` has, for each shard with calls outstanding, how many of them are not parked.
     fn watch_shards(&mut self, now: Now, owed: &[Option<usize>]) {
         let mut suspects = Vec::new();
-        for limit in self.limits.drain(..).filter(|limit| limit.calls_left == 0) {
-            self.healths.entry(self.map.route(limit.range.first).group).or_default().note_limit_used_up(now);
+        for (range, _) in self.limits.drain(..).filter(|(_, limit)| limit.calls_left == 0) {
+            self.healths.entry(self.map.route(range.first).group).or_default().note_limit_used_up(now);
         }
         let spare = spare_calls(self.map.routes().len());
         self.healths.retain(|group, health| {
@@ -495,9 +510,9 @@ impl<T: Copy> ShardClient<T> {
         for (group, health) in &mut self.healths {
             let position = self.map.position(group.first());
             let route = &self.map.routes()[position];
-            if let Some((calls_left, reason)) = health.tick(now, owed[position], spare) {
-                tracing::debug!(%group, calls_left, owed = owed[position], "limiting a shard's new work");
-                self.limits.push(ShardLimit { range: route.range, calls_left, reason });
+            if let Some(limit) = health.tick(now, owed[position], spare) {
+                tracing::debug!(%group, limit.calls_left, owed = owed[position], "limiting a shard's new work");
+                self.limits.push((route.range, limit));
             }
             if health.wants_probe(now, restraint(self.map.routes().len())) || route.serving_node().is_none() {
                 suspects.push(route.range.first);
@@ -525,7 +540,5 @@ pub(crate) fn shrink_after_burst<T>(slab: &mut Slab<T>) {
     }
 }
 
-#[cfg(test)]
-mod backlog_tests;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,13 @@ use tollgate_topology::Membership;
 
 use super::*;
 
-pub(super) fn to_one_shard() -> (ShardClient<()>, GroupId) {
+impl ShardClient<()> {
+    fn admit(&mut self, prefixes: impl Iterator<Item = u32> + Clone) -> Result<(), RetryReason> {
+        self.take_room(prefixes, 0).map_err(|(_, reason)| reason)
+    }
+}
+
+fn to_one_shard() -> (ShardClient<()>, GroupId) {
     let (group, leader) = (GroupId::shard(0, 0), NodeId(1));
     let membership = Membership::founding([leader]);
     let route = Route { group, range: IdRange::ALL, membership, term: 1, leader: Some(leader) };
@@ -195,7 +201,7 @@ fn an_abandoned_claim_is_remembered_for_as_long_as_it_may_be_granted() {
     }
 }
 
-pub(super) fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
+fn ask_to_abort(shard_client: &mut ShardClient<()>, at_ms: u64) -> u64 {
     let write = Write::Abort { payment: PaymentId([0; 32]), ticket: Ticket::default() };
     shard_client.ask(Duration::from_millis(at_ms), &call(Op::Write(write)));
     calls_sent(shard_client)[0]
@@ -385,7 +391,7 @@ fn transcript(seed: u64, singles_out: bool) -> Vec<String> {
             }
             lines.push(format!("{to} {sent:?}"));
         }
-        lines.push(format!("{:?}", Vec::from_iter(client.limits.iter().map(|it| it.calls_left))));
+        lines.push(format!("{:?}", Vec::from_iter(client.limits.iter().map(|it| it.1.calls_left))));
     }
     open.iter()
         .chain(&offers)

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
+use tollgate_admission::Closures;
 use tollgate_admission::{CheckedBatch, CheckedRequest, LaneQueues};
 use tollgate_archiver as archive;
 use tollgate_directory::{CommandOutcome, Genesis, Origin};
@@ -21,10 +22,9 @@ use tollgate_lane::{
 };
 use tollgate_mesh::{Round, SendOptions};
 use tollgate_multiraft::disk::Corrupt;
-use tollgate_payment::Retry;
 use tollgate_process as process;
 use tollgate_storage::LaneDisk;
-use tollgate_topology::{IdRange, Now};
+use tollgate_topology::Now;
 use tollgate_witness_rules::{MarkRequest, WitnessId};
 
 use super::mailbox::{Mailbox, Turn};
@@ -57,7 +57,7 @@ pub struct LaneRunner<'a> {
     last_entries: Instant,
     earlier_polls: EarlierPolls,
     /// What the signature threads were last told of the validator's limits.
-    closed: Vec<(IdRange, Retry)>,
+    closed: Closures,
 }
 
 /// A reply may have waited in a socket through a pause of this process, and be taken only some turns after it. So a reply is dated to a
@@ -131,7 +131,7 @@ impl<'a> LaneRunner<'a> {
             shard_replies: Callers::default(),
             last_entries: Instant::now(),
             earlier_polls: EarlierPolls([Instant::now(); 2]),
-            closed: Vec::new(),
+            closed: Closures::default(),
         }
     }
 
@@ -262,8 +262,8 @@ impl<'a> LaneRunner<'a> {
         for shard in self.output.backpressure.drain(..) {
             self.shared.screen.note_backpressure(self.shared.started + now, shard);
         }
-        if !self.lane.closed_ranges().eq(self.closed.iter().copied()) {
-            self.closed = self.lane.closed_ranges().collect();
+        if *self.lane.closures() != self.closed {
+            self.closed = self.lane.closures().clone();
             self.shared.screen.close(self.index, self.closed.clone());
         }
         std::mem::take(&mut self.output.effects).into_iter().for_each(|effect| self.act_on(effect));
