@@ -3,18 +3,21 @@
 //! New calls go in the order in which they were made, so a parent goes before its child. Retries go before new calls,
 //! but only within a budget that final answers pay for. So retries that keep failing stay a small share of what is
 //! sent, while retries that succeed double in number with each round trip.
+//!
+//! Every other retry is the oldest call, so that a backlog is worked off in order. The rest are those with the fewest failures,
+//! so that a dead or congested shard's calls cannot starve the others'.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
 const LARGEST_BUDGET: f64 = 2048.0;
 const RETRIES_PER_ANSWER: f64 = 0.2;
-const RETRIES_PER_ANSWERED_RETRY: f64 = 2.0;
+/// Two for each of the two orders.
+const RETRIES_PER_ANSWERED_RETRY: f64 = 4.0;
 /// With no final answers at all, this many retries a second find out when the cluster is back.
 const RETRIES_PER_S: f64 = 100.0;
 
-/// A call's place in line. Those with the fewest failures go first, so a dead shard's calls cannot starve the others'.
+/// A call's place in line.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub failures: u32,
@@ -27,7 +30,10 @@ pub(super) struct Place {
 /// It holds no more than the calls that the application has open.
 pub(super) struct Backlog {
     new: VecDeque<usize>,
-    retries: BinaryHeap<Reverse<Place>>,
+    retries: BTreeSet<Place>,
+    /// The same calls, by their numbers.
+    retries_by_age: BTreeMap<u64, Place>,
+    is_oldest_next: bool,
     /// Calls by when they are due. Those that were refused together share an entry, which keeps a large backlog cheap.
     deferred: BTreeMap<Instant, Vec<Place>>,
     budget: f64,
@@ -37,14 +43,26 @@ pub(super) struct Backlog {
 
 impl Backlog {
     pub fn new(now: Instant, has_budget: bool) -> Self {
-        let (new, retries, deferred) = Default::default();
-        Self { new, retries, deferred, budget: LARGEST_BUDGET, has_budget, advanced_at: now }
+        let (new, retries, retries_by_age, deferred) = Default::default();
+        Self {
+            new,
+            retries,
+            retries_by_age,
+            is_oldest_next: false,
+            deferred,
+            budget: LARGEST_BUDGET,
+            has_budget,
+            advanced_at: now,
+        }
     }
 
     pub fn push(&mut self, place: Place) {
         match place.failures {
             0 => self.new.push_back(place.key),
-            _ => self.retries.push(Reverse(place)),
+            _ => {
+                self.retries.insert(place);
+                self.retries_by_age.insert(place.number, place);
+            }
         }
     }
 
@@ -76,13 +94,15 @@ impl Backlog {
 
     /// The key of the call to send next.
     pub fn peek(&self) -> Option<usize> {
-        self.affordable_retry().or(self.new.front().copied())
+        self.affordable_retry().map(|place| place.key).or(self.new.front().copied())
     }
 
     /// Removes the call that [`Backlog::peek`] gave.
     pub fn pop(&mut self) {
-        if self.affordable_retry().is_some() {
-            self.retries.pop();
+        if let Some(place) = self.affordable_retry() {
+            self.retries.remove(&place);
+            self.retries_by_age.remove(&place.number);
+            self.is_oldest_next = !self.is_oldest_next;
             self.budget -= f64::from(self.has_budget);
         } else {
             self.new.pop_front();
@@ -92,11 +112,15 @@ impl Backlog {
     /// Removes the calls in line that nobody waits for any more.
     pub fn retain(&mut self, mut is_wanted: impl FnMut(usize) -> bool) {
         self.new.retain(|&key| is_wanted(key));
-        self.retries.retain(|place| is_wanted(place.0.key));
+        for place in self.retries.extract_if(.., |place| !is_wanted(place.key)) {
+            self.retries_by_age.remove(&place.number);
+        }
     }
 
-    fn affordable_retry(&self) -> Option<usize> {
-        self.retries.peek().filter(|_| self.budget >= 1.0).map(|place| place.0.key)
+    fn affordable_retry(&self) -> Option<Place> {
+        let next =
+            if self.is_oldest_next { self.retries_by_age.values().next() } else { self.retries.first() };
+        next.copied().filter(|_| self.budget >= 1.0)
     }
 
     fn earn(&mut self, retries: f64) {
@@ -124,5 +148,14 @@ mod tests {
         assert_eq!(drain(&mut backlog), [6000]);
         (0..11).for_each(|_| backlog.note_final_answer(0));
         assert_eq!(drain(&mut backlog), [5999, LARGEST_BUDGET as usize]);
+    }
+
+    #[test]
+    fn the_oldest_calls_have_half_of_the_retries_however_often_they_have_failed() {
+        let mut backlog = Backlog::new(Instant::now(), true);
+        for (key, failures) in [9, 8, 7, 1, 1, 1].into_iter().enumerate() {
+            backlog.push(Place { failures, number: key as u64, key });
+        }
+        assert_eq!(drain(&mut backlog), [3, 0, 4, 1, 5, 2]);
     }
 }
