@@ -165,17 +165,9 @@ fn a_long_backlog_keeps_its_order_in_the_client_and_spares_a_modest_one() {
     assert!(outcome.refused_after_checks < 10_000);
 }
 
+/// Each write waits for the sync of 400 ms that is under way, and for two more.
 #[test]
-fn x_latency() {
-    spell(15, (2000, 900));
-}
-
-#[test]
-fn x_group_commit() {
-    run(|ms| if (1000..16_000).contains(&ms) { (4000, 1200 - ms % 400) } else { HEALTHY });
-}
-
-#[test]
-fn x_stop_and_go() {
-    run(|ms| if (1000..16_000).contains(&ms) && ms % 1000 < 700 { (0, 0) } else { HEALTHY });
+fn a_shard_whose_syncs_are_slow_is_not_held_below_its_capacity() {
+    let outcome = run(|ms| if (1000..16_000).contains(&ms) { (4000, 1200 - ms % 400) } else { HEALTHY });
+    assert!(outcome.payment_ms < 3000 && outcome.refused_after_checks == 0);
 }

@@ -18,6 +18,8 @@ const PERIOD: Duration = Duration::from_millis(200);
 /// A count of replies keeps this share from one period to the next, and so spans about 600 ms. A congested shard may have that much
 /// work outstanding. It must be well over what a write takes with no queue, or the limit lowers the count, and the count the limit.
 const KEPT_PERCENT: usize = 66;
+/// So many periods in a row may have no reply before the count falls. A slow disk answers in bursts, and takes as much in each as it is given.
+const PERIODS_BETWEEN_BURSTS: u32 = 2;
 /// Two routes to a shard seldom differ by this much.
 pub(crate) const PASSED_OVER_BY: Duration = Duration::from_millis(150);
 /// A shard is congested after this many slow periods in a row. One stall, there or here, makes fewer than that.
@@ -198,7 +200,9 @@ impl ShardHealth {
                 4 * ended.slow_writes > 3 * ended.writes || (ended.replies == 0 && self.slow_periods > 0);
             self.empty_periods = if ended.replies == 0 { self.empty_periods.saturating_add(1) } else { 0 };
             self.slow_periods = if is_slow { SLOW_PERIODS.min(self.slow_periods + 1) } else { 0 };
-            self.recent_replies = ended.replies + self.recent_replies * KEPT_PERCENT / 100;
+            if !(1..=PERIODS_BETWEEN_BURSTS).contains(&self.empty_periods) {
+                self.recent_replies = ended.replies + self.recent_replies * KEPT_PERCENT / 100;
+            }
             let is_congested = self.slow_periods == SLOW_PERIODS || now < self.limited_until;
             // If nothing waited, few replies mean only that little reached the shard. A limit that followed them down
             // would be used up by the next burst, or by payments that fail elsewhere, and so would never end.
