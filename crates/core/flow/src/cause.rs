@@ -12,7 +12,7 @@ pub enum Cause {
     Expired,
     /// It belonged to a flood, and needed a shard that is under pressure.
     Pressure,
-    /// It needed a shard whose writes are slow, and which already had as many as it answers.
+    /// It waited too long in the line for a shard whose writes are slow, or would have.
     SlowShard,
     /// A shard's leader had no room to queue or park it. This counts the leader's replies, of which a payment
     /// may get several.
