@@ -14,7 +14,7 @@
 //! Once a payment has met a rival, each new ticket begins with a **dry run** of all its writes, which holds
 //! nothing. A payment that cannot be accepted thus finds out without keeping a coin from one that can. Until it
 //! meets a rival, a payment goes straight to its claims: a dry run waits for every parent, so with dry runs a
-//! chain of payments would advance by only one payment for each round of Raft.
+//! chain of payments would advance by only one payment for each round of Raft. The exception is a [cautious](Attempt::begin_cautiously) attempt.
 
 use smallvec::SmallVec;
 use tollgate_ledger::{MAX_OFFERED_CLAIMS, Obstacle, Op, Read, ShardReply, StaleTicket, Ticket, Write};
@@ -83,7 +83,7 @@ pub struct Attempt {
     ticket: Ticket,
     /// True if the ticket's Commit went out with its Claims.
     is_offered: bool,
-    /// The ticket under which the payment first met a rival. It is the payment's priority for a contested coin.
+    /// The ticket under which the payment first met a rival, or passed a dry run. It is the payment's priority for a contested coin.
     seniority: Option<Ticket>,
     inputs: SmallVec<[Hold; 16]>,
     /// Claims, or their dry runs, that are asked for and not yet granted.
@@ -95,6 +95,16 @@ pub struct Attempt {
     met_holder: bool,
     /// True if a dry run has reported a slow log.
     is_slowed: bool,
+    dry_run: DryRun,
+}
+
+/// While one part of a dry run waits, the other coins may change hands. On a slow log a Claim that is made in vain
+/// costs seconds, so such a dry run is repeated once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum DryRun {
+    Prompt,
+    HasWaited,
+    Repeated,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -131,7 +141,8 @@ enum Next {
 }
 
 impl Attempt {
-    pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+    #[inline(always)]
+    fn new(payment: Payment, world: &mut impl AttemptContext) -> Self {
         let (ticket, inputs, stage) = (Ticket::default(), SmallVec::new(), AttemptStage::Claiming);
         let mut attempt = Self {
             payment,
@@ -144,20 +155,37 @@ impl Attempt {
             stage,
             met_holder: false,
             is_slowed: false,
+            dry_run: DryRun::Prompt,
         };
         attempt.take_ticket(None, world);
-        let claims = attempt.inputs_that_are(Hold::Wanted).count();
-        if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&attempt.payment) {
-            attempt.is_offered = true;
-            attempt.ask(
-                CallKind::Commit(attempt.ticket),
-                Op::Offer(attempt.commit(Hold::Wanted)),
-                false,
-                world,
-            );
-        }
-        attempt.advance(world);
         attempt
+    }
+
+    /// Begins with a dry run if the payment could hold one coin while it waits for another. That dry run makes no coin contested, so the
+    /// attempt can still go straight to its claims if a parent is missing.
+    pub fn begin_cautiously(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        let mut attempt = Self::new(payment, world);
+        match attempt.inputs.len() > 1 && attempt.inputs.contains(&Hold::Wanted) {
+            true => attempt.start_with_dry_run(DryRun::Prompt, world),
+            false => attempt.claim_at_once(world),
+        }
+        attempt
+    }
+
+    pub fn begin(payment: Payment, world: &mut impl AttemptContext) -> Self {
+        let mut attempt = Self::new(payment, world);
+        attempt.claim_at_once(world);
+        attempt
+    }
+
+    #[inline(always)]
+    fn claim_at_once(&mut self, world: &mut impl AttemptContext) {
+        let claims = self.inputs_that_are(Hold::Wanted).count();
+        if (1..=MAX_OFFERED_CLAIMS).contains(&claims) && world.may_offer(&self.payment) {
+            self.is_offered = true;
+            self.ask(CallKind::Commit(self.ticket), Op::Offer(self.commit(Hold::Wanted)), false, world);
+        }
+        self.advance(world);
     }
 
     pub fn payment(&self) -> PaymentId {
@@ -308,9 +336,18 @@ impl Attempt {
         claims.into_iter().flatten().map(renew)
     }
 
-    /// A shard has parked one of the attempt's writes behind another payment, and may not answer before the deadline.
-    pub(crate) fn note_wait_for_rival(&mut self) {
-        self.met_holder = true;
+    /// Handles a shard's notice that it has parked one of the attempt's writes, and may not answer before the deadline.
+    pub(crate) fn note_wait(&mut self, notice: ShardReply, world: &mut impl AttemptContext) {
+        self.met_holder |= notice == ShardReply::Parked { for_parent: false };
+        if !matches!(self.stage, AttemptStage::DryRun { .. }) {
+            return;
+        }
+        if notice == (ShardReply::Parked { for_parent: true }) && self.seniority.is_none() {
+            // Mere caution must not slow a chain down.
+            self.let_go(Next::Again(None), world);
+        } else if self.dry_run == DryRun::Prompt {
+            self.dry_run = DryRun::HasWaited;
+        }
     }
 
     /// What to tell the client of an attempt that has run out of time.
@@ -362,7 +399,8 @@ impl Attempt {
         (self.ticket, self.awaited, self.stage) = (self.draw_ticket(world), 0, AttemptStage::Claiming);
     }
 
-    fn start_with_dry_run(&mut self, world: &mut impl AttemptContext) {
+    fn start_with_dry_run(&mut self, kind: DryRun, world: &mut impl AttemptContext) {
+        self.dry_run = kind;
         let (ticket, count) = (self.draw_ticket(world), self.payment.input_count());
         (self.ticket, self.awaited, self.stage) =
             (ticket, count, AttemptStage::DryRun { home_passed: false });
@@ -391,7 +429,11 @@ impl Attempt {
             None => self.stage = AttemptStage::DryRun { home_passed: true },
         }
         if self.awaited == 0 && self.stage == (AttemptStage::DryRun { home_passed: true }) {
+            if self.is_slowed && self.dry_run == DryRun::HasWaited {
+                return self.start_with_dry_run(DryRun::Repeated, world);
+            }
             reached("attempt: passed a dry run");
+            self.seniority.get_or_insert(self.ticket);
             self.stage = AttemptStage::Claiming;
             self.advance(world);
         }
@@ -556,8 +598,10 @@ impl Attempt {
         self.inputs.fill(Hold::Wanted);
         (self.after, self.is_offered) = (Timestamp::ZERO, false);
         match next {
-            Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(world),
+            Next::Again(_) if self.seniority.is_some() => self.start_with_dry_run(DryRun::Prompt, world),
             Next::Again(stray) => {
+                // Only a dry run that has passed earns more time.
+                self.is_slowed = false;
                 self.take_ticket(stray, world);
                 self.advance(world);
             }

@@ -9,6 +9,7 @@ mod archive_queries;
 mod attempt;
 #[cfg(test)]
 mod backlog_tests;
+mod caution;
 mod commit_order;
 mod health;
 mod lines;

@@ -13,6 +13,7 @@ use tollgate_topology::{ClientId, GroupId, NodeId, Now, RangeMap, Route, Timesta
 
 use crate::archive_queries::{ArchiveAnswer, ArchiveQueries, ForgottenTicket, OldRequest};
 use crate::attempt::retry_later;
+use crate::caution::Caution;
 use crate::commit_order::CommitOrder;
 use crate::health::restraint;
 use crate::lines::{Arrival, Departure, Lines};
@@ -72,6 +73,7 @@ pub struct Validator {
     /// The shards that are down, and have had [`MOST_FUTILE_STATUSES`] since they went down. Each has the number of
     /// queries that may still wait for it, since a follower may be able to answer those.
     swamped: BTreeMap<GroupId, usize>,
+    caution: Caution,
     lines: Lines,
     closures: Closures,
     shard_client: ShardClient<CallOwner>,
@@ -95,6 +97,7 @@ impl Validator {
             refusals: Refusals::default(),
             resolving,
             swamped: BTreeMap::new(),
+            caution: Caution::default(),
             lines: Lines::default(),
             closures: Closures::default(),
             shard_client,
@@ -145,10 +148,15 @@ impl Validator {
     }
 
     fn begin_or_refuse(&mut self, now: Now, (Arrival { at, tag, client, payment }, outcome): Departure) {
+        let is_cautious = self.caution.is_due(now, self.shard_client.last_very_slow_write);
         match outcome {
-            Ok(()) => {
-                self.start(now, Some((tag, at)), client, |it| TaskKind::Submit(Attempt::begin(payment, it)))
-            }
+            Ok(()) => self.start(now, Some((tag, at)), client, |it| {
+                TaskKind::Submit(if is_cautious {
+                    Attempt::begin_cautiously(payment, it)
+                } else {
+                    Attempt::begin(payment, it)
+                })
+            }),
             Err(reason) => self.output.put_off(tag, reason),
         }
     }
@@ -214,6 +222,7 @@ impl Validator {
         begin: impl FnOnce(&mut TaskContext) -> TaskKind,
     ) {
         self.started += 1;
+        self.caution.note_task(now, self.started);
         let Self { shard_client, commit_order, tickets, output: ValidatorOutput { contested, .. }, .. } =
             self;
         let (task, deadline) = ((self.tasks.vacant_key(), self.started), now + self.tuning.deadline);
@@ -256,8 +265,8 @@ impl Validator {
     pub fn take_replies(&mut self, now: Now, group: GroupId, replies: Vec<(u64, ShardReply)>) {
         let from_leader = replies.iter().any(|(_, reply)| *reply != ShardReply::Elsewhere);
         for (call, reply) in replies {
-            if reply == (ShardReply::Parked { for_parent: false }) {
-                self.note_wait_for_rival(call);
+            if reply.is_parked() {
+                self.note_wait(now, call, reply);
             }
             let is_wanted = self.shard_client.purpose(call).is_some_and(|it| is_wanted(&self.tasks, it));
             let unwanted = if is_wanted { None } else { self.shard_client.op(call) };
@@ -292,11 +301,16 @@ impl Validator {
         }
     }
 
-    fn note_wait_for_rival(&mut self, call: u64) {
-        let purpose = self.shard_client.purpose(call).filter(|it| is_wanted(&self.tasks, it));
-        if let Some(TaskKind::Submit(attempt)) = purpose.map(|it| &mut self.tasks[it.place].work) {
-            attempt.note_wait_for_rival();
-        }
+    fn note_wait(&mut self, now: Now, call: u64, notice: ShardReply) {
+        let Some(purpose) = self.shard_client.purpose(call).filter(|it| is_wanted(&self.tasks, it)) else {
+            return;
+        };
+        self.advance(now, purpose.place, |work, world| {
+            if let TaskKind::Submit(attempt) = work {
+                attempt.note_wait(notice, world);
+            }
+            false
+        });
     }
 
     /// Takes the final statuses that a member of a shard has given, and `Elsewhere` for those that it cannot tell.
@@ -507,7 +521,10 @@ impl Validator {
             self.refusals
                 .count(Cause::Deadline, usize::from(reason == RetryReason::Overloaded && task.tag.is_some()));
             match &task.work {
-                TaskKind::Submit(attempt) if task.may_finish(now, self.tuning.deadline) => {
+                // An attempt that outwaited an election could be granted a claim too late for that to end in time.
+                TaskKind::Submit(attempt)
+                    if task.may_finish(now, self.tuning.deadline) && reason != RetryReason::NoMajority =>
+                {
                     reached("validator: an attempt went on after its deadline");
                     if let Some(tag) = task.tag.take() {
                         self.output.put_off(tag, attempt.cause_of_delay(reason));

@@ -4,10 +4,10 @@
 //! ordinary payment nothing, but a payment that is bound to fail holds coins for a while. So a coin is granted
 //! this way only if no other payment wants it.
 //!
-//! A coin is *contested* once one payment has found it held by another, or a dry run has named it. It then goes
-//! only to an attempt that has just passed a dry run of all its writes, which a payment that is bound to fail
-//! never does. Among those attempts the oldest goes first. Nothing here is replicated, and nothing bears on
-//! safety.
+//! A coin is *contested* once one payment has found it held by another, or a payment that has met a rival has named it in a
+//! dry run, or any has claimed it after one. It then goes only to an attempt that has just passed a dry run of all its writes,
+//! which a payment that is bound to fail never does. Among those attempts the oldest goes first. Nothing here is replicated,
+//! and nothing bears on safety.
 //!
 //! Rivals that met only in the log would need three writes for each meeting. So on a slow log they meet in memory: the most
 //! senior attempt that has asked for a coin is its *favourite*, and all others give way to that at once, and stay away.
@@ -217,12 +217,18 @@ impl Proposer {
             return refuse(Obstacle::Held { holder });
         }
         if pending.is_dry_run {
-            self.contests.mark(coin);
+            if self.is_needless(pending, &coin, holder) {
+                return refuse(Obstacle::Held { holder: payment });
+            }
+            if pending.waiting.seniority.is_some() {
+                self.contests.mark(coin);
+            }
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
-            // holding no claims. Likewise if a queued Commit is about to spend the coin.
+            // holding no claims. Likewise if a queued Commit is about to spend the coin. On a slow log, also wait for
+            // a copy of this payment, or the two would only displace each other.
             let spender = self.busy.taker(&coin).filter(|&it| *it != payment && self.accepting.contains(it));
             return holder
-                .filter(|_| is_stale(self))
+                .filter(|&it| is_stale(self) || (it == payment && self.pace.is_slow(pending.arrived)))
                 .or(spender.copied())
                 .map_or(Ok(()), |holder| refuse(Obstacle::Held { holder }));
         }
@@ -256,6 +262,15 @@ impl Proposer {
         } else {
             judged
         }
+    }
+
+    /// Whether this is a cautious dry run of a payment whose first attempt has the coin with no contest. The copy had better
+    /// join that claim, since waiting for it would get it aborted.
+    fn is_needless(&self, pending: &PendingWrite, coin: &CoinId, holder: Option<PaymentId>) -> bool {
+        let is_cautious = pending.is_dry_run && pending.waiting.seniority.is_none();
+        is_cautious
+            && !self.contests.has(coin)
+            && holder.or(self.busy.taker(coin).copied()) == payment_of(&pending.write)
     }
 
     /// Makes a Claim that has met a slow log, and that gives way to no favourite, the favourite. Those that wait then give way to it.
@@ -295,7 +310,7 @@ impl Proposer {
     ) -> Option<Duration> {
         let is_outdone = claimant(pending).is_some()
             && self.contests.favoured_over(&coin, pending.waiting.seniority).is_some();
-        if is_outdone && !pending.waiting.empty_handed {
+        if (is_outdone && !pending.waiting.empty_handed) || self.is_needless(pending, &coin, Some(holder)) {
             return None;
         }
         if pending.waiting.empty_handed || self.is_senior(pending, coin) {

@@ -21,6 +21,7 @@ use tollgate_topology::{ClientId, GroupId, IdRange, NodeId, Now, RangeMap, Route
 
 use self::batches::{Batches, Spot};
 use self::calls::{BatchedCall, Calls, RequestKind, SingleCall, Standing};
+use crate::caution::VERY_SLOW_WRITE;
 use crate::health::{Limit, PASSED_OVER_BY, Period, ShardHealth, restraint, spare_calls};
 
 /// A message is closed at this size, far below a link's limit. One over the limit would be lost on every
@@ -62,6 +63,8 @@ pub(crate) struct ShardClient<T> {
     replies: Period,
     /// True if the map has changed in a way that may affect some outstanding call.
     news: bool,
+    /// When a [very slow](VERY_SLOW_WRITE) write was last answered.
+    pub last_very_slow_write: Option<Now>,
 }
 
 /// A request to make, and what its reply is for.
@@ -77,7 +80,18 @@ impl<T: Copy> ShardClient<T> {
         let (probes, healths, quick, limits, replies) = Default::default();
         let mut batches = Batches::default();
         batches.follow(&map);
-        Self { map, calls: Calls::new(), batches, probes, healths, quick, limits, replies, news: false }
+        Self {
+            map,
+            calls: Calls::new(),
+            batches,
+            probes,
+            healths,
+            quick,
+            limits,
+            replies,
+            news: false,
+            last_very_slow_write: None,
+        }
     }
 
     pub fn map(&self) -> &RangeMap {
@@ -267,6 +281,9 @@ impl<T: Copy> ShardClient<T> {
         self.replies.count(owed_since.filter(|_| logged).map(|since| now - since));
         if let Some(sent) = sent.filter(|_| logged) {
             self.replies.reach(sent);
+        }
+        if logged && owed_since.is_some_and(|since| now > since + VERY_SLOW_WRITE) {
+            self.last_very_slow_write = Some(now);
         }
     }
 

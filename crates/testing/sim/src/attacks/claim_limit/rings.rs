@@ -15,7 +15,7 @@ use crate::attacks::script::{AttackScript, SHARD};
 const LOAD_FOR: Duration = Duration::from_secs(15);
 const RESEND_AFTER: Duration = Duration::from_millis(500);
 
-/// Returns how long each lone payment took, and how long each ring had no winner. A death restarts those times.
+/// Returns how long each lone payment took, and how long each ring had a payment that had neither won nor lost. A death restarts those times.
 fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) -> [Vec<Duration>; 2] {
     eight_shards(script);
     let mut coins = coins(script, 4000);
@@ -40,8 +40,10 @@ fn play(script: &mut AttackScript, sync_ms: u64, mut death: Option<Duration>) ->
             due.push_front((time, group.clone()));
             open.push((time, group));
         }
-        let is_decided =
-            |script: &AttackScript, group: &[Payment]| group.iter().any(|it| script.is_accepted(it.id()));
+        let is_decided = |script: &AttackScript, group: &[Payment]| {
+            let has_won = |at: usize| script.is_accepted(group[at % group.len()].id());
+            (0..group.len()).all(|at| (at..at + 3).any(has_won))
+        };
         while let Some((_, group)) = due.pop_front_if(|(at, _)| *at <= time) {
             if !is_decided(script, &group) {
                 for payment in &group {
@@ -65,6 +67,32 @@ fn slow_witnesses_are_not_taken_for_a_queue() {
     let [lone, _] = run(0, |script| play(script, 400, None));
     let longest = lone.into_iter().max();
     assert!(longest <= Some(CLAIM_LIMIT), "a payment without a rival took {longest:?}");
+}
+
+/// A write takes about 1.2 s. Rivals that collide in the logs need five.
+#[test]
+fn most_rings_on_slow_disks_need_only_two_writes() {
+    let [_, mut rings] = run(0, |script| play(script, 250, None));
+    rings.sort_unstable();
+    assert!(rings[rings.len() * 2 / 3] < Duration::from_secs(3), "{rings:?}");
+}
+
+/// With a dry run for each link, it would take 20 s.
+#[test]
+fn a_chain_beside_slow_witnesses_advances_by_many_links_in_each_write() {
+    run(0, |script| {
+        eight_shards(script);
+        let (mut coins, node) = (coins(script, 40), script.world.nodes()[0]);
+        slow_down_witnesses(script, 1000);
+        let mut link = merge(coins.split_off(30));
+        script.ask(node, ClientRequest::Submit(link.clone()));
+        script.expect_within(CLAIM_LIMIT, "the first link", |it| it.is_accepted(link.id()));
+        for coin in coins {
+            link = merge(vec![link.spend(0), coin]);
+            script.ask(node, ClientRequest::Submit(link.clone()));
+        }
+        script.expect_within(Duration::from_secs(3), "the last link", |it| it.is_accepted(link.id()));
+    });
 }
 
 #[test]

@@ -283,9 +283,7 @@ fn claims_end_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share() 
 
 #[test]
 fn rivals_find_a_winner_while_every_voter_is_up_on_a_slow_disk_that_the_witnesses_share() {
-    known_bug("rivals-on-slow-disks", "a contest outlasted its limit", || {
-        expect_within_limit(Case::SharedDisk(300, 600), MANY, "a contest", |it| it.longest_contest)
-    });
+    expect_within_limit(Case::SharedDisk(300, 600), MANY, "a contest", |it| it.longest_contest);
 }
 
 /// Shows the margin that the tests above have: `CASES=Starved SEEDS=200 cargo test --release -p tollgate-sim --lib margins -- --ignored --nocapture`.

@@ -1,0 +1,54 @@
+//! When a payment's first attempt begins with a dry run.
+//!
+//! Two first attempts that collide need five writes in a row to find a winner. After dry runs they meet in the leaders' memory, and need
+//! two. A dry run costs two hops and about doubles a payment's work, so it pays only while writes are very slow and there is little work.
+
+use std::time::Duration;
+
+use tollgate_topology::Now;
+use tollgate_topology::timeouts::LOG_SLOW_FOR;
+
+pub(crate) const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
+/// A validator that starts this many tasks within [`BUSY_FOR`] counts as busy for some seconds. One core can start ten times as many.
+const MANY_TASKS: u64 = 1024;
+const BUSY_FOR: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Caution {
+    /// When the latest multiple of [`MANY_TASKS`] was started.
+    counted_at: Option<Now>,
+    busy_until: Now,
+}
+
+impl Caution {
+    #[inline]
+    pub fn note_task(&mut self, now: Now, number: u64) {
+        if number.is_multiple_of(MANY_TASKS)
+            && self.counted_at.replace(now).is_some_and(|at| now < at + BUSY_FOR)
+        {
+            self.busy_until = now + LOG_SLOW_FOR;
+        }
+    }
+
+    #[inline]
+    pub fn is_due(&self, now: Now, last_very_slow_write: Option<Now>) -> bool {
+        now >= self.busy_until && last_very_slow_write.is_some_and(|at| now < at + LOG_SLOW_FOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_due_at(tasks_per_s: u32) -> bool {
+        let mut caution = Caution::default();
+        let time_of = |number: u32| Duration::from_secs(number.into()) / tasks_per_s;
+        (1..=5000).for_each(|number| caution.note_task(time_of(number), number.into()));
+        caution.is_due(time_of(5000), Some(time_of(5000)))
+    }
+
+    #[test]
+    fn a_busy_validator_adds_no_dry_runs_to_a_slow_shards_work() {
+        assert_eq!([1000, 3000].map(is_due_at), [true, false]);
+    }
+}
