@@ -1,22 +1,25 @@
 //! When a payment's first attempt begins with a dry run.
 //!
 //! Two first attempts that collide need five writes in a row to find a winner. After dry runs they meet in the leaders' memory, and need
-//! two. A dry run costs two hops and about doubles a payment's work, so it pays only while writes are very slow and there is little work.
+//! two. A dry run costs two hops and about doubles a payment's work, so it pays only while writes are very slow and the processor has time to spare.
 
 use std::time::Duration;
 
 use tollgate_topology::Now;
-use tollgate_topology::timeouts::LOG_SLOW_FOR;
+use tollgate_topology::timeouts::{LOG_SLOW_FOR, RAFT_TICK};
 
 pub(crate) const VERY_SLOW_WRITE: Duration = Duration::from_millis(400);
-/// A validator that starts this many tasks within [`BUSY_FOR`] counts as busy for some seconds. One core can start ten times as many.
+/// A validator that starts this many tasks within [`BUSY_WITHIN`] counts as busy for some seconds. One core can start ten times as many.
 const MANY_TASKS: u64 = 1024;
-const BUSY_FOR: Duration = Duration::from_millis(500);
+const BUSY_WITHIN: Duration = Duration::from_millis(500);
+/// So does one that misses two ticks.
+const LATE_TICK: Duration = RAFT_TICK.saturating_mul(3);
 
 #[derive(Default)]
 pub(crate) struct Caution {
     /// When the latest multiple of [`MANY_TASKS`] was started.
     counted_at: Option<Now>,
+    ticked_at: Option<Now>,
     busy_until: Now,
 }
 
@@ -24,8 +27,14 @@ impl Caution {
     #[inline]
     pub fn note_task(&mut self, now: Now, number: u64) {
         if number.is_multiple_of(MANY_TASKS)
-            && self.counted_at.replace(now).is_some_and(|at| now < at + BUSY_FOR)
+            && self.counted_at.replace(now).is_some_and(|at| now < at + BUSY_WITHIN)
         {
+            self.busy_until = now + LOG_SLOW_FOR;
+        }
+    }
+
+    pub fn note_tick(&mut self, now: Now) {
+        if self.ticked_at.replace(now).is_some_and(|at| now >= at + LATE_TICK) {
             self.busy_until = now + LOG_SLOW_FOR;
         }
     }
@@ -50,5 +59,15 @@ mod tests {
     #[test]
     fn a_busy_validator_adds_no_dry_runs_to_a_slow_shards_work() {
         assert_eq!([1000, 3000].map(is_due_at), [true, false]);
+    }
+
+    #[test]
+    fn nor_does_a_starved_one() {
+        let mut caution = Caution::default();
+        let is_due = [1, 2, 6, 7].map(|tick| {
+            caution.note_tick(tick * RAFT_TICK);
+            caution.is_due(tick * RAFT_TICK, Some(Now::ZERO))
+        });
+        assert_eq!(is_due, [true, true, false, false]);
     }
 }

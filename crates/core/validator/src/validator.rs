@@ -451,6 +451,7 @@ impl Validator {
 
     /// Call it every few tens of milliseconds.
     pub fn tick(&mut self, now: Now) {
+        self.caution.note_tick(now);
         shrink_after_burst(&mut self.tasks);
         self.slow_at.truncate(self.tasks.capacity());
         let mut late = Vec::new();
