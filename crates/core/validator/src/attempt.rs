@@ -485,12 +485,13 @@ impl Attempt {
     }
 
     fn ask(&self, call: CallKind, op: Op, empty_handed: bool, world: &mut impl AttemptContext) {
+        let is_cautious = matches!(call, CallKind::DryRun { .. }) && self.seniority.is_none();
         world.emit(Effect::Ask {
             call,
             op,
             empty_handed,
             seniority: self.seniority,
-            is_slowed: self.is_slowed,
+            is_slowed: self.is_slowed || is_cautious,
         });
     }
 

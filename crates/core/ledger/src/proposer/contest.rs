@@ -184,6 +184,11 @@ fn claimant(pending: &PendingWrite) -> Option<(Ticket, PaymentId)> {
     }
 }
 
+/// Whether it is a dry run that is made only because writes are slow. Its payment has met no rival.
+fn is_cautious(pending: &PendingWrite) -> bool {
+    pending.is_dry_run && pending.waiting.is_slowed && pending.waiting.seniority.is_none()
+}
+
 impl Proposer {
     /// Adds the rules for contested coins to what the shard's state has `judged`.
     pub(super) fn judge_contest<H: History>(
@@ -220,7 +225,7 @@ impl Proposer {
             if self.is_needless(pending, &coin, holder) {
                 return refuse(Obstacle::Held { holder: payment });
             }
-            if pending.waiting.seniority.is_some() {
+            if !is_cautious(pending) {
                 self.contests.mark(coin);
             }
             // A claim that is being resolved may last as long as its home is down, so wait for it now, while
@@ -267,8 +272,7 @@ impl Proposer {
     /// Whether this is a cautious dry run of a payment whose first attempt has the coin with no contest. The copy had better
     /// join that claim, since waiting for it would get it aborted.
     fn is_needless(&self, pending: &PendingWrite, coin: &CoinId, holder: Option<PaymentId>) -> bool {
-        let is_cautious = pending.is_dry_run && pending.waiting.seniority.is_none();
-        is_cautious
+        is_cautious(pending)
             && !self.contests.has(coin)
             && holder.or(self.busy.taker(coin).copied()) == payment_of(&pending.write)
     }
