@@ -5,6 +5,15 @@
 //! one payment. The shard client gets each request to the right leader. The [`Validator`] runs many attempts
 //! and look-ups at once over one shard client.
 
+/// A switch for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 mod archive_queries;
 mod attempt;
 #[cfg(test)]

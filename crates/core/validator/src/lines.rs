@@ -61,8 +61,8 @@ impl Lines {
         let prefixes = shards.map().prefixes_of(&arrival.payment);
         match shards.take_room(prefixes, from) {
             Ok(()) => Some((arrival, Ok(()))),
-            Err((shard, RetryReason::Overloaded)) => {
-                let (client, place) = (arrival.client, (arrival.payment.expiry(), number));
+            Err((shard, RetryReason::Overloaded)) if knob!("Q_LINE", 1) == 1 => {
+                let (client, place) = (arrival.client, (if knob!("Q_EXPIRY", 1) == 1 { arrival.payment.expiry() } else { tollgate_payment::Expiry::ZERO }, number));
                 self.by_shard.entry(shard).or_default().push(client, place, (number, arrival));
                 self.waiting += 1;
                 None
@@ -95,7 +95,7 @@ impl Lines {
         let mut tags = Vec::new();
         self.by_shard.retain(|_, line| {
             line.retain(|(_, arrival)| {
-                let may_wait = now < arrival.at + LONGEST_WAIT_IN_LINE;
+                let may_wait = now < arrival.at + Now::from_millis(knob!("Q_WAIT", LONGEST_WAIT_IN_LINE.as_millis() as u64));
                 tags.extend((!may_wait).then_some(arrival.tag));
                 may_wait
             });
@@ -108,8 +108,8 @@ impl Lines {
     /// The payments that would be refused, or would probably wait in vain.
     pub fn closures<T: Copy>(&self, shards: &ShardClient<T>) -> Closures {
         let closures = shards.without_room().filter_map(|(range, limit)| {
-            let to = if limit.reason == RetryReason::Overloaded {
-                let cutoffs = self.by_shard.get(&range.first)?.cutoffs(LIMITS_IN_LINE * limit.calls);
+            let to = if limit.reason == RetryReason::Overloaded && knob!("Q_LINE", 1) == 1 {
+                let cutoffs = self.by_shard.get(&range.first)?.cutoffs(knob!("Q_ROOM", LIMITS_IN_LINE as u64) as usize * limit.calls);
                 ClosedTo::Latecomers(Some(BTreeMap::from_iter(cutoffs)).filter(|it| !it.is_empty())?)
             } else {
                 ClosedTo::All

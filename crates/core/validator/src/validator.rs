@@ -148,7 +148,7 @@ impl Validator {
     }
 
     fn begin_or_refuse(&mut self, now: Now, (Arrival { at, tag, client, payment }, outcome): Departure) {
-        let is_cautious = self.caution.is_due(now, self.shard_client.last_very_slow_write);
+        let is_cautious = knob!("Q_CAUTION", 1) == 1 && self.caution.is_due(now, self.shard_client.last_very_slow_write);
         match outcome {
             Ok(()) => self.start(now, Some((tag, at)), client, |it| {
                 TaskKind::Submit(if is_cautious {

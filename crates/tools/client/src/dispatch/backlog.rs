@@ -10,6 +10,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Instant;
 
+/// A switch for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 const LARGEST_BUDGET: f64 = 2048.0;
 const RETRIES_PER_ANSWER: f64 = 0.2;
 /// Two for each of the two orders.
@@ -80,7 +89,7 @@ impl Backlog {
     }
 
     pub fn note_final_answer(&mut self, failures: u32) {
-        self.earn(if failures == 0 { RETRIES_PER_ANSWER } else { RETRIES_PER_ANSWERED_RETRY });
+        self.earn(if failures == 0 { RETRIES_PER_ANSWER } else { knob!("Q_EARN", RETRIES_PER_ANSWERED_RETRY as u64) as f64 });
     }
 
     /// How many calls are in line.
@@ -102,7 +111,7 @@ impl Backlog {
         if let Some(place) = self.affordable_retry() {
             self.retries.remove(&place);
             self.retries_by_age.remove(&place.number);
-            self.is_oldest_next = !self.is_oldest_next;
+            self.is_oldest_next = !self.is_oldest_next && knob!("Q_OLDEST", 1) == 1 || knob!("Q_OLDEST", 1) == 2;
             self.budget -= f64::from(self.has_budget);
         } else {
             self.new.pop_front();

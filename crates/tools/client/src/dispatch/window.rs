@@ -9,6 +9,15 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+/// A switch for trials, from the environment.
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *VALUE
+    }};
+}
+
 const FIRST_SIZE: usize = 1024;
 const SMALLEST_SIZE: usize = 32;
 const LARGEST_SIZE: usize = 32_768;
@@ -103,7 +112,8 @@ impl Window {
     pub fn succeed(&mut self, now: Instant, batch: BatchNumber) {
         let sent = self.batch(batch).0;
         self.quickest = self.quickest.min(now - sent);
-        if 2 * self.counted >= self.size && now - sent < self.quickest + QUEUEING && !self.was_just_cut(now) {
+        let is_needed = 2 * self.counted >= self.size || Duration::from_millis(knob!("Q_AHEAD", 0)) * self.counted as u32 > (now - sent) * self.size as u32;
+        if is_needed && now - sent < self.quickest + QUEUEING && !self.was_just_cut(now) {
             self.answers += 1;
             let grows = self.cut_at.is_none() || self.answers.is_multiple_of(ANSWERS_PER_PLACE);
             self.size = LARGEST_SIZE.min(self.size + usize::from(grows));
