@@ -56,7 +56,7 @@ type Output struct {
 type Draft struct {
 	Kind      Kind
 	Placement Placement
-	// Nonce tells apart mints that are otherwise alike.
+	// Nonce tells apart payments that are otherwise alike. Every function that makes a draft draws a random one.
 	Nonce uint64
 	// Expiry is the last second in which the payment may be accepted. See [Client.Expiry].
 	Expiry  time.Time
@@ -72,7 +72,7 @@ func Transfer(inputs []Coin, outputs []Output, expiry time.Time) Draft {
 	if len(outputs) > maxOutputsThatFollow {
 		placement = Scatter
 	}
-	return Draft{Placement: placement, Expiry: expiry, Inputs: inputs, Outputs: outputs}
+	return Draft{Placement: placement, Nonce: rand.Uint64(), Expiry: expiry, Inputs: inputs, Outputs: outputs}
 }
 
 // Mint makes new money. Each call gives another mint, since the nonce is random.

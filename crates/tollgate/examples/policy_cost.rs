@@ -53,7 +53,8 @@ impl Owner {
 
 fn spend(ledger: Ledger, owners: &[Owner], inputs: Vec<Input>) -> Result<SignedPayment> {
     let output = owners[0].output(inputs.len());
-    let payment = Draft::transfer(inputs, vec![output]).expiring(Expiry::after(DEFAULT_LIFETIME)).seal()?;
+    let payment =
+        Draft::repeatable_transfer(inputs, vec![output]).expiring(Expiry::after(DEFAULT_LIFETIME)).seal()?;
     let mut proposal = Proposal::new(ledger, payment, owners.iter().map(|it| it.policy.clone()).collect());
     owners.iter().flat_map(|it| &it.ed25519).for_each(|key| _ = proposal.sign(key));
     for (signer, key) in owners.iter().flat_map(|it| &it.p256) {

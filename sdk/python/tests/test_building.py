@@ -1,10 +1,12 @@
 """Keys, coin selection and change."""
 
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 from tollgate import Coin, CoinId, InsufficientFunds, Output, Payment, SecretKey, choose_coins, pay
+from tollgate.coins import sweep_link
 
 ME, YOU = "11" * 32, "22" * 32
 
@@ -50,3 +52,20 @@ def test_a_key_file_is_private_and_never_replaced(tmp_path: Path) -> None:
     assert SecretKey.load(path).public == key.public
     assert path.stat().st_mode & 0o777 == 0o600
     assert path.read_text().strip() not in repr(key)
+
+
+def test_two_payments_that_are_alike_are_two_unless_they_are_given_one_nonce() -> None:
+    for build in (
+        partial(Payment.transfer, coins(10), [Output(YOU, 10)]),
+        partial(Payment.redeem, coins(10)),
+        partial(pay, coins(10), [Output(YOU, 7)], change_to=ME),
+    ):
+        assert build(expiry=100).id != build(expiry=100).id
+        assert build(expiry=100, nonce=0).id == build(expiry=100, nonce=0).id
+        with pytest.raises(ValueError, match="same expiry"):
+            build(nonce=0)
+
+
+def test_a_sweep_that_an_earlier_release_began_makes_the_same_links() -> None:
+    head, receipt = coins(1, 2)
+    assert sweep_link(head, receipt, 100).nonce == 0

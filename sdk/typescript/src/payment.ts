@@ -23,7 +23,7 @@ export interface PaymentOptions {
   expiry: number;
   /** What the payment is for. It is no secret. */
   reference?: string | Uint8Array;
-  /** It tells apart payments that are otherwise alike. By default it is random for a mint, and otherwise zero. */
+  /** It tells apart payments that are otherwise alike. By default it is random. */
   nonce?: bigint;
 }
 
@@ -57,7 +57,7 @@ export class Payment {
 
   /** Makes new money. Each call gives another mint, unless you give the nonce. */
   static mint(outputs: readonly Output[], options: PaymentOptions): Payment {
-    return build("mint", [], outputs, { ...options, nonce: options.nonce ?? randomBytes(8).readBigUInt64BE() });
+    return build("mint", [], outputs, options);
   }
 
   /** Takes the inputs out of the ledger, less the change. */
@@ -155,7 +155,8 @@ export class SignedPayment {
 }
 
 function build(kind: Fields["kind"], inputs: readonly Coin[], outputs: readonly Output[], options: PaymentOptions) {
-  const { expiry, nonce = 0n, reference = "" } = options;
+  const { expiry, reference = "" } = options;
+  const nonce = options.nonce ?? randomBytes(8).readBigUInt64BE();
   const placement = kind === "mint" || outputs.length > MAX_OUTPUTS_THAT_FOLLOW ? "scatter" : "follow";
   return new Payment({ kind, placement, nonce, expiry, inputs, outputs, reference: Buffer.from(reference) });
 }

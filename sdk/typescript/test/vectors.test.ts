@@ -118,3 +118,16 @@ test("a key is neither overwritten nor printed", async (t) => {
   assert.equal((await SecretKey.load(path)).owner, key.owner);
   assert.doesNotMatch(inspect(key, { showHidden: true }) + JSON.stringify(key), /ab ?ab ?ab|171,171/);
 });
+
+test("two payments that are alike are two, unless they are given one nonce", () => {
+  const { owner } = SecretKey.generate();
+  const { coins } = Payment.mint([{ owner, amount: 2n }], { expiry: 1 });
+  for (const build of [
+    (nonce?: bigint) => Payment.transfer(coins, coins, { expiry: 1, nonce }),
+    (nonce?: bigint) => Payment.redeem(coins, [], { expiry: 1, nonce }),
+    (nonce?: bigint) => Payment.pay(coins, coins, { expiry: 1, nonce, changeTo: owner }),
+  ]) {
+    assert.notEqual(build().id, build().id);
+    assert.equal(build(0n).id, build(0n).id);
+  }
+});

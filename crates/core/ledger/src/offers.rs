@@ -190,8 +190,9 @@ mod tests {
     fn offered(time_us: u64) -> (Write, [Grant; 2]) {
         let output = |amount| Output { owner: PublicKey([1; 32]), amount: Amount::new(amount).unwrap() };
         let parent = Draft::mint(0, vec![output(1); 2]).seal().unwrap();
-        let payment =
-            Draft::transfer(vec![parent.spend(0), parent.spend(1)], vec![output(2)]).seal().unwrap();
+        let payment = Draft::repeatable_transfer(vec![parent.spend(0), parent.spend(1)], vec![output(2)])
+            .seal()
+            .unwrap();
         let ticket = Ticket { time_us, validator: 1 };
         let grant = |(index, watermark)| Grant {
             payment: payment.id(),

@@ -355,8 +355,11 @@ mod tests {
     fn examples() -> Vec<ShardRequest> {
         let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(300).unwrap() };
         let input = Draft::mint(0, vec![output; 2]).seal().unwrap().spend(1);
-        let signed =
-            Draft::transfer(vec![input], vec![output]).seal().unwrap().with_signatures(&[[7; 64]]).unwrap();
+        let signed = Draft::repeatable_transfer(vec![input], vec![output])
+            .seal()
+            .unwrap()
+            .with_signatures(&[[7; 64]])
+            .unwrap();
         let (payment, coin, ticket, after) =
             (signed.id(), input.coin, Ticket { time_us: 5, validator: 6 }, Timestamp(8));
         let writes = [

@@ -52,7 +52,9 @@ fn dust() -> impl Iterator<Item = Payment> {
     let next = |parent: &Payment| {
         let mut outputs = vec![output(1); MAX_OUTPUTS];
         outputs[0] = output(parent.spend(0).amount.get() - (MAX_OUTPUTS as u64 - 1));
-        Draft { placement: Placement::Follow, ..Draft::transfer(vec![parent.spend(0)], outputs) }.seal().ok()
+        Draft { placement: Placement::Follow, ..Draft::repeatable_transfer(vec![parent.spend(0)], outputs) }
+            .seal()
+            .ok()
     };
     std::iter::successors(Draft::mint(0, vec![output(1 << 40)]).seal().ok(), next)
 }
@@ -83,7 +85,7 @@ fn emptying_it_takes_small_steps() {
     let mut state = crowded_state();
     for parent in dust().take(PAYMENTS).skip(1) {
         let inputs: Vec<Input> = (1..MAX_INPUTS as u16).map(|index| parent.spend(index)).collect();
-        let sweep = Draft::transfer(inputs, vec![output(MAX_INPUTS as u64 - 1)]).seal().unwrap();
+        let sweep = Draft::repeatable_transfer(inputs, vec![output(MAX_INPUTS as u64 - 1)]).seal().unwrap();
         assert_eq!(step(|| state.apply(&commit(&sweep))), ShardReply::Accepted);
     }
     assert_eq!(state.coin_count(), PAYMENTS as u64);

@@ -580,7 +580,7 @@ mod tests {
         let output =
             Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: Amount::new(1).unwrap() };
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
-        let payment = Draft::transfer(vec![coin], vec![output]).seal().unwrap();
+        let payment = Draft::repeatable_transfer(vec![coin], vec![output]).seal().unwrap();
         let mut validator = beside_one_shard();
         validator.ask(Now::ZERO, 1, ClientId(1), ClientRequest::Submit(payment));
         reply_to_all(&mut validator, REQUEST_DEADLINE - Duration::from_millis(100), parked);
@@ -608,7 +608,7 @@ mod tests {
         let [first, second] = [1, 2].map(|clone| {
             let (mut validator, now) = (beside_one_shard(), Duration::from_millis(clone.into()));
             let payee = Output { owner: SecretKey::from_seed(&[clone; 32]).public(), ..output };
-            let rival = Draft::transfer(vec![coin], vec![payee]).seal().unwrap();
+            let rival = Draft::repeatable_transfer(vec![coin], vec![payee]).seal().unwrap();
             validator.ask(now, 1, ClientId(1), ClientRequest::Submit(rival));
             reply_to_all(&mut validator, now, ShardReply::Dead { floor });
             let mut sent = Vec::new();

@@ -40,7 +40,7 @@ fn payment(ledger: &Ledger, forged: bool) -> SignedPayment {
     let key = SecretKey::from_seed(&rand::random());
     let (owner, amount) = (key.public(), Amount::new(1).unwrap());
     let input = Input { coin: PaymentId(rand::random()).coin(0), owner, amount };
-    let payment = Draft::transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
+    let payment = Draft::repeatable_transfer(vec![input], vec![Output { owner, amount }]).seal().unwrap();
     let digest = if forged { [0; 32] } else { payment.digest() };
     payment.with_signatures(&[key.sign(&ledger.id, &digest)]).unwrap()
 }

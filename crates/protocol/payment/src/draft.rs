@@ -12,7 +12,7 @@ const MOST_OUTPUTS_THAT_FOLLOW: usize = 8;
 pub struct Draft {
     pub kind: PaymentKind,
     pub placement: Placement,
-    /// Tells apart payments that are otherwise alike, above all mints.
+    /// Tells apart payments that are otherwise alike. Two with the same fields are one payment, which is made once.
     pub nonce: u64,
     /// Set it with [`Draft::expiring`]. It starts as [`Expiry::MAX`], which a cluster refuses as too far ahead.
     pub expiry: Expiry,
@@ -23,8 +23,14 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// A transfer. It is placed with its first input, unless it has very many outputs.
+    /// A new transfer, with a random nonce. It is placed with its first input, unless it has very many outputs.
     pub fn transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
+        Self { nonce: rand::random(), ..Self::repeatable_transfer(inputs, outputs) }
+    }
+
+    /// A transfer with a nonce of zero, such as a sweep's link. The same arguments and expiry give the same payment,
+    /// so two callers who each mean to pay would both hear "accepted", and pay once.
+    pub fn repeatable_transfer(inputs: Vec<Input>, outputs: Vec<Output>) -> Self {
         let wide = outputs.len() > MOST_OUTPUTS_THAT_FOLLOW;
         let placement = if wide { Placement::Scatter } else { Placement::Follow };
         Self {
@@ -43,13 +49,18 @@ impl Draft {
             kind: PaymentKind::Mint,
             placement: Placement::Scatter,
             nonce,
-            ..Self::transfer(Vec::new(), outputs)
+            ..Self::repeatable_transfer(Vec::new(), outputs)
         }
     }
 
     /// Removes from the ledger what `inputs` hold beyond `change`.
     pub fn redeem(inputs: Vec<Input>, change: Vec<Output>) -> Self {
         Self { kind: PaymentKind::Redeem, ..Self::transfer(inputs, change) }
+    }
+
+    /// A redemption with a nonce of zero. See [`Draft::repeatable_transfer`].
+    pub fn repeatable_redeem(inputs: Vec<Input>, change: Vec<Output>) -> Self {
+        Self { kind: PaymentKind::Redeem, ..Self::repeatable_transfer(inputs, change) }
     }
 
     /// The same draft with another expiry is a different payment, and both could be accepted.

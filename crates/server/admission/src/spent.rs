@@ -48,8 +48,9 @@ mod tests {
     fn a_rival_is_rejected_and_the_spender_itself_is_not() {
         let output = Output { owner: PublicKey([1; 32]), amount: Amount::new(5).unwrap() };
         let coin = Draft::mint(0, vec![output]).seal().unwrap().spend(0);
-        let [winner, rival] =
-            [1, 2].map(|nonce| Draft { nonce, ..Draft::transfer(vec![coin], vec![output]) }.seal().unwrap());
+        let [winner, rival] = [1, 2].map(|nonce| {
+            Draft { nonce, ..Draft::repeatable_transfer(vec![coin], vec![output]) }.seal().unwrap()
+        });
 
         let (mut spent, now) = (SpentCoins::default(), Instant::now());
         spent.remember(now, coin.coin, winner.id());

@@ -89,7 +89,7 @@ async fn server_nanos_per_payment(server: &Runtime, endpoint: &Endpoint, batch: 
 async fn server_nanos_per_post(server: &Runtime, endpoint: &Endpoint) -> Result<f64> {
     let output = Output { owner: SecretKey::from_seed(&[1; 32]).public(), amount: "1".parse()? };
     let inputs = Draft::mint(0, vec![output; 2]).seal()?.coins().collect();
-    let payment = Draft::transfer(inputs, vec![output; 2]).seal()?.with_signatures(&[[7; 64]])?;
+    let payment = Draft::repeatable_transfer(inputs, vec![output; 2]).seal()?.with_signatures(&[[7; 64]])?;
     let (body, address) =
         (format!(r#"{{"encoded":"{}"}}"#, hex::encode(payment.bytes())), endpoint.to_string());
     let request =

@@ -20,11 +20,11 @@ pub(crate) fn examples() -> Vec<SignedPayment> {
     let amount = Amount::new(50).unwrap();
     let output = |n: u8| Output { owner: key(n).public(), amount };
     let input = |n: u8| Input { coin: PaymentId([n; 32]).coin(0), owner: key(n).public(), amount };
-    let sweep = Draft::transfer([1, 2, 3, 4].map(input).into(), [1; 4].map(output).into());
+    let sweep = Draft::repeatable_transfer([1, 2, 3, 4].map(input).into(), [1; 4].map(output).into());
     let drafts = [
         Draft::mint(7, vec![output(1)]),
-        Draft::redeem(vec![input(1), input(2)], vec![output(1)]),
-        Draft::transfer(vec![input(1)], vec![output(2)]),
+        Draft::repeatable_redeem(vec![input(1), input(2)], vec![output(1)]),
+        Draft::repeatable_transfer(vec![input(1)], vec![output(2)]),
         Draft { placement: Placement::Scatter, reference: b"invoice".into(), ..sweep },
     ];
     drafts.map(|draft| draft.seal().unwrap().sign(&ledger(), &keys.each_ref()).unwrap()).into()
@@ -35,7 +35,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let coin = Input { owner: policy.owner(), ..examples()[0].payment().spend(0) };
     let issuer = tollgate_payment::Issuer { policy, keys: vec![key(1)] };
     let with_proofs =
-        issuer.propose(ledger(), Draft::redeem(vec![coin], Vec::new()).seal().unwrap()).finish();
+        issuer.propose(ledger(), Draft::repeatable_redeem(vec![coin], Vec::new()).seal().unwrap()).finish();
     examples().iter().chain([&with_proofs.unwrap()]).map(|signed| signed.bytes().to_vec()).collect()
 }
 

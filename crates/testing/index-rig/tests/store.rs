@@ -68,8 +68,11 @@ impl Model {
             .filter(|it| *it > 0)
             .map(|it| output(random.random_range(0..OWNERS), it))
             .collect();
-        let draft =
-            if sum == 0 { Draft::mint(random.random(), outputs) } else { Draft::transfer(inputs, outputs) };
+        let draft = if sum == 0 {
+            Draft::mint(random.random(), outputs)
+        } else {
+            Draft::repeatable_transfer(inputs, outputs)
+        };
         let reference = vec![1; random.random_range(0..3)];
         self.0.push(accept(Draft { reference, ..draft }, self.now() + TICK_US));
     }
@@ -157,7 +160,10 @@ fn stored_bytes_stay_as_they_are() {
     let Output { owner, amount } = output(0, 3);
     let inputs = vec![Input { coin: PaymentId([9; 32]).coin(1), owner, amount }];
     let payment = accept(
-        Draft { reference: "ab".into(), ..Draft::transfer(inputs, vec![output(1, 2), output(0, 1)]) },
+        Draft {
+            reference: "ab".into(),
+            ..Draft::repeatable_transfer(inputs, vec![output(1, 2), output(0, 1)])
+        },
         7,
     );
     let totals = Totals { balance: 1, coins: 2, received: 3, sent: 4 };

@@ -184,7 +184,8 @@ async fn a_rate_limit_counts_the_coins_that_a_client_adds_on_all_its_streams() {
     let connection = Connection::open(&door(&cluster, Some(&token))).await.unwrap();
     let mut limited = Vec::new();
     for index in 0..3 {
-        let dust = Draft::transfer(vec![mint.payment().spend(index)], vec![to(&cluster.alice, 1); 2048]);
+        let dust =
+            Draft::repeatable_transfer(vec![mint.payment().spend(index)], vec![to(&cluster.alice, 1); 2048]);
         let (requests, mut answers) = connection.stream().await.unwrap();
         requests.send([(0, ClientRequest::Submit(cluster.sign(&dust).bytes().clone()))]).await.unwrap();
         let (_, answer) = answers.next().await.unwrap()[0];

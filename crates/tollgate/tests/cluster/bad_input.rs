@@ -60,14 +60,22 @@ async fn bytes_that_break_a_rule_are_rejected_for_that_rule() {
         (raw(Draft { outputs: vec![to(alice, 19)], ..good() }), Unbalanced, None),
         (raw(Draft { outputs: vec![anybody], ..good() }), WeakOwner, None),
         (signed_by(good(), ledger, &[]), SignatureCount, None),
-        (signed_by(Draft::redeem(coins.clone(), Vec::new()), ledger, &[alice]), SignatureCount, None),
+        (
+            signed_by(Draft::repeatable_redeem(coins.clone(), Vec::new()), ledger, &[alice]),
+            SignatureCount,
+            None,
+        ),
         (padded_to(MAX_SIGNED_BYTES), SignatureCount, None),
         (padded_to(MAX_SIGNED_BYTES + 1), Malformed, None),
         (raw(good()), BadSignature, Some(0)),
         (signed_by(good(), ledger, &[mallory]), BadSignature, Some(0)),
         (signed_by(good(), &elsewhere, &[alice]), BadSignature, Some(0)),
         (signed_by(mint(), ledger, &[mallory]), BadSignature, None),
-        (signed_by(Draft::redeem(coins.clone(), Vec::new()), ledger, &[alice, alice]), BadSignature, None),
+        (
+            signed_by(Draft::repeatable_redeem(coins.clone(), Vec::new()), ledger, &[alice, alice]),
+            BadSignature,
+            None,
+        ),
     ];
     for (case, (bytes, reason, input)) in cases.into_iter().enumerate() {
         assert_eq!(

@@ -190,7 +190,7 @@ async fn a_token_sees_only_its_own_owners_and_only_until_it_is_revoked() {
 
     let to_bob = mint_to(&cluster, &bob, 10).await;
     let coins = cluster.coins(10).await;
-    let spend = cluster.sign(&Draft::transfer(vec![coins[0]], vec![to(&bob, 10)]));
+    let spend = cluster.sign(&Draft::repeatable_transfer(vec![coins[0]], vec![to(&bob, 10)]));
     cluster.via(0).submit(&spend).await.unwrap();
 
     let (mut of_shop, mut of_bob) = (reader(&shop, &[alice]), reader(&auditor, &[bob.public()]));

@@ -107,7 +107,7 @@ async fn payments_that_are_asked_for_and_never_read_do_not_fill_a_node() {
     let outputs = Vec::from_iter(owners.iter().map(|owner| to(owner, 1)));
     let mint = cluster.sign(&Draft::mint(0, outputs.clone()));
     let inputs = (0..2048).map(|index| mint.payment().spend(index)).collect();
-    let large = Draft::transfer(inputs, outputs).expiring(*EXPIRY).seal().unwrap();
+    let large = Draft::repeatable_transfer(inputs, outputs).expiring(*EXPIRY).seal().unwrap();
     let large = large.sign(&cluster.ledger, &Vec::from_iter(&owners)).unwrap();
     cluster.accept_all(&[mint, large.clone()]).await;
     sleep(Duration::from_secs(3)).await;
@@ -200,7 +200,7 @@ async fn a_token_for_one_owner_reads_nobody_elses_payments() {
         cluster.via(0).submit(&payment).await.unwrap();
         coin = payment.payment().spend(0);
     }
-    let purchase = cluster.sign(&Draft::transfer(vec![coin], vec![to(&owner, 10)]));
+    let purchase = cluster.sign(&Draft::repeatable_transfer(vec![coin], vec![to(&owner, 10)]));
     cluster.via(0).submit(&purchase).await.unwrap();
 
     // The shop knows only its own payment, and follows the inputs.
@@ -234,7 +234,7 @@ async fn one_token_cannot_fill_the_ledger_with_small_coins() {
     while began.elapsed() < 2 * PATIENCE {
         let mut outputs = vec![to(&cluster.alice, 1); 2048];
         outputs[0] = to(&cluster.alice, coin.amount.get() - 2047);
-        let dust = cluster.sign(&Draft::transfer(vec![coin], outputs));
+        let dust = cluster.sign(&Draft::repeatable_transfer(vec![coin], outputs));
         let answer = hoarder.ask_once(ClientRequest::Submit(dust.bytes().clone())).await;
         if matches!(answer, Ok(ClientResponse::Submit(Verdict::Accepted))) {
             coin = dust.payment().spend(0);

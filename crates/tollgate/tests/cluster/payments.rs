@@ -15,7 +15,7 @@ async fn five_owners_on_five_shards_pay_into_a_sixth() {
         inputs.push(cluster.coin_on(shard, owner).await);
     }
     let outputs = vec![to(&cluster.alice, 45), to(&cluster.alice, 5)];
-    let payment = with_home(&shards[5], Draft::transfer(inputs.clone(), outputs)).seal().unwrap();
+    let payment = with_home(&shards[5], Draft::repeatable_transfer(inputs.clone(), outputs)).seal().unwrap();
     assert!(!cluster.via(1).is_accepted(payment.id()).await.unwrap());
 
     cluster.via(0).submit(&payment.sign(&cluster.ledger, &Vec::from_iter(&owners)).unwrap()).await.unwrap();
@@ -55,7 +55,8 @@ async fn a_new_payment_reads_back_whole_at_every_node_and_so_do_its_coins() {
 async fn a_payment_has_1024_inputs_and_1024_outputs() {
     let cluster = TestCluster::start().await;
     let inputs = cluster.coins(1024).await;
-    let payment = cluster.sign(&Draft::transfer(inputs.clone(), vec![to(&cluster.alice, 10); 1024]));
+    let payment =
+        cluster.sign(&Draft::repeatable_transfer(inputs.clone(), vec![to(&cluster.alice, 10); 1024]));
     cluster.via(1).submit(&payment).await.unwrap();
 
     cluster.assert_spent(&inputs).await;
@@ -94,8 +95,9 @@ async fn a_replayed_parent_does_not_revive_its_spent_outputs() {
 async fn what_is_minted_and_not_redeemed_is_unspent() {
     let cluster = TestCluster::start().await;
     let coins = cluster.coins(10).await;
-    let with_change = cluster.sign(&Draft::redeem(coins[..4].to_vec(), vec![to(&cluster.alice, 15)]));
-    let in_full = cluster.sign(&Draft::redeem(coins[4..6].to_vec(), Vec::new()));
+    let with_change =
+        cluster.sign(&Draft::repeatable_redeem(coins[..4].to_vec(), vec![to(&cluster.alice, 15)]));
+    let in_full = cluster.sign(&Draft::repeatable_redeem(coins[4..6].to_vec(), Vec::new()));
     cluster.accept_all(&[with_change.clone(), in_full.clone(), with_change, in_full]).await;
 
     cluster.assert_spent(&coins[..6]).await;

@@ -264,7 +264,7 @@ async fn spend_again(old: &mut Released) {
     );
     assert_eq!(spent.len(), 16);
     for coin in spent {
-        let draft = Draft::transfer(vec![coin], vec![to(&alice, coin.amount.get())]);
+        let draft = Draft::repeatable_transfer(vec![coin], vec![to(&alice, coin.amount.get())]);
         let payment = draft.expiring(Expiry(old.made_at as u32 + 3000)).seal().unwrap();
         let signed = payment.sign(&old.local.ledger().unwrap(), &[&alice]).unwrap();
         let is_decided =

@@ -97,7 +97,7 @@ impl TestCluster {
         Draft {
             nonce: rand::random(),
             expiry: *EXPIRY,
-            ..Draft::transfer(inputs.to_vec(), vec![to(&self.alice, sum)])
+            ..Draft::repeatable_transfer(inputs.to_vec(), vec![to(&self.alice, sum)])
         }
     }
 

@@ -71,7 +71,7 @@ pub enum SweepError {
 pub fn sweep_link(head: Input, receipt: Input, expiry: Expiry) -> Result<Payment, InvalidPayment> {
     let total = head.amount.get().checked_add(receipt.amount.get()).and_then(Amount::new);
     let output = Output { owner: head.owner, amount: total.ok_or(InvalidPayment::Overflow)? };
-    Draft::transfer(vec![head, receipt], vec![output]).expiring(expiry).seal()
+    Draft::repeatable_transfer(vec![head, receipt], vec![output]).expiring(expiry).seal()
 }
 
 impl Client {

@@ -120,7 +120,7 @@ async fn prepare(folder: &Path, args: &Args) -> Result<()> {
     export(stores, Limits::default()).await?;
     coins.shuffle(&mut rand::rng());
     for inputs in coins.chunks(2).take(args.payments) {
-        ledger.accept(Draft::transfer(inputs.into(), (0..2).map(output).collect()), 2).await?;
+        ledger.accept(Draft::repeatable_transfer(inputs.into(), (0..2).map(output).collect()), 2).await?;
     }
     ledger.upload().await
 }

@@ -64,7 +64,10 @@ mod tests {
                 |count| vec![Output { owner: PublicKey([1; 32]), amount: Amount::new(1).unwrap() }; count];
             let draft = match inputs.len() {
                 0 => Draft::mint(serial, outputs(2)),
-                count => Draft { placement: Placement::Scatter, ..Draft::transfer(inputs, outputs(count)) },
+                count => Draft {
+                    placement: Placement::Scatter,
+                    ..Draft::repeatable_transfer(inputs, outputs(count))
+                },
             };
             let timestamp = serial * STEP_US;
             let payment =

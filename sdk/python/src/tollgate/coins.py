@@ -26,6 +26,7 @@ def pay(
     change_to: str,
     reference: bytes = b"",
     expiry: int | None = None,
+    nonce: int | None = None,
 ) -> Payment:
     """A transfer from some of `coins`. Its outputs are `payees`, in order, and then any change."""
     outputs = list(payees)
@@ -33,11 +34,11 @@ def pay(
     inputs = choose_coins(coins, amount)
     if change := sum(coin.amount for coin in inputs) - amount:
         outputs.append(Output(change_to, change))
-    return Payment.transfer(inputs, outputs, reference, expiry=expiry)
+    return Payment.transfer(inputs, outputs, reference, expiry=expiry, nonce=nonce)
 
 
 def sweep_link(head: Coin, receipt: Coin, expiry: int) -> Payment:
-    """The link of a sweep chain that adds `receipt` to `head`."""
+    """The link of a sweep chain that adds `receipt` to `head`. The same arguments give the same link."""
     return Payment.transfer(
-        [head, receipt], [Output(head.owner, head.amount + receipt.amount)], expiry=expiry
+        [head, receipt], [Output(head.owner, head.amount + receipt.amount)], expiry=expiry, nonce=0
     )

@@ -98,6 +98,9 @@ class Payment:
 
     The same fields with another expiry are another payment, so make a payment once and save it. Where `expiry`
     is optional, it is five minutes ahead by this machine's clock. `Client.expiry` does not rely on that clock.
+
+    Payments that are alike in every field are one payment. So `transfer`, `mint` and `redeem` draw a random nonce,
+    unless you give one and an expiry.
     """
 
     kind: Kind
@@ -117,12 +120,14 @@ class Payment:
         reference: bytes = b"",
         *,
         expiry: int | None = None,
+        nonce: int | None = None,
     ) -> Self:
         """Follows its first input, unless it is a wide payout."""
         outputs = tuple(outputs)
         placement = Placement.SCATTER if len(outputs) > _MOST_OUTPUTS_THAT_FOLLOW else Placement.FOLLOW
+        nonce = _or_random(nonce, expiry)
         return cls(
-            Kind.TRANSFER, placement, tuple(inputs), outputs, reference=reference, expiry=_or_default(expiry)
+            Kind.TRANSFER, placement, tuple(inputs), outputs, nonce, reference, expiry=_or_default(expiry)
         )
 
     @classmethod
@@ -134,10 +139,8 @@ class Payment:
         *,
         expiry: int | None = None,
     ) -> Self:
-        """Mints that are alike in every field are one mint. The nonce is random, unless you give one and an expiry."""
-        if nonce is not None and expiry is None:
-            raise ValueError("a nonce alone does not make a mint safe to repeat: give the same expiry too")
-        nonce = secrets.randbits(64) if nonce is None else nonce
+        """Makes new money."""
+        nonce = _or_random(nonce, expiry)
         return cls(
             Kind.MINT, Placement.SCATTER, (), tuple(outputs), nonce, reference, expiry=_or_default(expiry)
         )
@@ -150,10 +153,13 @@ class Payment:
         reference: bytes = b"",
         *,
         expiry: int | None = None,
+        nonce: int | None = None,
     ) -> Self:
         """Removes from the ledger what `inputs` hold beyond `change`."""
-        expiry = _or_default(expiry)
-        return cls(Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), 0, reference, expiry=expiry)
+        nonce, expiry = _or_random(nonce, expiry), _or_default(expiry)
+        return cls(
+            Kind.REDEEM, Placement.FOLLOW, tuple(inputs), tuple(change), nonce, reference, expiry=expiry
+        )
 
     @staticmethod
     def decode(body: bytes) -> "Payment":
@@ -305,6 +311,12 @@ def check_hex(text: str, what: str) -> None:
 
 def _or_default(expiry: int | None) -> int:
     return int(time.time()) + DEFAULT_LIFETIME_S if expiry is None else expiry
+
+
+def _or_random(nonce: int | None, expiry: int | None) -> int:
+    if nonce is not None and expiry is None:
+        raise ValueError("a nonce alone does not make a payment safe to repeat: give the same expiry too")
+    return secrets.randbits(64) if nonce is None else nonce
 
 
 def _check_holding(owner: str, amount: int) -> None:

@@ -62,7 +62,13 @@ class PaymentRequest:
         return f"{_SCHEME}:{self.address}?{query.replace('~', '%7E')}"
 
     def pay(
-        self, ledger: Ledger, coins: Iterable[Coin], *, change_to: str, expiry: int | None = None
+        self,
+        ledger: Ledger,
+        coins: Iterable[Coin],
+        *,
+        change_to: str,
+        expiry: int | None = None,
+        nonce: int | None = None,
     ) -> Payment:
         """The transfer that settles it. If it names no amount, first give it one with `dataclasses.replace`."""
         if ledger.id != self.ledger:
@@ -70,7 +76,9 @@ class PaymentRequest:
         if self.amount is None:
             raise ValueError("the request names no amount")
         payee = Output.to(self.address, self.amount)
-        return pay(coins, [payee], change_to=change_to, reference=self.reference.encode(), expiry=expiry)
+        return pay(
+            coins, [payee], change_to=change_to, reference=self.reference.encode(), expiry=expiry, nonce=nonce
+        )
 
     def is_settled_by(self, accepted: Payment) -> bool:
         """Whether the payment has this reference and pays enough. It must be known to be accepted on this ledger."""

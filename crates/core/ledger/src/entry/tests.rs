@@ -27,9 +27,9 @@ fn payment() -> impl Strategy<Value = Payment> {
         let outputs = inputs.iter().map(|&Input { owner, amount, .. }| Output { owner, amount }).collect();
         let draft = match kind {
             0 => Draft::mint(0, outputs),
-            1 => Draft::redeem(inputs, Vec::new()),
-            2 => Draft::transfer(inputs, outputs),
-            _ => Draft { placement: Placement::Scatter, ..Draft::transfer(inputs, outputs) },
+            1 => Draft::repeatable_redeem(inputs, Vec::new()),
+            2 => Draft::repeatable_transfer(inputs, outputs),
+            _ => Draft { placement: Placement::Scatter, ..Draft::repeatable_transfer(inputs, outputs) },
         };
         Draft { nonce, reference, ..draft }.expiring(Expiry(expiry)).seal().ok()
     })

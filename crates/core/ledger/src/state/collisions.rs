@@ -52,7 +52,7 @@ fn one_entry_is_not_claimed_under_two_ids() {
     let claim = |payment, input| Write::Claim { payment, ticket: TICKET, input };
     assert!(matches!(state.apply(&claim(holder, coin)), ShardReply::Claimed { .. }));
 
-    let spend = commit(&Draft::transfer(vec![twin], vec![output(10)]).seal().unwrap());
+    let spend = commit(&Draft::repeatable_transfer(vec![twin], vec![output(10)]).seal().unwrap());
     for write in [claim(holder, twin), claim(rival, twin), spend] {
         let held = ShardReply::Refused { input: 0, obstacle: Obstacle::Held { holder } };
         assert_eq!(apply_as(&mut state, &write, coin), held);
@@ -62,7 +62,7 @@ fn one_entry_is_not_claimed_under_two_ids() {
 #[test]
 fn one_entry_does_not_pay_for_two_inputs_of_a_payment() {
     let (mut state, coin, twin) = coin_and_twin();
-    let payment = Draft::transfer(vec![coin, twin], vec![output(20)]).seal().unwrap();
+    let payment = Draft::repeatable_transfer(vec![coin, twin], vec![output(20)]).seal().unwrap();
     assert!(matches!(apply_as(&mut state, &commit(&payment), coin), ShardReply::Refused { input: 1, .. }));
     assert_eq!(state.audit().unspent, 10);
 }

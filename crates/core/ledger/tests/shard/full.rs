@@ -64,7 +64,7 @@ impl FullShard {
             (0..elsewhere).map(|index| Input { coin: PaymentId(parent).coin(index), owner, amount });
         let inputs: Vec<Input> = foreign.chain(self.coins.drain(..here)).collect();
         let sum = inputs.iter().map(|input| input.amount.get()).sum();
-        let payment = self.at_home(Draft::transfer(inputs, outputs(made, sum)));
+        let payment = self.at_home(Draft::repeatable_transfer(inputs, outputs(made, sum)));
         Op::Write(Write::Commit {
             payment,
             ticket: ticket(1),

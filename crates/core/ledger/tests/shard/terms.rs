@@ -44,8 +44,10 @@ fn hold() -> (TestLeader, [Payment; 2]) {
     assert_eq!(leader.call(commit(&parent, 1)), ACCEPTED);
     pass(&mut leader, START_S..=START_S);
     let spend = |coin: Input, who, expiry: u64| {
-        let payment =
-            Draft::transfer(vec![coin], vec![output]).expiring(Expiry(expiry as u32)).seal().unwrap();
+        let payment = Draft::repeatable_transfer(vec![coin], vec![output])
+            .expiring(Expiry(expiry as u32))
+            .seal()
+            .unwrap();
         Proposal::new(ledger(), payment, vec![policy.clone()])
             .sign(&key(who))
             .finish()

@@ -15,7 +15,7 @@ const MOST_LOOKUPS_IN_A_TURN: usize = 8192 + 2 * MAX_INPUTS;
 fn gather(inputs: &[Input], nonce: u64) -> Payment {
     let amount = Amount::new(inputs.iter().map(|input| input.amount.get()).sum()).unwrap();
     let output = Output { owner: PublicKey([2; 32]), amount };
-    Draft { nonce, ..Draft::transfer(inputs.to_vec(), vec![output]) }.seal().unwrap()
+    Draft { nonce, ..Draft::repeatable_transfer(inputs.to_vec(), vec![output]) }.seal().unwrap()
 }
 
 /// Payments that each make one coin, and those coins.

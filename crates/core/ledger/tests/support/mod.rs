@@ -166,7 +166,7 @@ pub fn mint(nonce: u64) -> Payment {
 /// Payments of one coin with different nonces are rivals.
 pub fn pay(input: Input, nonce: u64) -> Payment {
     let output = Output { owner: PublicKey([2; 32]), amount: input.amount };
-    Draft { nonce, ..Draft::transfer(vec![input], vec![output]) }.seal().unwrap()
+    Draft { nonce, ..Draft::repeatable_transfer(vec![input], vec![output]) }.seal().unwrap()
 }
 
 pub fn ticket(time_us: u64) -> Ticket {

@@ -61,7 +61,8 @@ fn any_draft() -> impl Strategy<Value = Draft> {
 
 fn samples() -> Vec<SignedPayment> {
     let two_owners = vec![input(0, ALICE, 1), input(1, BOB, 256)];
-    let redemption = Draft { reference: b"note".into(), ..Draft::redeem(two_owners, vec![output(BOB, 1)]) };
+    let redemption =
+        Draft { reference: b"note".into(), ..Draft::repeatable_redeem(two_owners, vec![output(BOB, 1)]) };
     [transfer(), Draft::mint(1, vec![output(ALICE, 1)]), redemption].iter().map(sign).collect()
 }
 

@@ -39,7 +39,8 @@ fn input(index: u16, who: u8, amount: u64) -> Input {
 
 /// Alice pays Bob 70 of her 100.
 fn transfer() -> Draft {
-    Draft::transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)]).expiring(EXPIRY)
+    Draft::repeatable_transfer(vec![input(0, ALICE, 100)], vec![output(BOB, 70), output(ALICE, 30)])
+        .expiring(EXPIRY)
 }
 
 fn sign(draft: &Draft) -> SignedPayment {

@@ -59,7 +59,8 @@ fn signed_by(mut proposal: Proposal, signers: &[u8]) -> Proposal {
 /// A coin of Alice's and one of the policy's, so she signs besides `signers`.
 fn spend(policy: Policy, expiry: u32, signers: &[u8]) -> Proposal {
     let inputs = vec![input(0, ALICE, 1), Input { owner: policy.owner(), ..input(1, ALICE, 2) }];
-    let payment = Draft::transfer(inputs, vec![output(BOB, 3)]).expiring(Expiry(expiry)).seal().unwrap();
+    let payment =
+        Draft::repeatable_transfer(inputs, vec![output(BOB, 3)]).expiring(Expiry(expiry)).seal().unwrap();
     signed_by(Proposal::new(ledger(), payment, vec![policy]), &[signers, &[ALICE]].concat())
 }
 
@@ -217,7 +218,8 @@ fn proofs_beyond_their_limit_are_refused() {
             Vec::from_iter((0..count).map(|n| format!("all({}, after({n}))", signer(BOB)).parse().unwrap()));
         let inputs =
             (0..).zip(&policies).map(|(n, it): (_, &Policy)| Input { owner: it.owner(), ..input(n, BOB, 1) });
-        let payment = Draft::transfer(inputs.collect(), vec![output(BOB, count.into())]).seal().unwrap();
+        let payment =
+            Draft::repeatable_transfer(inputs.collect(), vec![output(BOB, count.into())]).seal().unwrap();
         Proposal::new(ledger(), payment, policies).sign(&key(BOB)).finish().map(|it| it.signatures().len())
     };
     assert_eq!(

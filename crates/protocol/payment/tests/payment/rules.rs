@@ -23,7 +23,8 @@ fn small_inputs(count: usize) -> Vec<Input> {
 
 #[test]
 fn a_transfer_balances_exactly() {
-    let paying = |amount| fault(Draft::transfer(vec![input(0, ALICE, 100)], vec![output(BOB, amount)]));
+    let paying =
+        |amount| fault(Draft::repeatable_transfer(vec![input(0, ALICE, 100)], vec![output(BOB, amount)]));
     assert_eq!(paying(100), None);
     assert_eq!(paying(99), Some(Unbalanced { inputs: 100, outputs: 99 }));
     assert_eq!(paying(101), Some(Unbalanced { inputs: 100, outputs: 101 }));
@@ -42,34 +43,40 @@ fn a_mint_has_outputs_but_no_inputs_and_scatters() {
 
 #[test]
 fn a_redemption_removes_something() {
-    let keeping = |change| fault(Draft::redeem(vec![input(0, ALICE, 100)], change));
+    let keeping = |change| fault(Draft::repeatable_redeem(vec![input(0, ALICE, 100)], change));
     assert_eq!(keeping(vec![]), None);
     assert_eq!(keeping(vec![output(ALICE, 99)]), None);
     assert_eq!(keeping(vec![output(ALICE, 100)]), Some(Unbalanced { inputs: 100, outputs: 100 }));
-    assert_eq!(fault(Draft::redeem(vec![], vec![])), Some(NoInputs));
+    assert_eq!(fault(Draft::repeatable_redeem(vec![], vec![])), Some(NoInputs));
 }
 
 #[test]
 fn sums_that_would_balance_only_by_wrapping_are_refused() {
     let wrapping_outputs = vec![output(BOB, u64::MAX), output(BOB, 2)];
-    assert_eq!(fault(Draft::transfer(vec![input(0, ALICE, 1)], wrapping_outputs.clone())), Some(Overflow));
+    assert_eq!(
+        fault(Draft::repeatable_transfer(vec![input(0, ALICE, 1)], wrapping_outputs.clone())),
+        Some(Overflow)
+    );
     assert_eq!(fault(Draft::mint(0, wrapping_outputs)), Some(Overflow));
     let wrapping_inputs = vec![input(0, ALICE, u64::MAX), input(1, ALICE, 2)];
-    assert_eq!(fault(Draft::transfer(wrapping_inputs, vec![output(BOB, 1)])), Some(Overflow));
-    assert_eq!(fault(Draft::transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)])), None);
+    assert_eq!(fault(Draft::repeatable_transfer(wrapping_inputs, vec![output(BOB, 1)])), Some(Overflow));
+    assert_eq!(
+        fault(Draft::repeatable_transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)])),
+        None
+    );
 }
 
 #[test]
 fn the_first_repeat_of_a_coin_is_named_whatever_is_said_of_its_owner() {
     let inputs = vec![input(5, ALICE, 1), input(3, ALICE, 1), input(5, BOB, 2), input(3, ALICE, 1)];
-    assert_eq!(fault(Draft::transfer(inputs, vec![output(BOB, 5)])), Some(RepeatedInput(2)));
+    assert_eq!(fault(Draft::repeatable_transfer(inputs, vec![output(BOB, 5)])), Some(RepeatedInput(2)));
 }
 
 #[test]
 fn the_largest_payment_is_allowed_and_nothing_larger() {
     let largest = Draft {
         reference: vec![b'r'; MAX_REFERENCE_BYTES],
-        ..Draft::transfer(small_inputs(MAX_INPUTS), vec![output(BOB, 1); MAX_OUTPUTS])
+        ..Draft::repeatable_transfer(small_inputs(MAX_INPUTS), vec![output(BOB, 1); MAX_OUTPUTS])
     };
     let signed = largest.seal().unwrap().with_signatures(&vec![[0; 64]; MAX_INPUTS]).unwrap();
     assert_eq!(signed.bytes().len() + 64, MAX_SIGNED_BYTES, "which has room for the issuer's too");
@@ -103,14 +110,14 @@ fn an_id_ends_in_the_expiry_and_another_expiry_makes_another_payment() {
 
 #[test]
 fn only_wide_payouts_scatter() {
-    let placement = |outputs| Draft::transfer(vec![], vec![output(BOB, 1); outputs]).placement;
+    let placement = |outputs| Draft::repeatable_transfer(vec![], vec![output(BOB, 1); outputs]).placement;
     assert_eq!((placement(8), placement(9)), (Placement::Follow, Placement::Scatter));
 }
 
 #[test]
 fn each_owner_signs_once_in_order_of_appearance_and_the_issuer_last() {
     let inputs = vec![input(0, BOB, 1), input(1, ALICE, 1), input(2, BOB, 1)];
-    let redemption = Draft::redeem(inputs, vec![]).seal().unwrap();
+    let redemption = Draft::repeatable_redeem(inputs, vec![]).seal().unwrap();
     assert_eq!(redemption.kind(), PaymentKind::Redeem);
     assert!(redemption.signers(&ledger()).eq([BOB, ALICE, ISSUER].map(|who| key(who).public())));
     for wrong in [0, 2, 4] {
@@ -140,4 +147,14 @@ fn text_forms_take_only_plain_digits_in_range() {
     for bad in ["", ":", ":+1", ":65536", ":1:1", "ab:1"] {
         assert!(format!("{}{bad}", coin.payment).parse::<CoinId>().is_err(), "{bad:?}");
     }
+}
+
+#[test]
+fn two_drafts_that_are_alike_are_two_payments_unless_they_are_made_repeatable() {
+    let is_one = |draft: fn(Vec<Input>, Vec<Output>) -> Draft, kept| {
+        let id = || draft(vec![input(0, ALICE, 5)], vec![output(BOB, kept)]).seal().unwrap().id();
+        id() == id()
+    };
+    assert!(!is_one(Draft::transfer, 5) && !is_one(Draft::redeem, 4));
+    assert!(is_one(Draft::repeatable_transfer, 5) && is_one(Draft::repeatable_redeem, 4));
 }

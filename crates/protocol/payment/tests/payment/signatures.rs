@@ -21,7 +21,7 @@ proptest! {
     #[test]
     fn a_forgery_hurts_only_its_own_payment(forged in prop::collection::vec(prop::option::weighted(0.15, 0..3usize), 0..40)) {
         let inputs = vec![input(0, BOB, 1), input(1, BOB, 1), input(2, ALICE, 1)];
-        let redemption = Draft::redeem(inputs, vec![]);
+        let redemption = Draft::repeatable_redeem(inputs, vec![]);
         let payments = (0..).zip(&forged).map(|(nonce, forged)| {
             let signed = sign(&Draft { nonce, ..redemption.clone() });
             let mut signatures = signed.signatures().to_vec();

@@ -26,19 +26,22 @@ fn valid_drafts() -> Vec<(&'static str, Draft)> {
             Draft { nonce: u64::MAX - 1, reference: b"invoice 42".into(), ..transfer() },
         ),
         ("the first transfer, expiring a second later", transfer().expiring(Expiry(EXPIRY.0 + 1))),
-        ("two owners, one of them twice", Draft::transfer(shared, vec![output(ALICE, 6)]).expiring(EXPIRY)),
+        (
+            "two owners, one of them twice",
+            Draft::repeatable_transfer(shared, vec![output(ALICE, 6)]).expiring(EXPIRY),
+        ),
         (
             "the largest amount and expiry",
-            Draft::transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)]),
+            Draft::repeatable_transfer(vec![input(0, ALICE, u64::MAX)], vec![output(BOB, u64::MAX)]),
         ),
         ("a mint", Draft::mint(1, vec![output(ALICE, 1000), output(BOB, 1)]).expiring(EXPIRY)),
         (
             "a redemption with change",
-            Draft::redeem(vec![input(0, ALICE, 100)], vec![output(ALICE, 40)]).expiring(EXPIRY),
+            Draft::repeatable_redeem(vec![input(0, ALICE, 100)], vec![output(ALICE, 40)]).expiring(EXPIRY),
         ),
         (
             "the issuer redeems its own coin, and signs twice",
-            Draft::redeem(vec![input(0, ISSUER, 5)], vec![]).expiring(EXPIRY),
+            Draft::repeatable_redeem(vec![input(0, ISSUER, 5)], vec![]).expiring(EXPIRY),
         ),
     ]
 }
@@ -54,8 +57,9 @@ fn invalid_submissions() -> Vec<(&'static str, Vec<u8>, Reason, Option<u16>)> {
         [payment.body(), signatures.as_flattened()].concat()
     };
     let mint = || Draft::mint(1, vec![output(ALICE, 1)]);
-    let twice = Draft::transfer(vec![input(0, ALICE, 1); 2], vec![output(BOB, 2)]);
-    let two_owners = Draft::transfer(vec![input(0, ALICE, 1), input(1, BOB, 1)], vec![output(BOB, 2)]);
+    let twice = Draft::repeatable_transfer(vec![input(0, ALICE, 1); 2], vec![output(BOB, 2)]);
+    let two_owners =
+        Draft::repeatable_transfer(vec![input(0, ALICE, 1), input(1, BOB, 1)], vec![output(BOB, 2)]);
     vec![
         ("nothing", vec![], Reason::Malformed, None),
         ("a header cut short", good[..19].to_vec(), Reason::Malformed, None),

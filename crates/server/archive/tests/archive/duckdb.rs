@@ -32,8 +32,10 @@ async fn duckdb_says_who_paid_whom_how_much() {
     let ledger = Ledger { id: LEDGER, issuer: issuer.public() };
     let to = |key: &SecretKey, amount| Output { owner: key.public(), amount: Amount::new(amount).unwrap() };
     let mint = Draft::mint(0, vec![to(&alice, u64::MAX - 5), to(&alice, 5)]).seal().unwrap();
-    let pay =
-        Draft::transfer(vec![mint.spend(0), mint.spend(1)], vec![to(&bob, 30), to(&alice, u64::MAX - 30)]);
+    let pay = Draft::repeatable_transfer(
+        vec![mint.spend(0), mint.spend(1)],
+        vec![to(&bob, 30), to(&alice, u64::MAX - 30)],
+    );
     let pay =
         Draft { reference: b"invoice 7".into(), ..pay }.seal().unwrap().sign(&ledger, &[&alice]).unwrap();
     let mint = mint.sign(&ledger, &[&issuer]).unwrap();

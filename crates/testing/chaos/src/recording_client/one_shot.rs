@@ -36,6 +36,9 @@ impl RecordingClient {
     /// A payment with an output for each input, whose home is any shard.
     pub fn scatter(&self, inputs: &[Input]) -> SignedPayment {
         let outputs = inputs.iter().map(|input| self.output(input.amount.get())).collect();
-        self.sign(&Draft { placement: Placement::Scatter, ..Draft::transfer(inputs.to_vec(), outputs) })
+        self.sign(&Draft {
+            placement: Placement::Scatter,
+            ..Draft::repeatable_transfer(inputs.to_vec(), outputs)
+        })
     }
 }

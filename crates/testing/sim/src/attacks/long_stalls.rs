@@ -24,7 +24,7 @@ fn stall_with_claims(script: &mut AttackScript) -> [Payment; 2] {
     let ([one, two, three], near, far) = (script.members(), mint(script, true), mint(script, false));
     script.world.clients.paused = true;
     let payments = [(unseen_beside(near.spend(0)), 0), (near.spend(1), 1)].map(|(first, index)| {
-        let draft = Draft::transfer(vec![first, far.spend(index)], vec![output(2)]);
+        let draft = Draft::repeatable_transfer(vec![first, far.spend(index)], vec![output(2)]);
         draft.expiring(soon(script)).seal().expect("the sums agree")
     });
     for payment in &payments {

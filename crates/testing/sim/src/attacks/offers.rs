@@ -115,7 +115,7 @@ pub fn rings(script: &mut AttackScript) {
         let ring = coins.split_off(coins.len() - script.world.rng.number(2..=8));
         for (&one, &other) in ring.iter().zip(ring.iter().cycle().skip(1)) {
             let placement = script.world.rng.pick(&[Placement::Follow, Placement::Scatter]);
-            let draft = Draft { placement, ..Draft::transfer(vec![one, other], vec![output(2)]) };
+            let draft = Draft { placement, ..Draft::repeatable_transfer(vec![one, other], vec![output(2)]) };
             let node = script.world.rng.pick(&nodes);
             script.ask(node, ClientRequest::Submit(draft.seal().expect("the sums agree")));
         }

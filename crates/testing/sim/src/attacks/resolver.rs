@@ -22,8 +22,9 @@ pub fn slow_log(script: &mut AttackScript) {
     let [leader, followers @ ..] = script.members::<3>();
     let (far, near) = (mint(script, false), mint(script, true));
     let inputs = [near.spend(0)].into_iter().chain((0..INPUTS).map(|index| far.spend(index))).collect();
-    let payment =
-        Draft::transfer(inputs, vec![output(u64::from(INPUTS) + 1)]).seal().expect("the sums agree");
+    let payment = Draft::repeatable_transfer(inputs, vec![output(u64::from(INPUTS) + 1)])
+        .seal()
+        .expect("the sums agree");
     let before = writes(script);
 
     // The Commit stays in the home's log for long enough to be asked about, and too briefly for an election.
@@ -44,7 +45,8 @@ pub fn slow_log(script: &mut AttackScript) {
 pub fn stuck_rival(script: &mut AttackScript) {
     const RESEND_EVERY: Duration = Duration::from_millis(20);
     let (far, near) = (mint(script, false), mint(script, true));
-    let transfer = |inputs, sum| Draft::transfer(inputs, vec![output(sum)]).seal().expect("the sums agree");
+    let transfer =
+        |inputs, sum| Draft::repeatable_transfer(inputs, vec![output(sum)]).seal().expect("the sums agree");
     let (rival, own) = (transfer(vec![near.spend(0), far.spend(0)], 2), transfer(vec![near.spend(0)], 1));
     let [one, other, _] = script.members();
     script.silence_directory();
@@ -174,7 +176,7 @@ pub fn mint_coins(script: &mut AttackScript, on_the_shard: bool, coins: u16) -> 
 /// A payment with one output, whose home is that of its first input.
 pub fn merge(inputs: Vec<Input>) -> Payment {
     let sum = output(inputs.iter().map(|input| input.amount.get()).sum());
-    Draft::transfer(inputs, vec![sum]).seal().expect("the sums agree")
+    Draft::repeatable_transfer(inputs, vec![sum]).seal().expect("the sums agree")
 }
 
 /// An input on the same shard as this one, whose parent nobody will ever send.

@@ -32,7 +32,7 @@ impl SimWorkload {
         let count = self.rng.number(15..=24);
         let inputs = self.take(count)?;
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);
-        let wide = self.seal(Draft::transfer(inputs.clone(), outputs));
+        let wide = self.seal(Draft::repeatable_transfer(inputs.clone(), outputs));
         let mut requests = vec![ClientRequest::Submit(wide); self.rng.number(1..=2)];
         if self.rng.chance(0.5) {
             let few = vec![self.rng.pick(&inputs), self.rng.pick(&inputs)];
@@ -73,7 +73,7 @@ impl SimWorkload {
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), 1);
         let ago = self.rng.pick(&[0, 1, 2, 4, 8, 3600, u32::MAX]);
         let expiry = Expiry((self.true_time.seconds() as u32).saturating_sub(ago));
-        let parent = self.seal_expiring(Draft::transfer(inputs, outputs), expiry);
+        let parent = self.seal_expiring(Draft::repeatable_transfer(inputs, outputs), expiry);
         let child = self.transfer(vec![parent.spend(0)]);
         let reads = self.reads_about(&parent).into_iter().map(|it| it.1);
         self.within(2000.0, reads.chain([parent, child].map(ClientRequest::Submit)).collect())
@@ -106,7 +106,8 @@ impl SimWorkload {
     fn diamond(&mut self) -> Option<Vec<Planned>> {
         let inputs = self.take(1)?;
         let outputs = self.share_out(inputs[0].amount.get(), 3);
-        let top = Some(self.seal(Draft::transfer(inputs, outputs))).filter(|it| it.output_count() == 3)?;
+        let top = Some(self.seal(Draft::repeatable_transfer(inputs, outputs)))
+            .filter(|it| it.output_count() == 3)?;
         let [left, right] = [0, 1].map(|index| self.transfer(vec![top.spend(index)]));
         let mut inputs = vec![left.spend(0), right.spend(0), top.spend(2)];
         self.rng.shuffle(&mut inputs);

@@ -142,7 +142,7 @@ impl SimWorkload {
         let inputs = self.take(2)?;
         let count = self.rng.number(0..=1);
         let change = self.share_out(inputs[0].amount.get(), count);
-        Some(vec![submit(self.seal(Draft::redeem(inputs, change)))])
+        Some(vec![submit(self.seal(Draft::repeatable_redeem(inputs, change)))])
     }
 
     /// Payments for one coin, some with coins of their own, and some sent twice.
@@ -279,7 +279,7 @@ impl SimWorkload {
         self.wallet.extend(&inputs);
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), 1);
         let expiry = Expiry((self.true_time + 2 * MAX_LIFETIME).seconds() as u32);
-        Some(vec![submit(self.seal_expiring(Draft::transfer(inputs, outputs), expiry))])
+        Some(vec![submit(self.seal_expiring(Draft::repeatable_transfer(inputs, outputs), expiry))])
     }
 
     fn replay(&mut self) -> Option<Vec<Planned>> {
@@ -333,7 +333,7 @@ impl SimWorkload {
         let outputs = self.share_out(inputs.iter().map(|input| input.amount.get()).sum(), count);
         let scatters = self.rng.chance(self.scatter_share);
         let placement = if scatters { Placement::Scatter } else { Placement::Follow };
-        self.seal(Draft { placement, ..Draft::transfer(inputs, outputs) })
+        self.seal(Draft { placement, ..Draft::repeatable_transfer(inputs, outputs) })
     }
 
     fn share_out(&mut self, total: u64, count: usize) -> Vec<Output> {

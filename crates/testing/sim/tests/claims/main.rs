@@ -40,7 +40,7 @@ fn pay(coins: &[u16], home: u16) -> Payment {
 
 fn pay_by(expiry: Expiry, coins: &[u16], home: u16) -> Payment {
     let inputs: Vec<Input> = coins.iter().map(|&slot| mint(slot).spend(0)).collect();
-    in_slot(home, Draft::transfer(inputs, output(coins.len())).expiring(expiry))
+    in_slot(home, Draft::repeatable_transfer(inputs, output(coins.len())).expiring(expiry))
 }
 
 /// Checks one case without Offers. Offers multiply its states by two to five, so it is checked with them too only if

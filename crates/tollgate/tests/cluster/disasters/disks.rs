@@ -201,7 +201,8 @@ async fn spools_are_read_from_their_pages_and_a_rotten_page_costs_only_its_shard
     for (shard, mint) in shards.iter().zip(&mints[..2]) {
         let mut inputs = Vec::from_iter((1..256).map(|index| mint.payment().spend(index)));
         for _ in 0..TRANSFERS {
-            let transfer = with_home(shard, Draft::transfer(inputs, outputs.clone())).seal().unwrap();
+            let transfer =
+                with_home(shard, Draft::repeatable_transfer(inputs, outputs.clone())).seal().unwrap();
             let transfer = transfer.sign(&old.ledger, &signers).unwrap();
             old.via(0).submit(&transfer).await.unwrap();
             inputs = (0..255).map(|index| transfer.payment().spend(index)).collect();

@@ -26,8 +26,10 @@ async fn a_shop_sees_its_money(cluster: &TestCluster, index: &IndexProcess) {
     assert_eq!(balance(index, shop).await, 0);
     let funds = mint(cluster, &cluster.alice, &[1000, 50, 7], b"").await;
 
-    let draft =
-        Draft::transfer(vec![funds.payment().spend(0)], vec![to(&shop_key, 250), to(&cluster.alice, 750)]);
+    let draft = Draft::repeatable_transfer(
+        vec![funds.payment().spend(0)],
+        vec![to(&shop_key, 250), to(&cluster.alice, 750)],
+    );
     let purchase = cluster.sign(&Draft { reference: "=1+1; \"é\"".into(), ..draft });
     let invoice =
         api.get(shop, "payments?reference=%3D1%2B1%3B+%22%C3%A9%22&wait_for_match=true&timeout_s=60");

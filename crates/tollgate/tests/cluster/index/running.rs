@@ -10,7 +10,7 @@ async fn pay_on(cluster: &TestCluster, head: &mut tollgate_payment::Input, payee
         let outputs = vec![to(&cluster.alice, head.amount.get() - 1), to(payee, 1)];
         let draft = Draft {
             placement: tollgate_payment::Placement::Scatter,
-            ..Draft::transfer(vec![*head], outputs)
+            ..Draft::repeatable_transfer(vec![*head], outputs)
         };
         let payment = cluster.sign(&draft);
         *head = payment.payment().spend(0);

@@ -156,7 +156,7 @@ impl Payer {
         let mut outputs = vec![to(&self.owner, sum / count); count as usize];
         outputs[0] = to(&self.owner, sum / count + sum % count);
         let placement = if rand::random() { Placement::Scatter } else { Placement::Follow };
-        self.sign(Draft { nonce: rand::random(), placement, ..Draft::transfer(inputs, outputs) })
+        self.sign(Draft { nonce: rand::random(), placement, ..Draft::repeatable_transfer(inputs, outputs) })
     }
 
     /// Some payments have expired before they are sent.

@@ -395,7 +395,7 @@ mod tests {
             (Workload::pairs(), Ledger { id: LedgerId([1; 16]), issuer: PublicKey([2; 32]) });
         let stock = Stock::new(ledger, &workload, 100, 7).unwrap().expiring(parent_expiry);
         let parent = stock.mint(0);
-        let child = Draft::transfer(vec![parent.spend(0)], vec![parent.output(0)]);
+        let child = Draft::repeatable_transfer(vec![parent.spend(0)], vec![parent.output(0)]);
         let child = child.expiring(parent_expiry).seal().unwrap();
         let mut tracker = LoadTracker::new(workload.into(), stock.into(), Clients::unconnected(), true);
         let at = Instant::now();

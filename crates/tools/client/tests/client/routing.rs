@@ -59,7 +59,8 @@ fn a_submissions_slot_is_that_of_its_id() {
     let parent = mint(0, vec![output(key(1).public(), 1)]);
     let coin = parent.payment().spend(0);
     for placement in [Placement::Follow, Placement::Scatter] {
-        let draft = Draft { placement, ..Draft::transfer(vec![coin], vec![output(coin.owner, 1)]) };
+        let draft =
+            Draft { placement, ..Draft::repeatable_transfer(vec![coin], vec![output(coin.owner, 1)]) };
         let signed = draft.seal().unwrap().sign(&ledger(), &[&key(1)]).unwrap();
         assert_eq!(slot_of(signed.bytes()), Some(signed.id().slot()));
         assert_eq!(slot_of(&signed.bytes()[..30]), None);

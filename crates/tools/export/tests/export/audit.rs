@@ -38,7 +38,7 @@ async fn sound_ledger() -> (Model, Input) {
 }
 
 fn spend(coin: Input) -> Draft {
-    Draft::transfer(vec![coin], vec![Output { owner: coin.owner, amount: coin.amount }])
+    Draft::repeatable_transfer(vec![coin], vec![Output { owner: coin.owner, amount: coin.amount }])
 }
 
 /// Both audits and the exporter must find it.
@@ -101,7 +101,7 @@ async fn a_repeated_mint_is_found() {
 async fn a_transfer_that_makes_money_is_found() {
     let (mut model, coin) = sound_ledger().await;
     let (id, inputs) = (PaymentId([3; 32]), coin.amount.get());
-    let body = Draft::transfer(vec![coin], vec![model.output(inputs + 1)]).encode().unwrap();
+    let body = Draft::repeatable_transfer(vec![coin], vec![model.output(inputs + 1)]).encode().unwrap();
     model.now += SECOND;
     model.record(id, model.now, &[&body[..], &[0; 64]].concat());
     let why = tollgate_payment::InvalidPayment::Unbalanced { inputs, outputs: inputs + 1 }.to_string();
@@ -192,7 +192,7 @@ async fn an_export_with_the_right_sums_and_a_wrong_coin_is_found() {
     for owner in 0..2 {
         let (mut model, coin) = sound_ledger().await;
         let output = Output { owner: model.owners[owner].public(), amount: coin.amount };
-        model.accept(model.sign(&Draft::transfer(vec![coin], vec![output])));
+        model.accept(model.sign(&Draft::repeatable_transfer(vec![coin], vec![output])));
         model.upload_all().await;
         model.exporter().await.export_now().await.unwrap();
         models.push(model);

@@ -124,11 +124,11 @@ impl Model {
             let mut take = || coins.swap_remove(self.random.random_range(0..coins.len()));
             let draft = match kind {
                 0 | 1 => Draft::mint(0, (1..6).map(|n| self.output(n * 1000)).collect()),
-                2 => Draft::redeem(vec![take()], Vec::new()),
+                2 => Draft::repeatable_redeem(vec![take()], Vec::new()),
                 _ => {
                     let inputs = vec![take(), take()];
                     let sum = inputs[0].amount.get() + inputs[1].amount.get();
-                    Draft::transfer(inputs, vec![self.output(sum / 2), self.output(sum - sum / 2)])
+                    Draft::repeatable_transfer(inputs, vec![self.output(sum / 2), self.output(sum - sum / 2)])
                 }
             };
             let signed = self.sign(&draft);

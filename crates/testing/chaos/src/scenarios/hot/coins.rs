@@ -68,7 +68,7 @@ pub fn pay(
     recording_client.sign(&Draft {
         placement,
         nonce: rand::random(),
-        ..Draft::transfer(inputs.to_vec(), outputs)
+        ..Draft::repeatable_transfer(inputs.to_vec(), outputs)
     })
 }
 

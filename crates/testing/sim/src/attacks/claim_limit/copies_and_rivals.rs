@@ -53,7 +53,7 @@ fn owner_behind_proven_rivals(script: &mut AttackScript, lag_s: i64, per_turn: u
         for nonce in 0..per_turn {
             let rival = Draft {
                 nonce,
-                ..Draft::transfer(vec![far.spend(0), coin, parent.spend(0)], vec![output(3)])
+                ..Draft::repeatable_transfer(vec![far.spend(0), coin, parent.spend(0)], vec![output(3)])
             };
             script.ask(rivals_node, ClientRequest::Submit(rival.seal().expect("the sums agree")));
         }
