@@ -235,6 +235,7 @@
 - [Two wrong clocks took ledger time ahead, and payments expired at once](two-clocks-ahead.md)
 - [A last write that was lost together with its copy cost a node all its replicas](two-damaged-files-cost-every-replica.md)
 - [After a loss was accepted at former members by mistake, nodes never returned to the true directory](two-directories-in-one-era.md)
+- [Two equal payments had one ID, and the payee was paid once](two-equal-payments-had-one-id.md)
 - [In a group of four, one old disk could give a term two leaders](two-of-four.md)
 - [Nothing bounded the number of splits](unbounded-splits.md)
 - [One zone could hold half of the archive's panel](uneven-panel.md)
