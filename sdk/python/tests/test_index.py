@@ -89,6 +89,16 @@ def test_only_enough_of_others_money_settles_an_invoice(cluster: Cluster, index:
         index.wait_for_invoice(replace(request, ledger="0" * 32))
 
 
+def test_an_invoice_is_paid_from_the_moment_of_its_ack(cluster: Cluster, index: Index) -> None:
+    shop, payer = SecretKey.generate(), SecretKey.generate()
+    request = PaymentRequest(index.ledger_id, shop.address, 30, "order")
+    buy(cluster, payer, shop, 29, request.reference)
+    assert index.balance(shop.address) == 29
+    payment = buy(cluster, payer, shop, 30, request.reference)
+    paid = index.wait_for_invoice(request, timeout_s=0)
+    assert paid and paid.id == payment.id
+
+
 def test_refunds_never_exceed_the_payment(cluster: Cluster, index: Index) -> None:
     shop, payer = SecretKey.generate(), SecretKey.generate()
     cluster.mint(shop, 1000)

@@ -125,7 +125,7 @@ impl dyn Service {
             Err(Denied::Revoked) => Level::Revoked,
             Err(_) => Level::Unknown,
         };
-        Ok(Access { level: level.into(), holds_for_ms, is_for_every_owner })
+        Ok(Access { level: level.into(), holds_for_ms, is_for_every_owner, epoch: self.epoch() })
     }
 }
 

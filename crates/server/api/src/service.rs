@@ -27,6 +27,11 @@ use crate::{Caller, Denied};
 pub trait Service: Send + Sync + 'static {
     fn ledger(&self) -> Ledger;
 
+    /// It rises with each restore.
+    fn epoch(&self) -> u32 {
+        0
+    }
+
     /// Who may mint now, as far as the node has heard.
     fn issuer(&self) -> PublicKey {
         self.ledger().issuer

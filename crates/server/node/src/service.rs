@@ -73,6 +73,10 @@ impl Service for PublicService {
         self.ledger
     }
 
+    fn epoch(&self) -> u32 {
+        self.feed.epoch
+    }
+
     fn issuer(&self) -> PublicKey {
         tollgate_payment::Appointment::at(&self.ledger, &self.view.borrow().rotations.all, u64::MAX).issuer
     }

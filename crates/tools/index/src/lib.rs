@@ -8,6 +8,7 @@ mod opening;
 mod present;
 mod reader;
 mod settings;
+mod times;
 mod webhooks;
 
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tollgate_payment::LedgerId;
 pub use crate::opening::Export;
 use crate::present::Clock;
 pub use crate::settings::Settings;
+pub use crate::times::read_time;
 use crate::webhooks::Guard;
 
 /// How often a task that has found no work looks again.

@@ -99,25 +99,35 @@ class Index:
         for page in self._pages(address, "payments", query):
             yield from (Entry.from_json(address, fields) for fields in page["payments"])
 
-    def wait_for_invoice(self, request: PaymentRequest, timeout_s: float = 300) -> Entry | None:
-        """The first payment that settles the request, or None if the index shows none in time.
+    def wait_for_invoice(
+        self, request: PaymentRequest, timeout_s: float = 300, *, since: str | int | None = None
+    ) -> Entry | None:
+        """The first payment that settles the request, or None if none was acked in time.
 
-        It gives the same payment every time, so record that you have delivered.
+        It gives the same payment every time, so record that you have delivered. An index that began from an export can
+        say None only `since` a later time, such as that of the order. Without one, this raises `RequestError`.
         """
         if request.ledger != self.ledger_id:
             raise ValueError(f"the request is for another ledger, {request.ledger}")
         deadline = time.monotonic() + timeout_s
-        query: Json = {"reference": request.reference, "order": "oldest", "wait_for_match": "true"}
+        query: Json = {"reference": request.reference, "order": "oldest", "from": since}
+        poll: Json = {"wait_for_match": "true"}
         while True:
-            query["timeout_s"] = math.ceil(max(0, min(self._poll_s, deadline - time.monotonic())))
-            for page in self._pages(request.address, "payments", query):
+            poll["timeout_s"] = math.ceil(min(self._poll_s, deadline - time.monotonic()))
+            is_last = poll["timeout_s"] <= 0
+            # The index may be behind, so "no" needs an answer that counts every ack.
+            wait = {"wait_for": "now"} if is_last else poll
+            for page in self._pages(request.address, "payments", query | wait):
                 for fields in page["payments"]:
                     if (entry := Entry.from_json(request.address, fields)).settles(request):
                         return entry
-            if time.monotonic() >= deadline:
+            if is_last:
+                if since is None and int(page["start_us"]):
+                    raise RequestError("the invoice may have been paid before the index began")
                 return None
             # A payment that falls short would match again at once.
-            query["from"] = int(page["complete_until_us"]) + 1
+            if page["payments"]:
+                poll["from"] = int(page["complete_until_us"]) + 1
 
     def refund(
         self, paid: Entry, amount: int | None = None, *, to: str | None = None, expiry: int | None = None

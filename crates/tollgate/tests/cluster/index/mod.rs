@@ -1,6 +1,7 @@
 //! `tollgate index` on real clusters and databases. `disasters/losses/indexed.rs` takes it through a restore.
 
 mod access;
+mod moments;
 mod money;
 mod running;
 mod webhooks;

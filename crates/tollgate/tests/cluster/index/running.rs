@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use tollgate_client::Endpoint;
+use tollgate_client::index::{Index, IndexError};
+use tollgate_payment::{Address, PaymentRequest};
+
 use super::*;
 
 /// Alice's first coin is paid on many times, so a payment that counted twice or not at all would show.
@@ -77,7 +81,7 @@ async fn an_index_starts_from_an_export_and_knows_nothing_before_it() {
         tollgate_index_rig::Postgres::new(&[])
     );
     let (shop, alice) = (keys_apart(&cluster), cluster.alice.public());
-    let mut head = mint(&cluster, &cluster.alice, &[1000, 5], b"").await.payment().spend(0);
+    let mut head = mint(&cluster, &cluster.alice, &[1000, 5], b"order").await.payment().spend(0);
     pay_on(&cluster, &mut head, &shop, 10).await;
     let export = async || {
         let printed = cluster.local.command().args(["export", "--once"]).output().unwrap().stdout;
@@ -96,4 +100,8 @@ async fn an_index_starts_from_an_export_and_knows_nothing_before_it() {
         assert_eq!(refusal(&index.api, owner, "balance?at=2020-01-01").await, "400 before_start at");
         assert_eq!(refusal(&index.api, owner, "payments?from=2020-01-01").await, "400 before_start from");
     }
+    let (sdk, ledger) = (Index::new(Endpoint::new(&index.api.url).unwrap()), cluster.via(0).ledger().await);
+    let request = PaymentRequest::new(ledger.unwrap().id, Address(alice), None, "order").unwrap();
+    let found = sdk.unwrap().with_deadline(PATIENCE).wait_for_invoice(&request, Duration::ZERO).await;
+    assert!(matches!(found, Err(IndexError::MaybePaidEarlier(_))), "{found:?}");
 }

@@ -43,6 +43,11 @@ pub enum IndexError {
     OtherLedger(LedgerId),
     #[error("the index began after that payment, so it may lack its refunds")]
     BeganLater,
+    /// Only the caller knows whether its request is newer than this timestamp, and so is unpaid.
+    #[error(
+        "the index began from an export at timestamp {0}, and the invoice may have been paid before that"
+    )]
+    MaybePaidEarlier(u128),
 }
 
 /// Clones share their connections.
@@ -104,32 +109,36 @@ impl Index {
         self.pages(owner, query).map_ok(|page| stream::iter(page.payments.into_iter().map(Ok))).try_flatten()
     }
 
-    /// The first payment that settles the request, or `None` if there is none within `timeout`.
+    /// The first payment that settles the request, or `None` if none was acked before `timeout` had passed.
     pub async fn wait_for_invoice(
         &self,
         request: &PaymentRequest,
         timeout: Duration,
     ) -> Result<Option<Entry>, IndexError> {
-        let (started, mut from) = (Instant::now(), None);
+        let (started, mut from, mut start_us) = (Instant::now(), None, 0);
         self.check_ledger(request.ledger()).await?;
         loop {
             let wait_s = timeout.saturating_sub(started.elapsed()).min(POLL).as_secs_f64().ceil();
-            let mut query = vec![
-                ("reference", request.reference().into()),
-                ("wait_for_match", "true".into()),
-                ("timeout_s", wait_s.to_string()),
-            ];
-            query.extend(from.take());
+            let is_last = wait_s == 0.0;
+            let mut query = vec![("reference", request.reference().into())];
+            if is_last {
+                // The index may be behind, so "no" needs an answer that counts every ack.
+                query.extend(fresh());
+            } else {
+                query.extend([("wait_for_match", "true".into()), ("timeout_s", wait_s.to_string())]);
+                query.extend(from.take());
+            }
             let mut pages = std::pin::pin!(self.pages(request.address(), query));
             while let Some(page) = pages.try_next().await? {
                 if let Some(entry) = page.payments.into_iter().find(|it| it.settles(request)) {
                     return Ok(Some(entry));
                 }
+                start_us = page.start_us.0;
                 // A payment that falls short would match again at once.
                 from = Some(("from", (page.complete_until_us.0 + 1).to_string()));
             }
-            if started.elapsed() >= timeout {
-                return Ok(None);
+            if is_last {
+                return if start_us == 0 { Ok(None) } else { Err(IndexError::MaybePaidEarlier(start_us)) };
             }
         }
     }

@@ -12,11 +12,13 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tollgate_admission::refusal_of_unknown;
 use tollgate_api::{ApiError, Denied, Scope, bearer_token};
-use tollgate_index_store::{Database, Layout, Snapshot};
+use tollgate_index_store::{Database, Layout, Snapshot, State};
 use tollgate_payment::{Address, PublicKey};
-use tollgate_proto::v1::access::Level;
+use tollgate_proto::v1::{Access, access::Level};
 
+use super::waiting::not_complete;
 use super::{Api, database_failed, unavailable};
+use crate::present::Moment;
 use crate::{RETRY_AFTER, opening};
 
 const REQUESTS_PER_TOKEN: usize = 256;
@@ -31,6 +33,8 @@ pub(super) struct Caller {
     pub token_sha256: Option<[u8; 32]>,
     /// Whether the token is the owner's own or an admin's, and not one that reads all owners.
     pub is_owner: bool,
+    /// No answer is given from a database that has not reached both this epoch and this time.
+    pub needed: Moment,
     if_unknown: Denied,
 }
 
@@ -47,14 +51,16 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let token_sha256 = token.map(|it| Sha256::digest(it).into());
         let if_unknown = refusal_of_unknown(token.unwrap_or_default(), || true);
         let under_way = *api.quota.lock().entry(token_sha256).and_modify(|count| *count += 1).or_insert(1);
-        let mut caller = Self { api: api.clone(), owner, token_sha256, is_owner: false, if_unknown };
+        let mut caller =
+            Self { api: api.clone(), owner, token_sha256, is_owner: false, needed: (0, 0), if_unknown };
         if under_way > REQUESTS_PER_TOKEN {
             let why = format!("a token may have {REQUESTS_PER_TOKEN} requests under way");
             return Err(
                 ApiError::new(StatusCode::TOO_MANY_REQUESTS, "rate_limited", why).retry_after(RETRY_AFTER)
             );
         }
-        caller.is_owner = caller.judge().await?;
+        let access = caller.judge().await?;
+        (caller.is_owner, caller.needed) = (access.level() == Level::Owner, (access.epoch, 0));
         Ok(caller)
     }
 }
@@ -68,30 +74,29 @@ impl Drop for Caller {
 }
 
 impl Caller {
-    /// Judges the token, as must be done again after any wait. Returns whether the token is the owner's.
-    pub async fn judge(&self) -> Result<bool, ApiError> {
-        let denied = match self.level().await {
-            Ok(Level::Owner) => return Ok(true),
-            Ok(Level::Reader) => return Ok(false),
-            Ok(Level::Unknown) => self.if_unknown,
-            Ok(Level::Missing) => Denied::Missing,
-            Ok(Level::Expired) => Denied::Expired,
-            Ok(Level::Revoked) => Denied::Revoked,
-            Ok(Level::ScopeMissing) => Denied::ScopeMissing(Scope::Feed),
-            Ok(Level::OtherOwner) => Denied::OtherOwner,
-            Err(error) => return Err(cluster_failed(error)),
+    /// Judges the token, as must be done again after any wait.
+    pub async fn judge(&self) -> Result<Access, ApiError> {
+        let access = self.access().await.map_err(cluster_failed)?;
+        let denied = match access.level() {
+            Level::Owner | Level::Reader => return Ok(access),
+            Level::Unknown => self.if_unknown,
+            Level::Missing => Denied::Missing,
+            Level::Expired => Denied::Expired,
+            Level::Revoked => Denied::Revoked,
+            Level::ScopeMissing => Denied::ScopeMissing(Scope::Feed),
+            Level::OtherOwner => Denied::OtherOwner,
         };
         Err(denied.into())
     }
 
-    async fn level(&self) -> Result<Level, tollgate_client::Error> {
+    async fn access(&self) -> Result<Access, tollgate_client::Error> {
         let (Api { grants, client, .. }, now) = (&*self.api, Instant::now());
-        if let Some(level) = grants.level(self.token_sha256, self.owner, now) {
-            return Ok(level);
+        if let Some(access) = grants.get(self.token_sha256, self.owner, now) {
+            return Ok(access);
         }
         let access = client.lasting_access(self.token_sha256, self.owner).await?;
         grants.note(self.token_sha256, self.owner, now, access);
-        Ok(access.level())
+        Ok(access)
     }
 
     pub fn database_number(&self) -> usize {
@@ -105,8 +110,19 @@ impl Caller {
     /// Reads from one snapshot of the owner.
     pub async fn snapshot(&self) -> Result<Snapshot<'_>, ApiError> {
         let snapshot = self.database().snapshot(self.owner).await.map_err(database_failed)?;
-        opening::check_ledger(&self.api.index, &snapshot.state).map_err(database_failed)?;
-        Ok(snapshot)
+        self.check(&snapshot.state, snapshot.complete_until_us).map(|()| snapshot)
+    }
+
+    /// Judges the very state from which an answer is read, since a database may go back after any wait.
+    pub fn check(&self, state: &State, until_us: u64) -> Result<(), ApiError> {
+        opening::check_ledger(&self.api.index, state).map_err(database_failed)?;
+        self.is_served_by((state.epoch, until_us))
+            .then_some(())
+            .ok_or_else(|| not_complete((state.epoch, until_us)))
+    }
+
+    pub fn is_served_by(&self, (epoch, until_us): Moment) -> bool {
+        epoch >= self.needed.0 && until_us >= self.needed.1
     }
 }
 

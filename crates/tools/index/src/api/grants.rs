@@ -15,13 +15,13 @@ type Subject = (Option<[u8; 32]>, Option<PublicKey>);
 
 /// It keeps no refusal, so the cluster's credentials bound its size.
 #[derive(Default)]
-pub(super) struct Grants(Mutex<HashMap<Subject, (Level, Instant)>>);
+pub(super) struct Grants(Mutex<HashMap<Subject, (Access, Instant)>>);
 
 impl Grants {
-    pub fn level(&self, token: Option<[u8; 32]>, owner: PublicKey, now: Instant) -> Option<Level> {
+    pub fn get(&self, token: Option<[u8; 32]>, owner: PublicKey, now: Instant) -> Option<Access> {
         let grants = self.0.lock();
         let held = |owner| grants.get(&(token, owner)).filter(|(_, until)| now < *until);
-        held(None).or(held(Some(owner))).map(|(level, _)| *level)
+        held(None).or(held(Some(owner))).map(|(access, _)| *access)
     }
 
     pub fn note(&self, token: Option<[u8; 32]>, owner: PublicKey, asked: Instant, access: Access) {
@@ -31,7 +31,7 @@ impl Grants {
             grants.retain(|_, (_, until)| asked < *until);
         }
         let until = asked + Duration::from_millis(access.holds_for_ms.into());
-        grants.insert((token, (!access.is_for_every_owner).then_some(owner)), (access.level(), until));
+        grants.insert((token, (!access.is_for_every_owner).then_some(owner)), (access, until));
     }
 }
 
@@ -48,13 +48,16 @@ mod tests {
             level: level.into(),
             holds_for_ms: 100,
             is_for_every_owner,
+            epoch: 0,
         };
         grants.note(shop, own, asked, access(Level::Owner, false));
         grants.note(auditor, own, asked, access(Level::Reader, true));
         grants.note(new, own, asked, access(Level::Unknown, false));
         let after = |ms| {
             let subjects = [(shop, own), (shop, other), (auditor, other), (new, own)];
-            subjects.map(|(token, owner)| grants.level(token, owner, asked + Duration::from_millis(ms)))
+            subjects.map(|(token, owner)| {
+                grants.get(token, owner, asked + Duration::from_millis(ms)).map(|it| it.level())
+            })
         };
         assert_eq!(after(99), [Some(Level::Owner), None, Some(Level::Reader), None]);
         assert_eq!(after(100), [None; 4]);

@@ -9,12 +9,12 @@ use tollgate_payment::{Address, Amount, Input, MAX_INPUTS, MAX_REFERENCE_BYTES};
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
-use super::cursor::Cursors;
+use super::cursor::Pages;
 use super::replies::{Coin, Complete, Number, Payment};
 use super::request::{Order, Query, Time, known, page_size, period};
-use super::waiting::{MAX_TIMEOUT_S, WaitFor};
-use super::{Failures, Reply, database_failed, unavailable};
-use crate::{now_us, opening};
+use super::waiting::{DEFAULT_TIMEOUT_S, MAX_TIMEOUT_S, WaitFor};
+use super::{Failures, Reply, database_failed};
+use crate::now_us;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -46,19 +46,16 @@ pub(super) struct Balance {
 /// The balance, now or at a time
 #[utoipa::path(get, path = "/v1/owners/{address}/balance", tag = "money", params(("address" = String, Path), BalanceQuery),
     responses((status = 200, body = Balance, description = "An owner that was never paid has zero."), Failures))]
-pub(super) async fn get_balance(caller: Caller, Query(query): Query<BalanceQuery>) -> Reply<Balance> {
+pub(super) async fn get_balance(mut caller: Caller, Query(query): Query<BalanceQuery>) -> Reply<Balance> {
     let at_us = query.at.map(|it| it.0);
     if at_us > Some(now_us() + MAX_TIMEOUT_S * 1_000_000) {
         return Err(ApiError::bad_request("that time has yet to come").at_field("at"));
     }
-    caller.wait(query.wait_for, at_us.unwrap_or(0), query.timeout_s).await?;
+    caller.wait(query.wait_for, (0, at_us.unwrap_or(0)), query.timeout_s).await?;
     let standing = caller.database().standing(caller.owner, at_us.unwrap_or(u64::MAX)).await;
     let Standing { state, complete_until_us, totals } = standing.map_err(database_failed)?;
-    opening::check_ledger(&caller.api.index, &state).map_err(database_failed)?;
+    caller.check(&state, complete_until_us)?;
     let at_us = known(at_us.unwrap_or(complete_until_us), &state, "at")?;
-    if at_us > complete_until_us {
-        return Err(unavailable("not_complete", "the index has just gone back"));
-    }
     let (owner, complete) = (Address(caller.owner), Complete::new(state.epoch, complete_until_us));
     Ok(Json(Balance {
         owner,
@@ -69,8 +66,9 @@ pub(super) async fn get_balance(caller: Caller, Query(query): Query<BalanceQuery
     }))
 }
 
-pub(super) async fn finish(snapshot: Snapshot<'_>) -> Result<Complete, ApiError> {
-    let complete = Complete::of(&snapshot);
+/// Ends the reading of an answer about this time.
+pub(super) async fn finish(snapshot: Snapshot<'_>, time_us: u64) -> Result<Complete, ApiError> {
+    let complete = Complete::new(snapshot.state.epoch, time_us);
     snapshot.close().await.map(|()| complete).map_err(database_failed)
 }
 
@@ -110,22 +108,24 @@ pub(super) struct Coins {
 /// The unspent coins, or enough of them for an amount
 #[utoipa::path(get, path = "/v1/owners/{address}/coins", tag = "money", params(("address" = String, Path), CoinsQuery),
     responses((status = 200, body = Coins, description = "Nothing is reserved by asking."), Failures))]
-pub(super) async fn get_coins(caller: Caller, Query(query): Query<CoinsQuery>) -> Reply<Coins> {
+pub(super) async fn get_coins(mut caller: Caller, Query(query): Query<CoinsQuery>) -> Reply<Coins> {
     if query.amount.is_some() && (query.limit.is_some() || query.cursor.is_some()) {
         return Err(ApiError::bad_request("coins for an amount have no pages").at_field("amount"));
     }
-    let (limit, cursors) = (page_size(query.limit)?, Cursors::of(caller.owner, "coins"));
-    caller.wait(query.wait_for, 0, query.timeout_s).await?;
+    let (limit, pages) =
+        (page_size(query.limit)?, Pages::of(caller.owner, "coins", query.cursor.as_deref())?);
+    caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
     let (mut snapshot, mut next_cursor) = (caller.snapshot().await?, None);
+    // Only the present coins are kept, so each page has its own time, which is no earlier than the last one's.
+    pages.time_in(&mut snapshot).await?;
+    let time_us = snapshot.complete_until_us;
     let coins = if let Some(amount) = query.amount {
         enough(&mut snapshot, amount.get()).await.map_err(database_failed)?
     } else {
-        let epoch = snapshot.state.epoch;
-        let last = cursors.read(query.cursor.as_deref(), epoch)?;
-        let last = last.map(|(coin, amount)| Input { coin, owner: caller.owner, amount });
+        let last = pages.place().map(|(coin, amount)| Input { coin, owner: caller.owner, amount });
         let mut coins = snapshot.coins(last, limit + 1).await.map_err(database_failed)?;
-        next_cursor =
-            last_before_more(&mut coins, limit).map(|it| cursors.write(epoch, (it.coin, it.amount)));
+        let place = last_before_more(&mut coins, limit).map(|it| (it.coin, it.amount));
+        next_cursor = pages.next(&mut snapshot, time_us, place).await?;
         coins
     };
     let total: u128 = coins.iter().map(|it| u128::from(it.amount.get())).sum();
@@ -134,7 +134,7 @@ pub(super) async fn get_coins(caller: Caller, Query(query): Query<CoinsQuery>) -
         total: total.into(),
         is_enough: query.amount.map(|it| total >= it.get().into()),
         next_cursor,
-        complete: finish(snapshot).await?,
+        complete: finish(snapshot, time_us).await?,
     }))
 }
 
@@ -187,7 +187,7 @@ pub(super) struct PaymentsQuery {
     /// The ID of a payment that has been acked, or `now` for all of them.
     #[param(value_type = Option<String>)]
     wait_for: Option<WaitFor>,
-    /// While no payment matches, wait for one. The list is empty if the time runs out.
+    /// While no payment matches, wait for one. An empty list counts every payment that was acked before the request.
     wait_for_match: Option<bool>,
     /// How long to wait: 10 unless given, and at most 60.
     timeout_s: Option<u64>,
@@ -206,26 +206,38 @@ pub(super) struct Payments {
 
 /// The payments in which the owner has an input or an output
 #[utoipa::path(get, path = "/v1/owners/{address}/payments", tag = "money", params(("address" = String, Path), PaymentsQuery),
-    responses((status = 200, body = Payments, description = "The pages have each payment once."), Failures))]
-pub(super) async fn get_payments(caller: Caller, Query(query): Query<PaymentsQuery>) -> Reply<Payments> {
+    responses((status = 200, body = Payments, description = "The pages have each payment once, up to the first one's `complete_until`."), Failures))]
+pub(super) async fn get_payments(mut caller: Caller, Query(query): Query<PaymentsQuery>) -> Reply<Payments> {
     let (reference, limit) = (query.reference()?, page_size(query.limit)?);
     let (after_us, until_us) = period(query.from, query.to)?;
     let is_newest_first = query.order.unwrap_or_default() == Order::Newest;
-    let cursors = Cursors::of(caller.owner, ("payments", &reference, after_us, until_us, is_newest_first));
-    let deadline = caller.wait(query.wait_for, 0, query.timeout_s).await?;
-    let mut has_waited = false;
+    let question = ("payments", &reference, after_us, until_us, is_newest_first);
+    let pages = Pages::of(caller.owner, question, query.cursor.as_deref())?;
+    let deadline = caller.wait(pages.wait_for(query.wait_for), pages.needed(), query.timeout_s).await?;
+    let (mut has_waited, mut has_every_ack) = (false, matches!(query.wait_for, Some(WaitFor::Now)));
     loop {
         let mut snapshot = caller.snapshot().await?;
-        let (state, complete_us) = (snapshot.state, snapshot.complete_until_us);
+        let (state, complete_us) = (snapshot.state, pages.time_in(&mut snapshot).await?);
         let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
-        let mut within = (Position::end_of(after_us), Position::end_of(known(until_us, &state, "to")?));
-        if let Some((timestamp_us, prefix)) = cursors.read(query.cursor.as_deref(), state.epoch)? {
+        let last_us = known(until_us.min(complete_us), &state, "to")?;
+        let mut within = (Position::end_of(after_us), Position::end_of(last_us));
+        if let Some((timestamp_us, prefix)) = pages.place() {
             *if is_newest_first { &mut within.1 } else { &mut within.0 } = Position { timestamp_us, prefix };
         }
         let page = Page { within, reference: reference.clone(), is_newest_first, limit: limit + 1 };
         let entries = snapshot.entries(&page).await.map_err(database_failed)?;
-        let complete = finish(snapshot).await?;
+        // A page includes its upper end, and not its lower one.
+        let edge =
+            entries.get(limit as usize - 1..=limit as usize).map(|pair| &pair[usize::from(is_newest_first)]);
+        let place = edge.map(|it| (it.posting.timestamp_us, it.posting.id.prefix()));
+        let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
+        let complete = finish(snapshot, complete_us).await?;
         if entries.is_empty() && query.wait_for_match == Some(true) && until_us > complete_us {
+            // An empty list is taken for "not paid".
+            if !std::mem::replace(&mut has_every_ack, true) {
+                caller.wait(Some(WaitFor::Now), (0, 0), query.timeout_s.max(Some(DEFAULT_TIMEOUT_S))).await?;
+                continue;
+            }
             has_waited = true;
             if caller.wait_beyond(complete_us, deadline).await? {
                 continue;
@@ -234,11 +246,6 @@ pub(super) async fn get_payments(caller: Caller, Query(query): Query<PaymentsQue
         if has_waited {
             caller.judge().await?;
         }
-        // A page includes its upper end, and not its lower one.
-        let edge =
-            entries.get(limit as usize - 1..=limit as usize).map(|pair| &pair[usize::from(is_newest_first)]);
-        let next_cursor =
-            edge.map(|it| cursors.write(state.epoch, (it.posting.timestamp_us, it.posting.id.prefix())));
         let payments = entries.iter().take(limit as usize).map(Payment::from).collect();
         return Ok(Json(Payments { payments, next_cursor, start_us: state.start_us.into(), complete }));
     }

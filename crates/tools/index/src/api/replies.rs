@@ -2,7 +2,7 @@
 
 use serde::{Serialize, Serializer};
 use tollgate_export::show_time;
-use tollgate_index_store::{Entry, Posting, Snapshot};
+use tollgate_index_store::{Entry, Posting};
 use tollgate_payment::{Address, CoinId, Input, PaymentId, PaymentKind};
 use utoipa::ToSchema;
 
@@ -43,10 +43,6 @@ pub(super) struct Complete {
 impl Complete {
     pub fn new(epoch: u32, until_us: u64) -> Self {
         Self { complete_until: show_time(until_us), complete_until_us: until_us.into(), epoch }
-    }
-
-    pub fn of(snapshot: &Snapshot) -> Self {
-        Self::new(snapshot.state.epoch, snapshot.complete_until_us)
     }
 }
 

@@ -4,16 +4,15 @@ use axum::extract::FromRequestParts;
 use axum::http::{StatusCode, request::Parts};
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer};
-use time::{OffsetDateTime, format_description::well_known::Rfc3339};
 use tollgate_api::ApiError;
 use tollgate_export::show_time;
 use tollgate_index_store::State;
 use utoipa::ToSchema;
 
+use crate::read_time;
+
 const DEFAULT_LIMIT: u32 = 100;
 pub(super) const MAX_LIMIT: u32 = 1000;
-/// Smaller numbers are seconds or milliseconds by mistake, and larger ones are nanoseconds or past the year 9999.
-const MICROSECONDS: std::ops::Range<u64> = 100_000_000_000_000..253_402_300_800_000_000;
 
 pub(super) struct Query<T>(pub T);
 
@@ -41,12 +40,7 @@ pub(super) struct Time(pub u64);
 impl<'de> Deserialize<'de> for Time {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
-        let dated = |text: &str| OffsetDateTime::parse(text, &Rfc3339).ok();
-        let dated = dated(&text).or_else(|| dated(&format!("{text}T00:00:00Z")));
-        let time_us =
-            dated.map(|it| ((it.unix_timestamp_nanos() / 1000).max(0) as u64).min(MICROSECONDS.end - 1));
-        let time_us =
-            time_us.or_else(|| text.parse().ok().filter(|it| *it <= 1 || MICROSECONDS.contains(it)));
+        let time_us = read_time(&text).or_else(|| read_time(&format!("{text}T00:00:00Z")));
         let expected = "a time is 2030-01-31 (UTC), 2030-01-31T12:00:00Z, the same with an offset whose + is written %2B, \
             or Unix microseconds";
         time_us.map(Self).ok_or_else(|| D::Error::custom(expected))

@@ -2,7 +2,8 @@
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::http::Version;
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use tollgate_payment::Address;
 use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
-use super::cursor::{Cursors, restored};
+use super::cursor::{Pages, restored};
 use super::money::{finish, last_before_more};
 use super::replies::{Complete, Number, Payment};
 use super::request::{MAX_LIMIT, Query, Time, known, page_size, period};
@@ -25,7 +26,7 @@ use crate::now_us;
 const CSV_HEADER: &str =
     "\u{feff}time,kind,payment,received,sent,change,covered,balance,reference,counterparties\r\n";
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub(super) struct StatementQuery {
@@ -80,9 +81,12 @@ struct Sheet {
 /// A statement, in pages
 #[utoipa::path(get, path = "/v1/owners/{address}/statement", tag = "money", params(("address" = String, Path), StatementQuery),
     responses((status = 200, body = Statement, description = "Later pages keep the first one's period."), Failures))]
-pub(super) async fn get_statement(caller: Caller, Query(query): Query<StatementQuery>) -> Reply<Statement> {
+pub(super) async fn get_statement(
+    mut caller: Caller,
+    Query(query): Query<StatementQuery>,
+) -> Reply<Statement> {
     let limit = page_size(query.limit)?;
-    query.wait(&caller).await?;
+    query.wait(&mut caller).await?;
     let Sheet { period_us, opening, closing, entries, next_cursor, complete } =
         query.read(&caller, limit).await?;
     Ok(Json(Statement {
@@ -107,13 +111,14 @@ pub(super) async fn get_statement(caller: Caller, Query(query): Query<StatementQ
     responses((status = 200, body = String, content_type = "text/csv", description = "In UTF-8, with a byte order mark.",
         headers(("Tollgate-Complete-Until" = String))), Failures))]
 pub(super) async fn get_statement_csv(
-    caller: Caller,
+    mut caller: Caller,
+    version: Version,
     Query(query): Query<StatementQuery>,
 ) -> Result<Response, ApiError> {
     if query.limit.is_some() || query.cursor.is_some() {
         return Err(ApiError::bad_request("CSV has no pages, so it takes no `limit` or `cursor`"));
     }
-    query.wait(&caller).await?;
+    query.wait(&mut caller).await?;
     let first = query.read(&caller, MAX_LIMIT).await?;
     let headers = [
         (CONTENT_TYPE.as_str(), "text/csv; charset=utf-8".into()),
@@ -125,41 +130,76 @@ pub(super) async fn get_statement_csv(
         CSV_HEADER.into(),
         csv(vec![balance_row("opening", first.period_us.0, &before)]),
         rows(&first, &mut before),
-    ];
-    // An error breaks the connection, and the closing row is then missing.
-    let rest =
-        stream::try_unfold((caller, query, first, before), async |(caller, mut query, last, mut before)| {
-            query.cursor = last.next_cursor;
-            if query.cursor.is_none() {
-                return Ok(None);
-            }
-            caller.judge().await?;
-            let next = query.read(&caller, MAX_LIMIT).await?;
-            Ok::<_, ApiError>(Some((rows(&next, &mut before), (caller, query, next, before))))
-        });
-    let body =
-        stream::iter([Ok(head.concat())]).chain(rest).map(|it| it.map_err(|error| format!("{error:?}")));
-    Ok((headers, Body::from_stream(body)).into_response())
+    ]
+    .concat();
+    let rest = LaterRows { query: StatementQuery { cursor: first.next_cursor, ..query }, before };
+    // An error breaks the connection. In HTTP/1.0, which nginx speaks by default, only a length tells that from the end.
+    let length = match version {
+        Version::HTTP_10 => Some([(CONTENT_LENGTH, head.len() + rest.clone().length(&caller).await?)]),
+        _ => None,
+    };
+    let rest = stream::try_unfold((caller, rest), async |(caller, mut rest)| {
+        Ok::<_, ApiError>(rest.next(&caller).await?.map(|rows| (rows, (caller, rest))))
+    });
+    let body = stream::iter([Ok(head)]).chain(rest).map(|it| it.map_err(|error| format!("{error:?}")));
+    Ok((headers, length, Body::from_stream(body)).into_response())
+}
+
+/// What is left of a statement's CSV. The cursor fixes its moment, so it is the same each time that it is read.
+#[derive(Clone)]
+struct LaterRows {
+    query: StatementQuery,
+    before: Totals,
+}
+
+impl LaterRows {
+    async fn next(&mut self, caller: &Caller) -> Result<Option<Vec<u8>>, ApiError> {
+        if self.query.cursor.is_none() {
+            return Ok(None);
+        }
+        caller.judge().await?;
+        let sheet = self.query.read(caller, MAX_LIMIT).await?;
+        self.query.cursor.clone_from(&sheet.next_cursor);
+        Ok(Some(rows(&sheet, &mut self.before)))
+    }
+
+    async fn length(mut self, caller: &Caller) -> Result<usize, ApiError> {
+        let mut bytes = 0;
+        while let Some(rows) = self.next(caller).await? {
+            bytes += rows.len();
+        }
+        Ok(bytes)
+    }
 }
 
 impl StatementQuery {
     /// A period that is over is never given in part.
-    async fn wait(&self, caller: &Caller) -> Result<(), ApiError> {
+    async fn wait(&self, caller: &mut Caller) -> Result<(), ApiError> {
         let (after_us, until_us) = period(self.from, self.to)?;
         if after_us > Some(now_us()) {
             return Err(ApiError::bad_request("that time has yet to come").at_field("from"));
         }
         let needed_us = if until_us < now_us() { until_us } else { after_us.unwrap_or(0) };
-        caller.wait(self.wait_for, needed_us, self.timeout_s).await.map(drop)
+        let pages = self.pages(caller)?;
+        let (epoch, time_us) = pages.needed();
+        caller
+            .wait(pages.wait_for(self.wait_for), (epoch, time_us.max(needed_us)), self.timeout_s)
+            .await
+            .map(drop)
+    }
+
+    /// A place is the end of the period, the last position, and the closing totals.
+    fn pages(&self, caller: &Caller) -> Result<Pages<(u64, u64, u32, Totals)>, ApiError> {
+        Pages::of(caller.owner, ("statement", period(self.from, self.to)?), self.cursor.as_deref())
     }
 
     async fn read(&self, caller: &Caller, limit: u32) -> Result<Sheet, ApiError> {
         let (after_us, until_us) = period(self.from, self.to)?;
-        let cursors = Cursors::of(caller.owner, ("statement", after_us, until_us));
+        let pages = self.pages(caller)?;
         let mut snapshot = caller.snapshot().await?;
-        let (state, complete_us) = (snapshot.state, snapshot.complete_until_us);
+        let (state, complete_us) = (snapshot.state, pages.time_in(&mut snapshot).await?);
         let after_us = known(after_us.unwrap_or(state.start_us), &state, "from")?;
-        let place = cursors.read::<(u64, u64, u32, Totals)>(self.cursor.as_deref(), state.epoch)?;
+        let place = pages.place();
         let until_us = known(place.map_or(until_us.min(complete_us), |it| it.0), &state, "to")?;
         if !(after_us..=complete_us).contains(&until_us) {
             return Err(unavailable("not_complete", "the index has just gone back"));
@@ -181,15 +221,15 @@ impl StatementQuery {
         }
         let mut entries = snapshot.entries(&page).await.map_err(database_failed)?;
         let last = last_before_more(&mut entries, limit).map(|it| it.posting.position());
-        let next_cursor =
-            last.map(|it| cursors.write(state.epoch, (until_us, it.timestamp_us, it.prefix, closing)));
+        let place = last.map(|it| (until_us, it.timestamp_us, it.prefix, closing));
+        let next_cursor = pages.next(&mut snapshot, complete_us, place).await?;
         Ok(Sheet {
             period_us: (after_us, until_us),
             opening,
             closing,
             entries,
             next_cursor,
-            complete: finish(snapshot).await?,
+            complete: finish(snapshot, complete_us).await?,
         })
     }
 }

@@ -15,7 +15,7 @@ use super::unavailable;
 use crate::present::Moment;
 use crate::{ASK_WITHIN, Index, POLL_EVERY};
 
-const DEFAULT_TIMEOUT_S: u64 = 10;
+pub(super) const DEFAULT_TIMEOUT_S: u64 = 10;
 pub(super) const MAX_TIMEOUT_S: u64 = 60;
 
 #[derive(Clone, Copy)]
@@ -67,11 +67,11 @@ impl Progress {
 }
 
 impl Caller {
-    /// Waits as the request asks, and until the index has passed `time_us`. Returns when the request's time is up.
+    /// Waits as the request asks, and until the index has reached this moment. Returns when the request's time is up.
     pub async fn wait(
-        &self,
+        &mut self,
         what: Option<WaitFor>,
-        time_us: u64,
+        moment: Moment,
         timeout_s: Option<u64>,
     ) -> Result<Instant, ApiError> {
         let timeout_s = timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
@@ -79,9 +79,9 @@ impl Caller {
             let why = format!("a request waits for at most {MAX_TIMEOUT_S} s");
             return Err(ApiError::bad_request(why).at_field("timeout_s"));
         }
-        let (index, deadline) = (&self.api.index, Instant::now() + Duration::from_secs(timeout_s));
+        let (index, deadline) = (self.api.index.clone(), Instant::now() + Duration::from_secs(timeout_s));
         let (epoch, acked_us) = match what {
-            None if time_us == 0 => return Ok(deadline),
+            None if moment == (0, 0) => return Ok(deadline),
             None => Ok((0, 0)),
             Some(WaitFor::Now) => index.clock.present().await,
             Some(WaitFor::Payment(id)) => {
@@ -89,21 +89,15 @@ impl Caller {
             }
         }
         .map_err(cluster_failed)?;
-        let wanted_us = acked_us.max(time_us);
-        let is_reached = |(at, until_us): Moment| at >= epoch && until_us >= wanted_us;
+        self.needed = (self.needed.0.max(epoch).max(moment.0), self.needed.1.max(acked_us).max(moment.1));
         let (state, until_us) = self.database().progress().await.map_err(super::database_failed)?;
         let mut reached = (state.epoch, until_us);
-        if is_reached(reached) {
+        if self.is_served_by(reached) {
             return Ok(deadline);
         }
-        while !is_reached(reached) {
-            index.clock.hurry_past(wanted_us);
-            reached = self.next_progress(deadline).await?.ok_or_else(|| {
-                unavailable(
-                    "not_complete",
-                    format!("the index is complete only until {}", show_time(reached.1)),
-                )
-            })?;
+        while !self.is_served_by(reached) {
+            index.clock.hurry_past(self.needed.1);
+            reached = self.next_progress(deadline).await?.ok_or_else(|| not_complete(reached))?;
         }
         self.judge().await.map(|_| deadline)
     }
@@ -122,4 +116,11 @@ impl Caller {
     async fn next_progress(&self, deadline: Instant) -> Result<Option<Moment>, ApiError> {
         timeout_at(deadline, self.api.progress[self.database_number()].next()).await.ok().transpose()
     }
+}
+
+pub(super) fn not_complete((epoch, until_us): Moment) -> ApiError {
+    unavailable(
+        "not_complete",
+        format!("the index is complete only until {}, in epoch {epoch}", show_time(until_us)),
+    )
 }

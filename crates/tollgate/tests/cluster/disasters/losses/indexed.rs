@@ -19,6 +19,14 @@ async fn lost_payments_leave_the_index_and_count_once_when_they_are_sent_again()
     })
     .await;
     let new = disaster.restore(&disaster.plan("--retire"), &[]).await;
+    // No reader has met the cut, so the databases still have the lost payments.
+    let early = index_on(&new, 1, &both, &["--api-only"]);
+    early.api.status().await.unwrap();
+    for question in ["balance", "payments", "coins", "statement"] {
+        let answer =
+            early.api.about(reqwest::Method::GET, new.alice.public(), question).send().await.unwrap();
+        assert_eq!(answer.status(), 503, "{question}");
+    }
     let (index, alice) = (index_on(&new, 0, &both, &flags), new.alice.public());
     assert_eq!(balance(&index, alice).await, 20);
     assert!(!index.log().contains("back to timestamp 0,"), "it has undone only what lay beyond the cut");
