@@ -1,13 +1,15 @@
 //! `tollgate feed`: prints accepted payments as they happen.
 
+use std::fs::File;
 use std::io::{BufWriter, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use tollgate_client::ConnectArgs;
 use tollgate_client::feed::{Accepted, FeedCursor, FeedReader, IdRange, OwnerFilter};
+use tollgate_client::{Client, ConnectArgs, Error};
 use tollgate_payment::{Address, Output, Payee, SignedPayment, owners_in};
 
 /// How often the cursor is saved, and progress reported.
@@ -29,14 +31,15 @@ pub struct Args {
     /// Only payments whose IDs begin in this range, such as 00000000-7fffffff
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<IdRange>,
-    /// Only payments with timestamps after this time: a time ago such as 10min, one in UTC such as 2030-01-31T09:00:00Z,
+    /// Only payments with timestamps after this time: a time ago such as 10min, one with its offset such as 2030-01-31T09:00:00Z,
     /// or a timestamp in Unix microseconds.
     /// With `now`, all that are accepted once the cluster has answered, whatever the clocks say
-    #[arg(long, value_name = "TIME", value_parser = parse_start)]
-    since: Option<Start>,
-    /// Only payments up to this time. Exit once they have all been printed
-    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "cursor")]
-    until: Option<u64>,
+    #[arg(long, value_name = "TIME", value_parser = parse_moment)]
+    since: Option<Moment>,
+    /// Only payments up to this time. Exit once they have all been printed.
+    /// With `now`, all that were acked before the command began, whatever the clocks say
+    #[arg(long, value_name = "TIME", value_parser = parse_moment, conflicts_with = "cursor")]
+    until: Option<Moment>,
     /// Keep the cursor in this file, and resume from it if it exists. It then decides the range and the first time. After a
     /// crash, the last second's payments are printed again
     #[arg(long, value_name = "FILE")]
@@ -52,9 +55,9 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy)]
-enum Start {
+enum Moment {
     Present,
-    After(u64),
+    At(u64),
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -69,15 +72,27 @@ pub async fn run(args: Args) -> Result<()> {
 async fn print_feed(args: Args) -> Result<()> {
     let saved = args.cursor.as_deref().map(load_cursor).transpose()?.flatten();
     let range = args.range.unwrap_or(IdRange::ALL);
-    let cursor = saved.unwrap_or_else(|| match args.since.unwrap_or(Start::After(0)) {
-        Start::Present => FeedCursor::at_present(range, unix_us(SystemTime::now())),
-        Start::After(time) => FeedCursor::new(range, time),
+    // How far the saved cursor is complete, if there is one.
+    let mut saved_until = saved.as_ref().map(FeedCursor::complete_until);
+    let start = saved.unwrap_or_else(|| match args.since.unwrap_or(Moment::At(0)) {
+        Moment::Present => FeedCursor::at_present(range, unix_us(SystemTime::now())),
+        Moment::At(time) => FeedCursor::new(range, time),
     });
     let owners = OwnerFilter::of(args.owner.iter().map(|owner| owner.address().0));
-    let mut reader = FeedReader::new(args.to.endpoints()?, cursor, owners)?.within_token();
+    let mut reader = FeedReader::new(args.to.endpoints()?, start.clone(), owners)?.within_token();
     let has_requests = args.owner.iter().any(|owner| matches!(owner, Payee::Request(_)));
     let is_wanted = |payment: &Accepted| !has_requests || args.owner.iter().any(|it| concerns(payment, it));
-    let (mut out, until) = (BufWriter::new(std::io::stdout()), args.until.unwrap_or(u64::MAX));
+    let until = match args.until.unwrap_or(Moment::At(u64::MAX)) {
+        Moment::Present => present(&args.to, range).await?,
+        Moment::At(time) => time,
+    };
+    let mut out = BufWriter::new(std::io::stdout());
+    let save = |cursor: &FeedCursor| {
+        args.cursor
+            .iter()
+            .try_for_each(|path| save_cursor(path, cursor))
+            .map(|()| Some(cursor.complete_until()))
+    };
     let (mut reported_at, mut reported_time, mut last_trouble) = (Instant::now(), 0, None);
     let mut ages_us = Vec::new();
     loop {
@@ -87,13 +102,22 @@ async fn print_feed(args: Args) -> Result<()> {
                 ensure!(request.ledger() == ledger, "{request} is not for this ledger, which is {ledger}");
             }
         }
+        if saved_until.is_none() {
+            saved_until = save(&start)?;
+        }
         for payment in payments.iter().filter(|payment| payment.timestamp <= until && is_wanted(payment)) {
             match args.count {
                 true => ages_us.push(now.saturating_sub(payment.timestamp)),
-                false => writeln!(out, "{}", describe(payment, args.json)?)?,
+                // In one piece, so that a kill leaves no half line for the next run to append to.
+                false => out.write_all((describe(payment, args.json)? + "\n").as_bytes())?,
             }
         }
+        out.flush()?;
         let (complete_until, is_due) = (reader.complete_until(), reported_at.elapsed() >= REPORT_EVERY);
+        // A first complete time says that `--since now` leaves nothing more out, which must hold after a restart too.
+        if is_due || (saved_until == Some(0) && complete_until > 0) {
+            saved_until = save(reader.cursor())?;
+        }
         let is_done = complete_until >= until;
         if is_due || is_done {
             if args.count {
@@ -108,13 +132,24 @@ async fn print_feed(args: Args) -> Result<()> {
             return Ok(());
         }
         if is_due {
-            args.cursor.iter().try_for_each(|path| save_cursor(path, reader.cursor()))?;
             if let Some(trouble) =
                 reader.trouble().filter(|trouble| Some(*trouble) != last_trouble.as_deref())
             {
                 eprintln!("warning: trying again after {trouble}");
             }
             last_trouble = reader.trouble().map(String::from);
+        }
+    }
+}
+
+/// No payment of the range that was acked before the call has a later timestamp.
+async fn present(to: &ConnectArgs, range: IdRange) -> Result<u64> {
+    let client = Client::new(to.endpoints()?)?;
+    loop {
+        match client.present_in(range).await {
+            Err(error @ Error::Unavailable(_)) => eprintln!("warning: trying again after {error}"),
+            // A cursor is complete until zero before any node has judged its request.
+            present => return Ok(present?.latest().1.max(1)),
         }
     }
 }
@@ -173,8 +208,13 @@ fn decode_cursor(bytes: &[u8]) -> Result<FeedCursor> {
     Ok(cursor)
 }
 
-/// A crash leaves the old cursor or the new one.
+/// A crash leaves the old cursor or the new one, and all that was printed before it.
 fn save_cursor(path: &Path, cursor: &FeedCursor) -> Result<()> {
+    match File::from(std::io::stdout().as_fd().try_clone_to_owned()?).sync_all() {
+        // Pipes, sockets and terminals have nothing to sync.
+        Err(error) if matches!(error.kind(), ErrorKind::InvalidInput | ErrorKind::Unsupported) => {}
+        synced => synced.context("cannot sync the output")?,
+    }
     tollgate_durable::write(path, tollgate_durable::Readers::Anyone, cursor.to_bytes())
         .with_context(|| format!("cannot save the cursor in {}", path.display()))
 }
@@ -187,20 +227,17 @@ fn parse_owner(text: &str) -> Result<Payee> {
     Ok(Address::parse_or_key(text).map(Payee::Address).or_else(|_| text.parse())?)
 }
 
-fn parse_start(text: &str) -> Result<Start> {
-    if text == "now" { Ok(Start::Present) } else { parse_time(text).map(Start::After) }
+fn parse_moment(text: &str) -> Result<Moment> {
+    if text == "now" { Ok(Moment::Present) } else { parse_time(text).map(Moment::At) }
 }
 
 pub fn parse_time(text: &str) -> Result<u64> {
-    // Ten digits or thirteen would be seconds or milliseconds.
-    if let Ok(timestamp @ (0 | 1_000_000_000_000_000..)) = text.parse() {
-        return Ok(timestamp);
-    }
     let ago = if text == "now" { Some(Duration::ZERO) } else { humantime::parse_duration(text).ok() };
-    match ago {
-        Some(ago) => Ok(SystemTime::now().checked_sub(ago).map_or(0, unix_us)),
-        None => Ok(unix_us(humantime::parse_rfc3339_weak(text)?)),
-    }
+    let past = ago.map(|ago| SystemTime::now().checked_sub(ago).map_or(0, unix_us));
+    tollgate_index::read_time(text).or(past).context(
+        "a time names its offset, as 2030-01-31T09:00:00Z and 2030-01-31T11:00:00+02:00 do, \
+         or is Unix microseconds, or a time ago such as 10min",
+    )
 }
 
 fn parse_range(text: &str) -> Result<IdRange> {
@@ -209,4 +246,25 @@ fn parse_range(text: &str) -> Result<IdRange> {
     let range = IdRange { first: u32::from_str_radix(first, 16)?, last: u32::from_str_radix(last, 16)? };
     ensure!(range.first <= range.last, "the range is empty");
     Ok(range)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse_time;
+
+    #[test]
+    fn a_time_is_the_instant_that_it_names_or_is_refused() {
+        for (text, time_us) in [
+            ("2030-01-31T09:00:00Z", 1_896_080_400_000_000),
+            ("2030-01-31T11:00:00.25+02:00", 1_896_080_400_250_000),
+            ("2030-01-31 03:30:00.000001-05:30", 1_896_080_400_000_001),
+            ("1896080400000000", 1_896_080_400_000_000),
+            ("0", 0),
+        ] {
+            assert_eq!(parse_time(text).unwrap(), time_us, "{text}");
+        }
+        for text in ["2030-01-31T09:00:00", "2030-01-31T09:00:00.5+2", "1896080400", "1896080400000000000"] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
+    }
 }

@@ -95,6 +95,7 @@ pub(crate) fn routes(service: Arc<dyn Service>, limits: Limits, stopping: Cancel
         .route_service(&path(&ours), taking(MAX_UNARY_BYTES))
         .route_service(&method("GetLedger"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&method("GetLeaders"), open_to(Scope::Feed, MAX_UNARY_BYTES))
+        .route_service(&method("GetWatermark"), open_to(Scope::Feed, MAX_UNARY_BYTES))
         .route_service(&path(&feed), feed)
         .route_service(&method("Ask"), taking(MAX_BATCH_BYTES))
         .merge(health)
@@ -223,7 +224,7 @@ impl Tollgate for Grpc {
 
     async fn get_watermark(&self, request: Request<v1::StatusRequest>) -> GrpcResult<v1::Watermark> {
         let id = payment_id(&request.get_ref().payment_id)?;
-        or_retry(self.service.watermark(self.payer(&request)?, id).await)
+        or_retry(self.service.watermark(self.payer_or_reader(&request)?, id).await)
     }
 
     async fn reserve(&self, request: Request<v1::ReserveRequest>) -> GrpcResult<v1::Reservation> {

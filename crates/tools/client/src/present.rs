@@ -41,13 +41,23 @@ impl Present {
 impl Client {
     /// A cursor that has reached this has passed every payment that was accepted before the call.
     pub async fn present(&self) -> Result<Present, Error> {
+        self.present_in(IdRange::ALL).await
+    }
+
+    /// The same, for the payments whose IDs lie in `wanted`. No other shard is asked.
+    pub async fn present_in(&self, wanted: IdRange) -> Result<Present, Error> {
         let leaders =
             self.persist(|at| async move { Ok(self.connection(at).await?.leaders().await?) }).await?;
         // The node's list of shards may be old. It only says which calls can be made at once.
         let firsts = Vec::from_iter(leaders.iter().map(|it| it.first_prefix).filter(|&first| first > 0));
         let lasts = firsts.iter().map(|first| first - 1).chain([u32::MAX]);
-        let ranges = [0].iter().chain(&firsts).zip(lasts).map(|(&first, last)| IdRange { first, last });
-        let calls = Vec::from_iter(ranges.map(|range| self.watermarks(range)));
+        let ranges = [0]
+            .iter()
+            .chain(&firsts)
+            .zip(lasts)
+            .map(|(&first, last)| IdRange { first: first.max(wanted.first), last: last.min(wanted.last) });
+        let calls =
+            Vec::from_iter(ranges.filter(|it| it.first <= it.last).map(|range| self.watermarks(range)));
         stream::iter(calls).buffer_unordered(CALLS_AT_ONCE).try_concat().await.map(Present)
     }
 
