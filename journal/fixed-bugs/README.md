@@ -26,6 +26,7 @@
 - [A corrected file, or a respelt name, was minted again](corrected-import.md)
 - [A machine that is paused with its clock can call an old replica current](current-with-a-stopped-clock.md)
 - [A cursor that had been cut short was taken for a whole one](cut-cursor.md)
+- [Behind nginx, a statement that was cut short looked whole](cut-statement-looks-whole.md)
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
@@ -42,7 +43,10 @@
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
 - [Late answers made a replica say that it is current](false-current.md)
+- [After a power cut, `feed --cursor` had skipped payments for good](feed-cursor-outruns-its-output.md)
+- [`feed --since now --cursor` skipped payments after a stop in its first second](feed-cursor-saved-late.md)
 - [`feed --since now` skipped payments that were made after it began](feed-since-now.md)
+- [`feed --until now` left out acked payments if its clock was slow](feed-until-now.md)
 - [A reader that was up to date waited 30 s for a hung archive](feed-waits-for-a-hung-archive.md)
 - [A reverted leader could lead an old disk past its fence](fence-without-a-hash.md)
 - [Three cluster tests failed by chance after the rewrite for speed](flakes-after-the-rewrite.md)
@@ -78,6 +82,7 @@
 - [`import` refused files as spreadsheets save them](import-refuses-ordinary-files.md)
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
+- [After a restore, the index first said that a lost payment settles an invoice](index-answers-from-before-a-restore.md)
 - [A node that could not write its data directory took a new ID at every start](join-loop.md)
 - [A join replaced a node that was up, or that a shard needed](join-replaces-live-node.md)
 - [After a restore, the last working admin's token could be revoked](last-admin-after-a-restore.md)
@@ -136,6 +141,8 @@
 - [An election that overwrites a follower's entry stops a shard while the archive is down](overwritten-in-an-outage.md)
 - [An election that overwrites an entry stops a shard while one store is down](overwritten-with-a-store-down.md)
 - [Spool pages waited for the disk in a queue with no bound](page-backlog.md)
+- [Pages of payments were about different moments, so following them skipped payments](pages-of-different-moments.md)
+- [An invoice that was paid before the call was "not paid"](paid-invoice-called-unpaid.md)
 - [Money vanishes when a payment's home loses it and the shards of its inputs do not](partial-loss-destroys-money.md)
 - [The test of a paused object store could fail by chance](paused-server-still-answers.md)
 - [A stranger at the peer port stopped the cluster](peer-port-stranger.md)
@@ -223,6 +230,7 @@
 - [A store that lost a dead node's marks did not get them back](store-loses-marks.md)
 - [Copies of one payment piled tickets on its claim, and deposed leaders](tickets-pile-up.md)
 - [Two rival marks and a restart of the third witness stop a group for good](tied-marks.md)
+- [`feed` and `restore plan` read a time with a fraction and an offset as UTC](time-offset-is-dropped.md)
 - [A payment was accepted with a timestamp past its expiry](timestamp-past-expiry.md)
 - [A token could fill the ledger with small coins](token-fills-ledger.md)
 - [`TOLLGATE_TOKEN_FILE` overrode `--token`](token-flag.md)
