@@ -72,5 +72,5 @@ pub async fn run(args: Args) -> Result<()> {
     let store = FollowerStore::new(&args.to, &args.to_option).and_then(|it| it.open());
     let store = store.with_context(|| format!("cannot use {}", args.to))?;
     let follower = Follower { store, write_every: args.every, keep_for: args.keep };
-    match follower.run(args.cluster.endpoints()?, tollgate_process::wall_clock()).await? {}
+    match follower.run(args.cluster.endpoints()?).await? {}
 }

@@ -1,24 +1,27 @@
 //! The object store, behind the few calls that the archive needs. Each has a time limit.
 
+mod listings;
+
 use std::task::{Context, Poll};
 use std::{borrow::Cow, fs::File, ops::Range, path::PathBuf, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::BoxFuture};
+use futures::{StreamExt, future::BoxFuture};
 use object_store::{
-    Attribute, GetOptions, ListResult, ObjectStore, ObjectStoreExt, PutMode, PutOptions,
-    aws::AmazonS3Builder, local::LocalFileSystem, memory::InMemory, path::Path,
+    Attribute, GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutOptions, aws::AmazonS3Builder,
+    local::LocalFileSystem, memory::InMemory, path::Path,
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_archive_rules::names;
 
+pub(crate) use self::listings::Listed;
 use crate::connections::{Connections, on_new_connections};
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
 use crate::short_calls::ShortCalls;
-use crate::{Error, Result, Traffic, archive::compute, cache::Cache, directory, s3};
+use crate::{Error, Result, Tails, Traffic, archive::compute, cache::Cache, directory, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
@@ -28,8 +31,6 @@ const DOUBLINGS_BYTES: usize = 512 << 10;
 /// A call to a mount that hangs keeps its thread, whatever the time limit. Without a bound such calls would take all 512
 /// threads of the runtime, and with them the other stores and the decoding of spools.
 const DIRECTORY_CALLS_AT_ONCE: usize = 48;
-/// As many names as S3 gives in one response.
-const LISTING_PAGE: usize = 1000;
 /// Well above what a healthy store needs, and short enough that a dead connection costs little.
 pub(crate) const SECOND_REQUEST_AFTER: Duration = Duration::from_millis(200);
 
@@ -188,20 +189,32 @@ impl Store {
     where
         F: Future<Output = Result<T>>,
     {
+        self.with_second_request_after(SECOND_REQUEST_AFTER, request).await
+    }
+
+    /// Like [`Self::with_second_request`], for a request that is late only after `patience`.
+    pub(crate) async fn with_second_request_after<T, F>(
+        &self,
+        patience: Duration,
+        request: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
         if self.is_directory() {
             return request().await;
         }
         let third = async {
             let Objects::Remote(connections) = &self.objects else { return std::future::pending().await };
             let client = connections.client();
-            let answer = on_new_connections(repeat_while_late(&request)).await;
+            let answer = on_new_connections(repeat_while_late(patience, &request)).await;
             connections.replace(client);
             answer
         };
         tokio::select! {
             biased;
             outcome = request() => outcome,
-            answer = repeat_while_late(&request) => Ok(answer),
+            answer = repeat_while_late(patience, &request) => Ok(answer),
             answer = third => Ok(answer),
         }
     }
@@ -343,32 +356,6 @@ impl Store {
         }
     }
 
-    /// The names of all objects below `folder`, in no order.
-    pub(crate) async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let mut names = Vec::new();
-        self.visit(folder, |name, _| names.push(name)).await.map(|()| names)
-    }
-
-    /// The names, without the folder, of the few objects directly in a folder that changes all the time. If one is deleted
-    /// meanwhile, the listing shows it, or else those with higher names that were created before that.
-    ///
-    /// S3 lists in the order of names, and a small directory is read in one call. [`Self::list`] would not do for a
-    /// directory, since it then looks at each file and leaves out those that have gone.
-    pub(crate) async fn list_at_once(&self, folder: &str) -> Result<Vec<String>> {
-        let Some(root) = &self.directory else {
-            let names = self.with_second_request(|| self.list(folder)).await?;
-            return Ok(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.1.into())).collect());
-        };
-        let path = root.join(folder);
-        let read = move || -> std::io::Result<Vec<String>> {
-            std::fs::read_dir(path)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
-        };
-        match self.timed(folder, self.call(|_| compute(read))).await? {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(Vec::new()),
-            listed => listed.map_err(Error::unreadable),
-        }
-    }
-
     /// Deletes as many of the objects as it can. One that is gone already is no error.
     pub(crate) async fn delete(&self, folder: &str, names: &[String]) -> Result<()> {
         let paths = Vec::from_iter(names.iter().map(|name| Ok(Path::from(format!("{folder}/{name}")))));
@@ -379,50 +366,6 @@ impl Store {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
             Err(source) => Err(Error::Unwritable { source }),
         })
-    }
-
-    /// Gives the name and size of each object below `folder`, in no order.
-    pub(crate) async fn visit(&self, folder: &str, mut visit: impl FnMut(String, u64)) -> Result<()> {
-        let mut unread = Some(self.objects.client().list(Some(&Path::from(folder))));
-        while let Some(mut listing) = unread.take() {
-            let next_page = |_| async move {
-                let page: Vec<_> = listing.by_ref().take(LISTING_PAGE).try_collect().await?;
-                Ok((page, listing))
-            };
-            self.traffic.lock().listings += 1;
-            let Some((page, listing)) = self.read(folder, next_page).await? else { break };
-            unread = (page.len() == LISTING_PAGE).then_some(listing);
-            page.into_iter().for_each(|object| visit(object.location.into(), object.size));
-        }
-        Ok(())
-    }
-
-    async fn list_one_level(&self, folder: &str) -> Result<Option<ListResult>> {
-        let path = Path::from(folder);
-        self.traffic.lock().listings += 1;
-        self.read(folder, |objects| async move { objects.list_with_delimiter(Some(&path)).await }).await
-    }
-
-    /// The objects directly in `folder`, which has a few pages of them at most. A server that keeps a bucket in a file
-    /// system may walk all of it for [`Self::list`].
-    pub(crate) async fn files(&self, folder: &str) -> Result<Vec<String>> {
-        let objects = self.list_one_level(folder).await?.into_iter().flat_map(|listing| listing.objects);
-        Ok(objects.map(|object| object.location.into()).collect())
-    }
-
-    /// The names of the folders directly in `folder`.
-    pub(crate) async fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        let listing = self.list_one_level(folder).await?;
-        let folders = listing.iter().flat_map(|listing| &listing.common_prefixes);
-        Ok(folders.filter_map(|path| path.filename().map(String::from)).collect())
-    }
-
-    /// The folders directly in `folder` whose names are numbers, in order.
-    pub(crate) async fn numbered_folders(&self, folder: &str, radix: u32) -> Result<Vec<u32>> {
-        let folders = self.folders(folder).await?;
-        let mut numbers = Vec::from_iter(folders.iter().filter_map(|it| u32::from_str_radix(it, radix).ok()));
-        numbers.sort_unstable();
-        Ok(numbers)
     }
 
     async fn read<T, F>(&self, name: &str, call: impl FnOnce(Arc<dyn ObjectStore>) -> F) -> Result<Option<T>>
@@ -451,7 +394,7 @@ impl Store {
     /// ever. Each file has a limit of its own, since the success of a small one says nothing about a large one.
     /// It starts from what the last file of its folder needed, so that a backlog does not time out segment by segment.
     async fn timed_transfer<T>(&self, name: &str, call: impl Future<Output = T>) -> Result<T> {
-        if !name.ends_with(".parquet") {
+        if !name.ends_with(".parquet") && !Tails::is_file(name) {
             return self.timed(name, call).await;
         }
         let folder = folder_of(name);
@@ -495,11 +438,14 @@ impl<T: Send> Drop for RunsToItsEnd<T> {
 }
 
 /// Makes a request once the first is late, and replaces it until one succeeds.
-async fn repeat_while_late<T, F: Future<Output = Result<T>>>(request: &impl Fn() -> F) -> T {
-    let mut due = Instant::now() + SECOND_REQUEST_AFTER;
+async fn repeat_while_late<T, F: Future<Output = Result<T>>>(
+    patience: Duration,
+    request: &impl Fn() -> F,
+) -> T {
+    let mut due = Instant::now() + patience;
     loop {
         sleep_until(due).await;
-        due = Instant::now() + SECOND_REQUEST_AFTER;
+        due = Instant::now() + patience;
         // Most requests are never repeated, so their callers' futures need no room for this.
         if let Ok(Ok(answer)) = timeout_at(due, Box::pin(request())).await {
             return answer;

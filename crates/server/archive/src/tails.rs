@@ -2,13 +2,23 @@
 //!
 //! They lie beside the streams, and never in them. So writers need not agree on where a file ends, or run in any order.
 
+use std::time::{Duration, SystemTime};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use futures::TryStreamExt;
 use sha2::{Digest, Sha256};
 use tollgate_archive_rules::Accepted;
 use tollgate_payment::LedgerId;
 use tollgate_topology::IdRange;
 
 use crate::{Error, Result, Store, frame};
+
+const TAILS: &str = "tails";
+/// Enough to open a connection to another region, and to write a small file.
+const SECOND_WRITE_AFTER: Duration = Duration::from_secs(1);
+/// A larger file gets that much more time for each so many bytes, so that second writes do not fill a slow link.
+const BYTES_PER_WAIT: usize = 256 << 10;
 
 /// Consecutive payments of one shard, with no split between them.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -37,7 +47,7 @@ pub struct Tails {
 
 impl Tails {
     pub fn of(store: Store, ledger: LedgerId, epoch: u32) -> Self {
-        Self { store, ledger, folder: format!("tails/{ledger}/{epoch:06}") }
+        Self { store, ledger, folder: format!("{TAILS}/{ledger}/{epoch:06}") }
     }
 
     /// Stores a file that is of no use once the archive is complete up to `time`. It may be repeated.
@@ -46,15 +56,18 @@ impl Tails {
         let hash = u128::from_be_bytes(*Sha256::digest(&bytes).first_chunk().expect("a digest is longer"));
         let name = format!("{}/{time:020}-{hash:032x}", self.files());
         // Writing it again mends a damaged file.
-        self.store.replace(&name, bytes.into()).await
+        self.replace(&name, bytes.into()).await
+    }
+
+    /// The write may take effect twice, or late.
+    async fn replace(&self, name: &str, bytes: Bytes) -> Result<()> {
+        let patience = SECOND_WRITE_AFTER * (1 + bytes.len() / BYTES_PER_WAIT) as u32;
+        self.store.with_second_request_after(patience, || self.store.replace(name, bytes.clone())).await
     }
 
     /// The name of each file, with its time.
     pub async fn list(&self) -> Result<Vec<(String, u64)>> {
-        let timed = |name: String| {
-            let time = name.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()?;
-            Some((name, time))
-        };
+        let timed = |name: String| time_of(&name).map(|time| (name, time));
         Ok(self.store.list(&self.files()).await?.into_iter().filter_map(timed).collect())
     }
 
@@ -72,10 +85,41 @@ impl Tails {
         }
     }
 
-    pub async fn delete_before(&self, time: u64) -> Result<()> {
-        let old = self.list().await?.into_iter().filter(|it| it.1 < time);
-        let names = Vec::from_iter(old.filter_map(|(name, _)| Some(name.rsplit_once('/')?.1.to_owned())));
-        self.store.delete(&self.files(), &names).await
+    /// Deletes the files that are older than `time`, and were also `written` earlier. It holds one page of names at a time.
+    pub async fn delete_before(&self, time: u64, written: SystemTime) -> Result<()> {
+        let folder = self.files();
+        let mut pages = self.store.pages(&folder);
+        while let Some(mut page) = pages.try_next().await? {
+            page.retain(|file| time_of(&file.name).is_some_and(|it| it < time));
+            // Names begin with the time, so a bucket's later pages have only newer files.
+            if page.is_empty() && !self.store.is_directory() {
+                break;
+            }
+            let old = page.iter().filter(|file| file.modified < written);
+            let names = Vec::from_iter(old.filter_map(|file| Some(file.name.rsplit_once('/')?.1.to_owned())));
+            self.store.delete(&folder, &names).await?;
+        }
+        Ok(())
+    }
+
+    /// Notes a follower's cursor of the feed. Any that was ever noted stays true, so followers may overwrite each other's.
+    pub async fn write_cursor(&self, cursor: &[u8]) -> Result<()> {
+        self.replace(&cursor_name(self.ledger), frame::encode(self.ledger, &cursor).into()).await
+    }
+
+    /// The cursor that was last noted for each ledger.
+    pub async fn read_cursors(store: &Store) -> Result<Vec<Vec<u8>>> {
+        let mut cursors = Vec::new();
+        for ledger in store.folders(TAILS).await?.iter().filter_map(|it| it.parse().ok()) {
+            let name = cursor_name(ledger);
+            cursors.extend(store.get(&name).await?.map(|it| frame::decode(&name, ledger, &it)).transpose()?);
+        }
+        Ok(cursors)
+    }
+
+    /// Whether this is the name of a file of payments.
+    pub(crate) fn is_file(name: &str) -> bool {
+        name.starts_with(TAILS) && name.contains("/payments/")
     }
 
     /// Leaves the last marks of the retired witnesses for salvage, which has no key to ask them.
@@ -95,4 +139,12 @@ impl Tails {
     fn marks(&self) -> String {
         format!("{}/marks", self.folder)
     }
+}
+
+fn cursor_name(ledger: LedgerId) -> String {
+    format!("{TAILS}/{ledger}/cursor")
+}
+
+fn time_of(name: &str) -> Option<u64> {
+    name.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
 }

@@ -4,6 +4,7 @@ mod duckdb;
 mod faults;
 mod follow;
 mod ids;
+mod listings;
 mod mirrors;
 mod programs;
 mod rotten_files;
@@ -11,6 +12,7 @@ mod scrub;
 mod slow_stores;
 mod streams;
 mod support;
+mod tails;
 mod unmounts;
 
 /// `scripts/test` runs this first, so that no compiler runs beside the clusters that need these programs.

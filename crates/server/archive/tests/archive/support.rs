@@ -75,6 +75,17 @@ impl TestArchive {
     }
 }
 
+/// A bucket whose requests the test answers itself.
+pub fn bucket_at(listener: &tokio::net::TcpListener) -> Store {
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let keys = [("access_key_id", "test"), ("secret_access_key", "secret")];
+    Store::s3(
+        "s3://bucket/ledger",
+        [("endpoint", &*endpoint), ("allow_http", "true")].into_iter().chain(keys),
+    )
+    .unwrap()
+}
+
 pub fn origin() -> StreamCursor {
     StreamCursor::origin(LEDGER, 0, IdRange::ALL, 0)
 }

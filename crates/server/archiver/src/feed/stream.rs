@@ -2,8 +2,10 @@
 //!
 //! Records move only from the spools to the archive, so looking in that order cannot miss one.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tollgate_archive::{EpochCut, OpenSegment, StreamCursor};
@@ -47,9 +49,13 @@ pub(super) struct StreamReader<'a> {
     place: FeedPlace,
     segment: Option<OpenSegment>,
     has_searched: bool,
-    /// The stream is being read for the first time, and has neither reached its end nor had to wait. So its records are
-    /// from before the reader began. Its place has no watermark meanwhile, so that a later call carries the opening on.
+    has_search_failed: bool,
+    /// The stream is being read for the first time, and has neither reached its end nor had to wait for a replica. So its
+    /// records are from before the reader began. Its place has no watermark meanwhile, so that a later call carries the
+    /// opening on.
     is_opening: bool,
+    /// The last read needed the archive, and failed. So the stream is still in the past.
+    awaits_archive: bool,
     /// The last read found no more, so the next one waits.
     is_at_end: bool,
     trust_follower_until: Instant,
@@ -65,7 +71,9 @@ impl<'a> StreamReader<'a> {
             place,
             segment: None,
             has_searched: false,
+            has_search_failed: false,
             is_opening: place.watermark == 0 && call.opening_filter.since() > call.filter.since(),
+            awaits_archive: false,
             is_at_end: false,
             trust_follower_until,
             peer_turn: 0,
@@ -97,7 +105,7 @@ impl<'a> StreamReader<'a> {
             let began = Instant::now();
             let outcome = Box::pin(self.read(&mut read)).await;
             read.finish();
-            self.is_opening &= !self.is_at_end;
+            self.is_opening &= !self.is_at_end || self.awaits_archive;
             match outcome.map(|batch| self.withhold_watermark(batch)) {
                 Ok(batch) if batch.places() != [self.place] => return Ok((self, batch)),
                 Ok(_) => failing = None,
@@ -133,6 +141,7 @@ impl<'a> StreamReader<'a> {
     }
 
     async fn read(&mut self, read: &mut PacedRead<'_>) -> Result<FeedBatch, FeedError> {
+        self.awaits_archive = false;
         if let Some(batch) = self.skip_unwanted(read).await {
             self.is_at_end = false;
             return Ok(batch);
@@ -151,9 +160,11 @@ impl<'a> StreamReader<'a> {
                 SpoolAnswer::Trimmed => {}
             }
         }
-        let batch = self.read_archive(read).await?;
+        self.has_searched &= !self.has_search_failed || self.segment.is_some();
+        let batch = self.read_archive(read).await;
+        self.awaits_archive = !matches!(batch, Ok(Some(_)));
         let batch =
-            batch.ok_or_else(|| FeedError::Unavailable("the archive lacks its next record".into()))?;
+            batch?.ok_or_else(|| FeedError::Unavailable("the archive lacks its next record".into()))?;
         self.is_at_end = false;
         Ok(batch)
     }
@@ -239,8 +250,15 @@ impl<'a> StreamReader<'a> {
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
         if self.segment.is_none() {
             read.count_search();
-            self.segment =
-                archive.segment_holding(epoch, place.shard(), position, serial).await.map_err(unavailable)?;
+            let search = pin!(archive.segment_holding(epoch, place.shard(), position, serial));
+            self.segment = match select(search, pin!(closing_batch(self.call, place))).await {
+                Either::Left((Ok(segment), _)) => segment,
+                Either::Left((Err(error), closing)) => {
+                    return closing.await.map(Some).ok_or_else(|| unavailable(error));
+                }
+                Either::Right((Some(batch), _)) => return Ok(Some(batch)),
+                Either::Right((None, search)) => search.await.map_err(unavailable)?,
+            };
         }
         let Some(segment) = &self.segment else {
             let Some(cut) = cut else { return Ok(None) };
@@ -256,7 +274,8 @@ impl<'a> StreamReader<'a> {
         place.advance(records, watermark, cut, filter).map(Some)
     }
 
-    /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer.
+    /// Searches the archive, once, for the reader's first timestamp. If that fails, the stream is only read for longer, and
+    /// the search is made again once the archive is needed.
     async fn skip_unwanted(&mut self, read: &mut PacedRead<'_>) -> Option<FeedBatch> {
         let (&ServedFeedCall { feed, cut, .. }, filter) = (self.call, self.filter());
         let time = match cut {
@@ -271,6 +290,16 @@ impl<'a> StreamReader<'a> {
         }
         read.count_search();
         let from = StreamCursor { position, ..StreamCursor::origin(feed.ledger, epoch, range, serial) };
-        Some(self.place.skip_to(&feed.archiver.archive.stores.skip_until(&from, time).await.ok()??, filter))
+        let found = feed.archiver.archive.stores.skip_until(&from, time).await;
+        self.has_search_failed = found.is_err();
+        Some(self.place.skip_to(&found.ok()??, filter))
     }
+}
+
+/// Ends a stream of a past epoch, if an idle mark at this place reaches the cut. One store can prove that, while it takes all to
+/// show that no segment follows.
+async fn closing_batch(call: &ServedFeedCall<'_>, place: FeedPlace) -> Option<FeedBatch> {
+    let cut = call.cut.filter(|cut| matches!(cut, EpochCut::Time(_)))?;
+    let mark = call.feed.archiver.archive.stores.idle_mark_in(place.epoch, place.shard()).await.ok()??;
+    place.end(mark.watermark, cut).filter(|_| mark.at.position == place.position)
 }

@@ -1,12 +1,52 @@
 //! Nothing is archived in time and no disk survives, but a follower has the acks.
 
-use std::process::Stdio;
+use std::collections::BTreeSet;
+use std::fs;
 
+use tokio::process::Child;
 use tollgate_archive::Tails;
 use tollgate_client::PaymentState;
+use tollgate_client::feed::FeedCursor;
+use tollgate_payment::Input;
 
 use super::disks::{states, unarchived};
 use super::*;
+
+fn follow_command(cluster: &TestCluster) -> tokio::process::Command {
+    let folder = cluster.local.dir();
+    fs::create_dir_all(folder.join("standby")).unwrap();
+    let mut follow = tokio::process::Command::from(cluster.local.command());
+    follow.current_dir(folder).args(["follow", "--to", "standby"]).kill_on_drop(true);
+    follow.stderr(fs::File::create(folder.join("follower.log")).unwrap());
+    follow
+}
+
+fn follow(cluster: &TestCluster) -> Child {
+    follow_command(cluster).spawn().unwrap()
+}
+
+fn standby(cluster: &TestCluster) -> Store {
+    Store::directory(&cluster.local.dir().join("standby")).unwrap()
+}
+
+async fn wait_until_stored(cluster: &TestCluster, epoch: u32, coins: &[Input]) {
+    let tails = Tails::of(standby(cluster), cluster.ledger.id, epoch);
+    let are_stored = async || {
+        let mut ids = BTreeSet::new();
+        for (name, _) in tails.list().await.unwrap() {
+            ids.extend(
+                tails.read(&name).await.unwrap().into_iter().flat_map(|it| it.payments).map(|it| it.id),
+            );
+        }
+        coins.iter().all(|it| ids.contains(&it.coin.payment)).then_some(())
+    };
+    eventually("the follower to store the payments", are_stored).await;
+}
+
+async fn wait_until_logged(cluster: &TestCluster, words: &str) {
+    let log = cluster.local.dir().join("follower.log");
+    eventually(words, async || fs::read_to_string(&log).unwrap().contains(words).then_some(())).await;
+}
 
 #[tokio::test]
 async fn a_follower_saves_what_it_had_read_and_a_gap_in_its_files_is_a_hole() {
@@ -14,11 +54,9 @@ async fn a_follower_saves_what_it_had_read_and_a_gap_in_its_files_is_a_hole() {
     let (folder, shard) = (&old.local.dir().to_owned(), old.shards().await.remove(0));
     std::fs::create_dir(folder.join("standby")).unwrap();
     assert_says(try_plan(folder, "--follower standby").unwrap_err(), "no follower");
-    let mut follow = tokio::process::Command::from(old.local.command());
-    follow.current_dir(folder).args(["follow", "--to", "standby"]).stderr(Stdio::null());
-    let _follower = follow.kill_on_drop(true).spawn().unwrap();
+    let _follower = follow(&old);
 
-    let tails = Tails::of(Store::directory(&folder.join("standby")).unwrap(), old.ledger.id, 0);
+    let tails = Tails::of(standby(&old), old.ledger.id, 0);
     let (mut coins, mut files) = (Vec::new(), Vec::new());
     for _ in 0..3 {
         let coin = old.coin_on(&shard, &old.alice).await;
@@ -45,4 +83,77 @@ async fn a_follower_saves_what_it_had_read_and_a_gap_in_its_files_is_a_hole() {
     let lost = PaymentState::MaybeLost { for_good: false };
     assert_eq!(states(&new, &coins).await, [PaymentState::Accepted, lost, PaymentState::Accepted]);
     assert_eq!(new.audit().await.unspent, 20);
+}
+
+/// A clock that is ahead stands for a ledger time that is behind, as it is after a stop.
+#[tokio::test]
+async fn a_follower_whose_clock_is_ahead_of_ledger_time_stores_every_payment() {
+    let cluster = unarchived(1).await;
+    let folder = cluster.local.dir();
+    fs::write(folder.join("clock.c"), include_str!("../../../../testing/chaos/src/faults/clock.c")).unwrap();
+    let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
+    assert!(Command::new("cc").current_dir(folder).args(arguments).status().unwrap().success());
+    fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
+
+    let earlier = cluster.coins(8).await;
+    let shifted = [("LD_PRELOAD", folder.join("clock.so")), ("FAULT_SIZE_FILE", folder.join("offset"))];
+    let _follower = follow_command(&cluster).envs(shifted).spawn().unwrap();
+    wait_until_stored(&cluster, 0, &[earlier, cluster.coins(8).await].concat()).await;
+    wait_until_logged(&cluster, "is up to date").await;
+    wait_until_stored(&cluster, 0, &cluster.coins(8).await).await;
+}
+
+#[tokio::test]
+async fn a_follower_that_restarts_while_the_archive_is_down_goes_on_where_it_was() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let mut follower = follow(&cluster);
+    cluster.coins(16).await;
+    let is_saved = async || {
+        let cursor =
+            FeedCursor::from_bytes(Tails::read_cursors(&standby(&cluster)).await.ok()?.first()?).ok()?;
+        (cursor.places().map(|it| it.serial).sum::<u64>() == 16).then_some(())
+    };
+    eventually("the cursor to be saved", is_saved).await;
+    cluster.wait_until_archived().await;
+
+    cluster.swap_stores_with_empty_ones();
+    follower.kill().await.unwrap();
+    let missed = cluster.coins(8).await;
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &[missed, cluster.coins(8).await].concat()).await;
+}
+
+#[tokio::test]
+async fn a_follower_says_when_it_is_behind_and_keeps_what_its_store_refused() {
+    let cluster = unarchived(1).await;
+    let files = cluster.local.dir().join(format!("standby/tails/{}/000000", cluster.ledger.id));
+    fs::create_dir_all(files.parent().unwrap()).unwrap();
+    fs::write(&files, "a file where its folder belongs").unwrap();
+    let (mut follower, coins) = (follow(&cluster), cluster.coins(8).await);
+    wait_until_logged(&cluster, "is behind: its store has not confirmed a write").await;
+
+    follower.kill().await.unwrap();
+    fs::remove_file(files).unwrap();
+    let _follower = follow(&cluster);
+    wait_until_stored(&cluster, 0, &coins).await;
+}
+
+#[tokio::test]
+async fn a_follower_goes_on_in_a_restored_cluster_with_one_store_down() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let mut follower = follow(&old);
+    wait_until_stored(&old, 0, &old.coins(8).await).await;
+    wait_until_logged(&old, "is up to date").await;
+    let stores = old.local.archive_dirs();
+    wait_until_archived(&stores).await;
+    follower.kill().await.unwrap();
+    old.local.kill_all();
+
+    let plan = Plan::make(old.local.dir(), "--retire --follower standby");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    wait_until_archived(&stores).await;
+    fs::rename(&stores[1], stores[1].with_extension("away")).unwrap();
+    fs::rename(old.local.dir().join("standby"), new.local.dir().join("standby")).unwrap();
+    let _follower = follow(&new);
+    wait_until_stored(&new, 1, &new.coins(8).await).await;
 }
