@@ -53,6 +53,8 @@
 - [Five tests could fail by chance](flaky-tests.md)
 - [One flipped bit in the structure of the log cost a node all its replicas](flipped-bit-in-log-structure.md)
 - [One flipped bit in the number of the log's last write cost a node all its replicas](flipped-stamp-costs-every-replica.md)
+- [A follower began by the clock, and stored nothing after a stop or in an outage](follower-starts-by-the-clock.md)
+- [A silent connection, or a long `--keep`, stopped the follower](follower-waits-for-its-store.md)
 - [After a voter was removed, one damaged or old disk could lose an acked payment](forgotten-after-shrinking.md)
 - [A shard that had forgotten a roster without a quorum raised no alarm](forgotten-roster-raises-no-alarm.md)
 - [Replicas were deleted on the word of another history](fork-deletes-replicas.md)
@@ -95,6 +97,7 @@
 - [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
+- [A listing passed off a failure as absence](listings-hide-failures.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
 - [After a long wait, a rebooted voter could not make up for a store that was down](long-wait-leaves-no-room.md)
@@ -120,6 +123,7 @@
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
 - [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
+- [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
 - [A majority on old disks spent coins twice](old-majority.md)
 - [Behind a backlog of old statuses, every answer came after its client had given up](old-statuses-all-late.md)
 - [Statuses of old payments were refused above 2,000 a second](old-statuses-refused.md)
