@@ -34,7 +34,7 @@ Something other than a row's mint has to be written first. Only the last option 
 | One row minted to the issuer as a bid, and paid on by the winner | The loser's bid still counts as minted, and 657d967a would mint that row again. |
 | A key in a shard that takes one value, and expires with the rung | It won. It costs one kind of write, one call of the API, and one round trip for each rung. |
 
-If runs ignore who has the turn, the model fails at its third seed. An importer of 657d967a takes no turns, and a restore forgets those of the current five minutes.
+If runs ignore who has the turn, the model fails at its third seed. An importer of 657d967a takes no turns. A restore forgets those of the current five minutes, [which an import waits out](import-beside-a-lost-mint.md).
 
 ## Times
 

@@ -142,6 +142,28 @@ async fn a_long_name_that_is_respelt_mints_nothing() {
 }
 
 #[tokio::test]
+async fn a_name_whose_capitals_or_accents_are_other_characters_mints_nothing() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    for (amount, first, again) in [(1, "Großkunden", "GROSSKUNDEN"), (10, "Été", "E\u{301}te\u{301}")] {
+        let import = |set| import_rows(&cluster, "rows.csv", &[amount], &format!(" --json --set {set}"));
+        json_of(import(first));
+        assert!(refusal_of(import(again)).contains(&format!("minted in the set \"{first}\"")));
+    }
+    assert_eq!(cluster.audit().await.minted, 11);
+}
+
+#[tokio::test]
+async fn a_total_settles_whether_two_cells_are_one_number() {
+    let cluster = TestCluster::start_as(Spec::new(1)).await;
+    let rows = format!("owner,amount,branch\n{},1,234\n", cluster.alice.public());
+    fs::write(cluster.local.dir().join("rows.csv"), rows).unwrap();
+    let import = |flags| tollgate(&cluster, &format!("import rows.csv --set all --json{flags}"));
+    assert!(refusal_of(import("")).contains("may be one number"));
+    assert!(refusal_of(import(" --expect-total 1234")).contains("add up to 1, and not to 1234"));
+    assert_eq!(json_of(import(" --expect-total 1"))["total"], "1");
+}
+
+#[tokio::test]
 async fn of_two_versions_or_spellings_that_are_imported_at_the_same_time_one_mints() {
     let cluster = TestCluster::start().await;
     let mut expected = 0;

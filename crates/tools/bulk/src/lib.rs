@@ -4,6 +4,7 @@ pub mod import;
 mod minting;
 mod once;
 mod progress;
+mod set_name;
 
 pub use minting::{Minter, mint_all};
 pub use once::{ImportRows, Ladder, ListVersion, MintService};

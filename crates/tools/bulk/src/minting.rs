@@ -3,7 +3,7 @@
 //! The mints are ordinary payments. Sending one twice does no harm, but signing it with two expiries may: see
 //! [`Ladder`](crate::Ladder).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha256};
 use tollgate_client::dispatch::{Dispatcher, Policy, Purpose};
 use tollgate_client::feed::{FeedCursor, FeedReader, OwnerFilter};
-use tollgate_client::{Client, ConnectionError, Endpoint, Present, Timeouts};
+use tollgate_client::{Client, ConnectionError, Endpoint, PaymentState, Present, Timeouts, id_at};
 use tollgate_payment::{
     ClientRequest, ClientResponse, Expiry, Issuer, Ledger, Payment, PaymentId, RetryReason, SignedPayment,
     Verdict,
@@ -69,6 +69,8 @@ pub struct Minter {
     endpoints: Vec<Endpoint>,
     /// It is opened when it is first read, since only an import needs it.
     feed: Option<(FeedReader, Present)>,
+    /// The first prefix of each shard that the feed has named, in any epoch.
+    shards: BTreeSet<u32>,
     client: Client,
     ledger: Ledger,
     issuer: Issuer,
@@ -99,6 +101,7 @@ impl Minter {
             dispatcher: Dispatcher::new(endpoints.to_vec(), policy, Timeouts::default().patience),
             endpoints: endpoints.to_vec(),
             feed: None,
+            shards: BTreeSet::new(),
             client,
             ledger,
             issuer,
@@ -228,6 +231,18 @@ impl MintService for Minter {
         Ok(holder)
     }
 
+    /// A hole has the range of an old shard, so one absent ID of each shard finds it.
+    async fn may_have_lost(&mut self, rung: Expiry) -> Result<bool> {
+        let is_restored = self.feed.as_ref().is_some_and(|(feed, _)| feed.cursor().epoch() > Some(0));
+        for first in self.shards.iter().filter(|_| is_restored) {
+            let state = self.client.status(id_at(*first).with_expiry(rung)).await?;
+            if matches!(state, PaymentState::MaybeLost { .. }) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn has_caught_up(&self) -> bool {
         self.feed.as_ref().is_some_and(|(feed, present)| present.is_reached_by(feed.cursor()))
     }
@@ -243,10 +258,12 @@ impl MintService for Minter {
         };
         let (began, complete) = (Instant::now(), feed.complete_until());
         loop {
-            let read = feed.next().await;
+            let read = feed.next_of_shard().await;
             let read = read.context(
                 "an import reads the whole feed, to find what is minted. It is safe to import again",
             )?;
+            self.shards.extend(read.as_ref().map(|(place, _)| place.range.first));
+            let read = read.map(|(_, payments)| payments).unwrap_or_default();
             if !read.is_empty() || feed.complete_until() > complete {
                 let payments =
                     read.into_iter().map(|it| Ok(SignedPayment::decode(it.signed)?.into_payment()));

@@ -17,19 +17,24 @@
 //! **A version signs for a rung only in a turn of its own. It asks for one only when the feed has given all that the earlier
 //! turns and rungs can mint, and it has been approved in the light of that.**
 //!
+//! A restore forgets the turns, and a mint that it has lost can be sent again until its rung passes. So no version takes a turn
+//! at a rung that may have such mints. If the restore covered a lost mint, the feed lacks it, but has the payment that spent its
+//! coin, which counts for it.
+//!
 //! A run succeeds only once the feed has given every row, so it notices acks that a restore has lost.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use sha2::{Digest, Sha256};
-use tollgate_payment::{Amount, CoinId, Draft, Expiry, Output, Payment, PaymentKind, PublicKey};
+use tollgate_payment::{Amount, CoinId, Draft, Expiry, Input, Output, Payment, PaymentKind, PublicKey};
 
-/// Changing this constant or the next would make every earlier import unsafe to repeat.
+use crate::set_name::{SetReference, in_capitals, set_reference};
+
+/// Changing this would make every earlier import unsafe to repeat.
 const RUNG_SECONDS: u32 = 300;
-const SET_DOMAIN: &[u8] = b"tollgate/import/v2";
 const TURN_DOMAIN: &[u8] = b"tollgate/import/turn";
 /// The rest of a group is signed in vain when its rung passes. So groups begin small at each rung, and double.
 const SMALLEST_GROUP: usize = 1 << 10;
@@ -53,22 +58,14 @@ pub trait MintService {
         version: ListVersion,
     ) -> impl Future<Output = Result<Option<ListVersion>>>;
 
-    /// Whether the feed has given every payment that was accepted before this run. Neither rule depends on it.
+    /// Whether a restore may have lost a payment that expires at this rung.
+    fn may_have_lost(&mut self, rung: Expiry) -> impl Future<Output = Result<bool>>;
+
+    /// Whether the feed has given every payment that was accepted before this run. Neither rule depends on it, but after a restore.
     fn has_caught_up(&self) -> bool;
 
     /// The next payments of the whole feed, from the ledger's beginning, and the time up to which it is then complete.
     fn read_feed(&mut self) -> impl Future<Output = Result<(Vec<Payment>, u64)>>;
-}
-
-/// The reference of all the mints of one set.
-pub(crate) type SetReference = [u8; 32];
-
-pub(crate) fn set_reference(name: &str) -> SetReference {
-    set_hasher().chain_update(name).finalize().into()
-}
-
-pub(crate) fn set_hasher() -> Sha256 {
-    Sha256::new_with_prefix(SET_DOMAIN)
 }
 
 /// The number of a list's rows in eight bytes, and then a hash of those rows and its set.
@@ -92,15 +89,18 @@ pub struct ImportRows {
     /// In the order of their keys.
     rows: Vec<Row>,
     set: SetReference,
-    /// Names that differ only by case share their turns.
+    /// The spellings of a name share their turns.
     name_in_capitals: String,
     version: ListVersion,
     /// How many of the rows the feed has given.
     fed: u64,
     /// The time up to which it has given everything.
     complete: u64,
-    missing: Vec<Output>,
+    missing: BTreeMap<RowKey, Output>,
     other_sets: HashSet<SetReference>,
+    ladder: Ladder,
+    /// For rows that have identical copies: which copy has each coin, at a rung. Without it, each spend would try them all.
+    copies: HashMap<(RowKey, Expiry), HashMap<CoinId, u32>>,
 }
 
 #[derive(Clone, Copy)]
@@ -114,14 +114,21 @@ struct Row {
     is_fed: bool,
 }
 
-fn key(Output { owner, amount }: Output, copy: u64) -> ([u8; 32], u64, u64) {
+/// A row's owner, amount and copy.
+type RowKey = ([u8; 32], u64, u64);
+
+fn key(Output { owner, amount }: Output, copy: u64) -> RowKey {
     (owner.0, amount.get(), copy)
+}
+
+fn mint(set: SetReference, output: Output, copy: u32, expiry: Expiry) -> Result<Payment> {
+    let draft = Draft { reference: set.into(), ..Draft::mint(copy.into(), vec![output]) };
+    Ok(draft.expiring(expiry).seal()?)
 }
 
 impl Row {
     fn mint(&self, set: SetReference, expiry: Expiry) -> Result<Payment> {
-        let draft = Draft { reference: set.into(), ..Draft::mint(self.copy.into(), vec![self.output]) };
-        Ok(draft.expiring(expiry).seal()?)
+        mint(set, self.output, self.copy, expiry)
     }
 }
 
@@ -141,7 +148,7 @@ impl ImportRows {
         for identical in rows.chunk_by_mut(|one, other| one.output == other.output) {
             identical.iter_mut().zip(0..).for_each(|(row, copy)| row.copy = copy);
         }
-        let (set, name_in_capitals) = (set_reference(set), set.trim().to_uppercase());
+        let (set, name_in_capitals) = (set_reference(set), in_capitals(set));
         Ok(Self {
             version: version_of(set, &rows),
             rows,
@@ -149,8 +156,10 @@ impl ImportRows {
             name_in_capitals,
             fed: 0,
             complete: 0,
-            missing: Vec::new(),
+            missing: BTreeMap::new(),
             other_sets: HashSet::new(),
+            ladder: Ladder::default(),
+            copies: HashMap::new(),
         })
     }
 
@@ -160,8 +169,8 @@ impl ImportRows {
     }
 
     /// The set's mints that are not among these rows.
-    pub(crate) fn missing(&self) -> &[Output] {
-        &self.missing
+    pub fn missing(&self) -> impl ExactSizeIterator<Item = &Output> {
+        self.missing.values()
     }
 
     /// The other sets in which any of these rows is minted.
@@ -177,9 +186,7 @@ impl ImportRows {
 
     /// Whether this set would give `coin` to the first of its rows with this output.
     pub(crate) fn is_first_coin(&self, output: Output, coin: CoinId) -> bool {
-        let mint = Row { output, copy: 0, position: 0, expiry: None, is_fed: false }
-            .mint(self.set, coin.payment.expiry());
-        mint.is_ok_and(|mint| mint.id().coin(0) == coin)
+        mint(self.set, output, 0, coin.payment.expiry()).is_ok_and(|mint| mint.id().coin(0) == coin)
     }
 
     /// Each row with its coin, in the order in which they were given. Every row must have been minted.
@@ -191,13 +198,39 @@ impl ImportRows {
         })
     }
 
-    /// Takes note of an accepted payment, if it may be an import's mint.
+    /// Takes note of an accepted payment, if it may be an import's mint or spend the coin of one.
     fn note(&mut self, payment: &Payment) {
-        let Ok(set) = SetReference::try_from(payment.reference()) else { return };
-        if payment.kind() != PaymentKind::Mint || payment.output_count() != 1 {
+        payment.inputs().for_each(|input| self.note_spend(input));
+        if let Ok(set) = SetReference::try_from(payment.reference())
+            && payment.kind() == PaymentKind::Mint
+            && payment.output_count() == 1
+        {
+            self.note_mint(set, payment.output(0), payment.nonce(), payment.expiry());
+        }
+    }
+
+    /// A spent coin proves its mint. It is compared with the coins of its identical rows, and of one more, which the list may lack.
+    fn note_spend(&mut self, Input { coin, owner, amount }: Input) {
+        let (set, output, rung) = (self.set, Output { owner, amount }, coin.payment.expiry());
+        if coin.index > 0 || !rung.0.is_multiple_of(self.ladder.step_seconds) {
             return;
         }
-        let wanted = key(payment.output(0), payment.nonce());
+        let before =
+            |copy| self.rows.partition_point(|row| key(row.output, row.copy.into()) < key(output, copy));
+        let listed = (before(u64::MAX) - before(0)) as u32;
+        let mut coins =
+            (0..=listed).filter_map(|copy| Some((mint(set, output, copy, rung).ok()?.id().coin(0), copy)));
+        let copy = match listed {
+            0 | 1 => coins.find(|it| it.0 == coin).map(|it| it.1),
+            _ => self.copies.entry((key(output, 0), rung)).or_insert_with(|| coins.collect()).remove(&coin),
+        };
+        if let Some(copy) = copy {
+            self.note_mint(set, output, copy.into(), rung);
+        }
+    }
+
+    fn note_mint(&mut self, set: SetReference, output: Output, copy: u64, expiry: Expiry) {
+        let wanted = key(output, copy);
         match (
             self.rows.binary_search_by_key(&wanted, |row| key(row.output, row.copy.into())),
             set == self.set,
@@ -205,10 +238,10 @@ impl ImportRows {
             (Ok(at), true) => {
                 let row = &mut self.rows[at];
                 self.fed += u64::from(!row.is_fed);
-                (row.expiry, row.is_fed) = (Some(payment.expiry()), true);
+                (row.expiry, row.is_fed) = (Some(expiry), true);
             }
             (Ok(_), false) => _ = self.other_sets.insert(set),
-            (Err(_), true) => self.missing.push(payment.output(0)),
+            (Err(_), true) => _ = self.missing.insert(wanted, output),
             (Err(_), false) => {}
         }
     }
@@ -240,9 +273,17 @@ impl Ladder {
         rows: &mut ImportRows,
         approve: impl Fn(&ImportRows) -> Result<()>,
     ) -> Result<u64> {
+        rows.ladder = self;
         let mut complete = catch_up(service, rows, 0).await?;
         approve(rows).context(NOTHING_IMPORTED)?;
-        let earlier = rows.fed;
+        // Ledger time does not go back at a restore, so nothing was signed for a later rung before it.
+        let (earlier, rung) = (rows.fed, self.lowest_open_rung(complete)?);
+        if earlier < rows.rows.len() as u64 && service.may_have_lost(rung).await? {
+            eprintln!(
+                "A restore may have lost mints that can still be sent again. Waiting for them to expire, for up to five minutes."
+            );
+            complete = catch_up(service, rows, past(rung)).await?;
+        }
 
         let (mut next, mut size, mut held) = (0, SMALLEST_GROUP, None);
         loop {

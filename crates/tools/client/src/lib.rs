@@ -31,6 +31,6 @@ pub use connection::{Connection, PackedRequests, RequestSender, ResponseReceiver
 pub use endpoint::{ConnectArgs, Endpoint, LOCAL_ENDPOINT};
 pub use error::{ConfigError, ConnectionError, Error, TryError};
 pub use lookup::FoundPayment;
-pub use present::Present;
+pub use present::{Present, id_at};
 pub use sweep::{SweepError, Swept, sweep_link};
 pub use tollgate_proto::Tag;

@@ -79,7 +79,8 @@ impl Client {
     }
 }
 
-fn id_at(prefix: u32) -> PaymentId {
+/// The lowest ID with this prefix, which no payment has.
+pub fn id_at(prefix: u32) -> PaymentId {
     let mut id = PaymentId([0; 32]);
     id.0[..4].copy_from_slice(&prefix.to_be_bytes());
     id

@@ -1,5 +1,6 @@
 //! One shard's last uploads are lost, and with them the parent of a payment that another shard has archived.
 
+mod imported;
 mod indexed;
 
 use std::fs;
@@ -63,7 +64,11 @@ impl Disaster {
 }
 
 fn segment(store: &Path, position: u64) -> PathBuf {
-    store.join(STREAM).join(format!("{:016}/{position:020}-{position:020}.parquet", 0))
+    segment_of(&store.join(STREAM), position)
+}
+
+fn segment_of(stream: &Path, position: u64) -> PathBuf {
+    stream.join(format!("{:016}/{position:020}-{position:020}.parquet", 0))
 }
 
 #[tokio::test]

@@ -57,6 +57,13 @@ impl AmountFormat {
         minor_units.with_context(|| format!("an amount is at most {} minor units", u64::MAX))
     }
 
+    /// Whether it is an amount under any decimal mark that the file may have.
+    pub fn may_be_amount(self, text: &str) -> bool {
+        MARKS
+            .iter()
+            .any(|&mark| Self { decimal_mark: self.decimal_mark.or(Some(mark)), ..self }.parse(text).is_ok())
+    }
+
     /// The decimal mark, as given or as the number shows it.
     fn mark_in(self, number: &str, has_exponent: bool) -> Result<Option<char>> {
         let Some(at) = number.rfind(MARKS).filter(|_| self.decimal_mark.is_none()) else {

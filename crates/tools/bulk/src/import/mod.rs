@@ -103,7 +103,7 @@ impl Args {
     fn read(&self) -> Result<CoinTable> {
         let file =
             std::fs::read(&self.file).with_context(|| format!("cannot read {}", self.file.display()))?;
-        let table = table::read(&file, self.format)?;
+        let table = table::read(&file, self.format, self.expect_total.is_some())?;
         if let Some(expected) = &self.expect_total {
             let is_right = self.format.parse(expected).context("--expect-total")? == table.total;
             ensure!(

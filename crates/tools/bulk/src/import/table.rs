@@ -12,7 +12,7 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MOST_TITLE_ROWS: usize = 100;
 /// Half of an address. A shorter cell was probably never meant as one.
 const SHORTEST_MISTYPED_OWNER: usize = 32;
-/// The names of the two columns, in the order of preference.
+/// The names of the two columns. If a header has both names of one, the first counts, and the second must not contradict it.
 const OWNER_NAMES: [&str; 2] = ["owner", "address"];
 const AMOUNT_NAMES: [&str; 2] = ["amount", "balance"];
 const NEEDS_A_HEADER: &str = "give the file a header that names the columns `owner` and `amount`";
@@ -34,11 +34,15 @@ struct Layout {
     skipped: usize,
     owner: usize,
     amount: usize,
+    /// Further columns that the header names as the owner's or the amount's.
+    second_owner: Option<usize>,
+    second_amount: Option<usize>,
     /// Empty if there is none.
     header: StringRecord,
 }
 
-pub(super) fn read(file: &[u8], format: AmountFormat) -> Result<CoinTable> {
+/// `has_total` says that the caller checks the total, which would show any amount that was misread.
+pub(super) fn read(file: &[u8], format: AmountFormat, has_total: bool) -> Result<CoinTable> {
     ensure!(!file.starts_with(b"PK\x03\x04"), "the file is a workbook or an archive; save it as CSV");
     let (text, ..) = encoding_rs::UTF_8.decode(file);
     let (separator, layout) = find_layout(&text)?;
@@ -51,7 +55,8 @@ pub(super) fn read(file: &[u8], format: AmountFormat) -> Result<CoinTable> {
             continue;
         }
         let line = lines.of_row_at(position.byte() as usize);
-        match layout.parse(&row, format) {
+        let may_be_split = separator == b',' && !has_total;
+        match layout.parse(&row, format, may_be_split) {
             Ok(None) => table.zero_rows += 1,
             Ok(Some(output)) => {
                 let total = table.total.checked_add(output.amount.get());
@@ -82,6 +87,10 @@ fn filled(row: &StringRecord) -> impl Iterator<Item = (usize, &str)> {
 
 fn is_owner(cell: &str) -> bool {
     Address::parse_or_key(cell).is_ok()
+}
+
+fn names_the_owner(row: &StringRecord) -> bool {
+    filled(row).any(|(_, cell)| OWNER_NAMES.iter().any(|name| cell.eq_ignore_ascii_case(name)))
 }
 
 fn holds_an_owner(text: &str) -> bool {
@@ -118,24 +127,29 @@ impl Layout {
     }
 
     fn of_header(row: &StringRecord, number: usize) -> Result<Option<Self>> {
-        let column = |names: [&str; 2]| {
+        let columns = |names: [&str; 2]| {
+            let mut columns = Vec::new();
             for name in names {
-                match Vec::from_iter(filled(row).filter(|(_, cell)| cell.eq_ignore_ascii_case(name)))[..] {
-                    [] => {}
-                    [(column, _)] => return Ok(Some(column)),
-                    _ => bail!("the header has several columns named `{name}`"),
-                }
+                let mut named = filled(row).filter(|(_, cell)| cell.eq_ignore_ascii_case(name));
+                columns.extend(named.next().map(|(column, _)| column));
+                ensure!(named.next().is_none(), "the header has several columns named `{name}`");
             }
-            Ok(None)
+            Ok(columns.first().map(|&first| (first, columns.get(1).copied())))
         };
-        let Some(owner) = column(OWNER_NAMES)? else { return Ok(None) };
-        let others = Vec::from_iter(filled(row).map(|(column, _)| column).filter(|column| *column != owner));
-        let amount = column(AMOUNT_NAMES)?.or((others.len() == 1).then(|| others[0]));
-        Ok(amount.map(|amount| Self { skipped: number + 1, owner, amount, header: row.clone() }))
+        let Some((owner, second_owner)) = columns(OWNER_NAMES)? else { return Ok(None) };
+        let Some((amount, second_amount)) = columns(AMOUNT_NAMES)? else { return Ok(None) };
+        Ok(Some(Self {
+            skipped: number + 1,
+            owner,
+            amount,
+            second_owner,
+            second_amount,
+            header: row.clone(),
+        }))
     }
 
     /// `None` if the amount is zero.
-    fn parse(&self, row: &StringRecord, format: AmountFormat) -> Result<Option<Output>> {
+    fn parse(&self, row: &StringRecord, format: AmountFormat, may_be_split: bool) -> Result<Option<Output>> {
         for (column, cell) in filled(row).filter(|(column, _)| ![self.owner, self.amount].contains(column)) {
             ensure!(!self.header.is_empty(), "it has more than an owner and an amount; {NEEDS_A_HEADER}");
             ensure!(
@@ -151,6 +165,9 @@ impl Layout {
             [self.owner, self.amount].map(|column| row.get(column).unwrap_or_default().trim());
         let Address(owner) = match Address::parse_or_key(owner) {
             Ok(address) => address,
+            Err(_) if self.header.is_empty() && names_the_owner(row) => {
+                bail!("that is not an address: {owner:?}; {NEEDS_A_HEADER}, above every coin")
+            }
             Err(_) if owner.len() < SHORTEST_MISTYPED_OWNER => {
                 bail!("that is not an address: {owner:?}; remove any row of totals, units or notes")
             }
@@ -159,7 +176,40 @@ impl Layout {
         let amount = format
             .parse(amount)
             .with_context(|| format!("the amount \"{:.70}\"", amount.escape_debug().to_string()))?;
+        self.ensure_agreement(row, (self.owner, self.second_owner), Address::parse_or_key)?;
+        self.ensure_agreement(row, (self.amount, self.second_amount), |cell| format.parse(cell))?;
+        if may_be_split && let Some(number) = self.split_number(row, format) {
+            bail!("{number:?} may be one number or two; quote it if it is one, or else give --expect-total");
+        }
         Ok(Amount::new(amount).map(|amount| Output { owner, amount }))
+    }
+
+    /// Fails if the second column can be read too, and says something else.
+    fn ensure_agreement<T: PartialEq, E>(
+        &self,
+        row: &StringRecord,
+        (first, second): (usize, Option<usize>),
+        read: impl Fn(&str) -> Result<T, E>,
+    ) -> Result<()> {
+        let value = |column| read(row.get(column)?.trim()).ok();
+        match second.filter(|&second| value(second).is_some() && value(second) != value(first)) {
+            Some(second) => bail!(
+                "the columns `{}` and `{}` differ; rename the one that is not meant",
+                &self.header[first],
+                &self.header[second]
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Two cells that may be one number with a comma in it, in which case the amount was misread. A row may leave out its last
+    /// fields, so their count does not tell. The owner is in its column, so nothing before it was split.
+    fn split_number(&self, row: &StringRecord, format: AmountFormat) -> Option<String> {
+        let joined =
+            |column| Some(format!("{},{}", row.get(column)?.trim_start(), row.get(column + 1)?.trim_end()));
+        (self.owner + 1..=self.amount)
+            .filter_map(joined)
+            .find(|it| !it.ends_with(',') && format.may_be_amount(it))
     }
 }
 
@@ -190,7 +240,7 @@ mod tests {
     use super::*;
 
     fn read_text(text: &str) -> Result<CoinTable> {
-        read(text.replace("KEY", &"ab".repeat(32)).as_bytes(), AmountFormat::default())
+        read(text.replace("KEY", &"ab".repeat(32)).as_bytes(), AmountFormat::default(), false)
     }
 
     fn five_and_seven() -> [Output; 2] {
@@ -217,7 +267,9 @@ mod tests {
             "KEY,5\nKEY,7",
             &format!("{},5\nKEY,7", Address(five_and_seven()[0].owner)),
             "\u{feff}Owner,Amount\r\n\"KEY\", 5\r\n\r\nKEY,7\r\n",
-            "owner,cents\rKEY,5\rKEY,7\r",
+            "owner,amount\rKEY,5\rKEY,7\r",
+            "owner,amount,year,balance\nKEY,5,2027,5\nKEY,7,2027,",
+            "amount,branch,owner\n5,234,KEY\n7,234,KEY",
             "sep=;\nAddress;Balance\nKEY;5\nKEY;7",
             "5\tKEY\n7\tKEY",
             "owner,amount,\nKEY,5,\n,,\n   \nKEY,0,\nKEY,7,,\n,,\n",
@@ -231,7 +283,7 @@ mod tests {
         let utf16 = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
         let latin1 = Vec::from_iter(text.chars().skip(1).map(|it| it as u8));
         for file in [utf16, latin1] {
-            assert_eq!(read(&file, AmountFormat::default()).unwrap().outputs, five_and_seven());
+            assert_eq!(read(&file, AmountFormat::default(), false).unwrap().outputs, five_and_seven());
         }
     }
 
@@ -251,6 +303,11 @@ mod tests {
             ("owner,amount,\nKEY,1,234", "needs quotes"),
             ("owner,amount,note\nKEY,1,234,", "needs quotes"),
             ("owner,amount,note\nKEY,5,\"oops\nKEY,7,", "line 2: a quote is not closed"),
+            ("Customer no,Address\n100234,KEY", NEEDS_A_HEADER),
+            (&format!("Owner,Address,Balance\n{},KEY,5", "cd".repeat(32)), "`Owner` and `Address` differ"),
+            ("owner,amount,balance\nKEY,5,7", "line 2: the columns `amount` and `balance` differ"),
+            ("owner,amount,note\nKEY,1,234", "line 2: \"1,234\" may be one number"),
+            ("owner,limit,amount,note\nKEY,1,000,50", "line 2: \"1,000\" may be one number"),
             ("owner,amount\nKEY,0", "no coins"),
             ("PK\x03\x04", "save it as CSV"),
         ];

@@ -97,6 +97,10 @@ impl MintService for ModelRun<'_> {
         Ok((!model.has_expired(key)).then(|| *model.turns.entry(key).or_insert(version)))
     }
 
+    async fn may_have_lost(&mut self, _: Expiry) -> Result<bool> {
+        Ok(false)
+    }
+
     /// Safety must not depend on it, so a run may begin with any part of the feed.
     fn has_caught_up(&self) -> bool {
         self.model.borrow_mut().random.random_ratio(1, 8)
