@@ -4,9 +4,11 @@
 //! once a second, and serves tokens only for [`LEASE`] from when it asked. The shard's witnesses confirm that read, so no old
 //! disk can hide a revocation. It needs no directory, and a node that reaches no shard has no payment to make anyway.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tollgate_directory::View;
@@ -22,11 +24,15 @@ const RENEW_AFTER: Duration = Duration::from_secs(1);
 const TICK: Duration = Duration::from_millis(250);
 /// How many other shards are asked at each tick while the last one is silent. A question ends within seconds.
 const OTHERS_AT_ONCE: usize = 4;
+/// How many questions one renewal has open, while it looks for the revocations that this node lacks.
+const QUESTIONS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Lease {
     /// When the last question began that a shard has answered, and a prefix of that shard.
     last: Mutex<Option<(Instant, u32)>>,
+    /// The banned clients that shards are known to have logged. The view may ban more, such as those from before an upgrade.
+    logged: Mutex<BTreeSet<ClientId>>,
 }
 
 impl Lease {
@@ -63,22 +69,81 @@ pub async fn keep(access: Arc<Access>, lanes: Lanes, view: watch::Receiver<Arc<V
     }
 }
 
-/// Takes one question, unless the shard and this node know of different revocations.
 async fn renew(access: Arc<Access>, lanes: Lanes, prefix: u32) -> Option<()> {
-    let (asked, mut at, mut open) = (Instant::now(), PaymentId([0; 32]), vec![(u32::MIN, u32::MAX)]);
+    let (asked, mut at, lanes) = (Instant::now(), PaymentId([0; 32]), &lanes);
     at.0[..4].copy_from_slice(&prefix.to_be_bytes());
-    while let Some((first, last)) = open.pop() {
-        let read = Op::Read(Read::Revocations { at, first, last });
-        let ShardReply::Revocations(theirs) = lanes.ask_shard(ClientId(0), read).await? else { return None };
-        let own = Tally::of(access.keyring().banned(), first, last);
-        match theirs.count {
-            _ if theirs == own => {}
-            0 => {}
-            1 => access.ban_client(ClientId(theirs.sum as u32)),
-            _ => open.extend([(first, first.midpoint(last)), (first.midpoint(last) + 1, last)]),
+    let ask = |first, last| async move {
+        match lanes.ask_shard(ClientId(0), Op::Read(Read::Revocations { at, first, last })).await? {
+            ShardReply::Revocations(tally) => Some(tally),
+            _ => None,
         }
-    }
+    };
+    let banned = access.keyring().banned().clone();
+    learn_revocations(&banned, &access.lease.logged, ask, |client| access.ban_client(client)).await?;
     let mut last = access.lease.last.lock();
     *last = (*last).max(Some((asked, prefix)));
     Some(())
+}
+
+/// Bans every client that a shard has logged. `ask` gives the shard's tally of a range of clients. It takes one question,
+/// unless the shard has logged more since the last time.
+async fn learn_revocations<F: Future<Output = Option<Tally>>>(
+    banned: &BTreeSet<ClientId>,
+    logged: &Mutex<BTreeSet<ClientId>>,
+    ask: impl Fn(u32, u32) -> F,
+    ban: impl Fn(ClientId),
+) -> Option<()> {
+    let mut open = vec![(u32::MIN, u32::MAX)];
+    while !open.is_empty() {
+        let questions = Vec::from_iter(open.iter().map(|&(first, last)| ask(first, last)));
+        let mut answers = stream::iter(questions).buffered(QUESTIONS_AT_ONCE);
+        for (first, last) in std::mem::take(&mut open) {
+            let theirs = answers.next().await??;
+            let mut logged = logged.lock();
+            match theirs.count {
+                0 => {}
+                _ if theirs == Tally::of(&logged, first, last) => {}
+                _ if theirs == Tally::of(banned, first, last) => {
+                    logged.extend(banned.range(ClientId(first)..=ClientId(last)))
+                }
+                1 => {
+                    ban(ClientId(theirs.sum as u32));
+                    logged.insert(ClientId(theirs.sum as u32));
+                }
+                _ => open.extend([(first, first.midpoint(last)), (first.midpoint(last) + 1, last)]),
+            }
+        }
+    }
+    Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::{Cell, RefCell};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn revocations_that_no_shard_has_logged_do_not_outlast_the_lease() {
+        let clients = |numbers: std::ops::Range<u32>| {
+            BTreeSet::from_iter(numbers.map(|it| ClientId(it.wrapping_mul(0x9e37_79b9))))
+        };
+        let (banned, logged, questions) = (RefCell::new(clients(0..200)), Mutex::default(), Cell::new(0));
+        let renew = async |shard: &BTreeSet<ClientId>| {
+            let ask = async |first, last| {
+                questions.set(questions.get() + 1);
+                tokio::time::sleep(Duration::from_millis(40)).await;
+                Some(Tally::of(shard, first, last))
+            };
+            let (began, before) = (tokio::time::Instant::now(), banned.borrow().clone());
+            learn_revocations(&before, &logged, ask, |it| _ = banned.borrow_mut().insert(it)).await.unwrap();
+            assert!(began.elapsed() < RENEW_AFTER, "a renewal took {:?}", began.elapsed());
+            assert!(banned.borrow().is_superset(shard));
+            questions.take()
+        };
+        for shard in [clients(100..200), clients(100..203)] {
+            renew(&shard).await;
+            assert_eq!(renew(&shard).await, 1);
+        }
+    }
 }
