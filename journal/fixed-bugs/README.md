@@ -80,7 +80,11 @@
 - [The sound nodes ran out of memory when a follower's disk hung](hung-follower-fills-memory.md)
 - [A leader whose disk hung stayed leader for good](hung-leader.md)
 - [A hung mount of the archive silently stopped the feed](hung-mount.md)
+- [After `restore --cover`, an import minted the covered rows again](import-after-a-cover.md)
+- [After a restore, two versions of a file could both be minted](import-beside-a-lost-mint.md)
+- [`import` guessed at files that can be read in two ways](import-guesses-columns.md)
 - [`import` minted rows twice if the file changed or was reordered](import-mints-twice.md)
+- [`import --set GROSSKUNDEN` minted the rows of `Großkunden` again](import-name-in-capitals.md)
 - [`import` refused files as spreadsheets save them](import-refuses-ordinary-files.md)
 - [`import` left out a row that another file also had, and reported success](import-skips-a-shared-row.md)
 - [`import` takes another file for a repeat if it has every row that has been imported](import-takes-a-file-for-a-repeat.md)
@@ -97,6 +101,7 @@
 - [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
 - [One payment from a shard that is ahead made its home refuse others](lead-spreads.md)
 - [A leader that could not reach the archive kept its shard](leader-without-archive.md)
+- [Revoking tokens could stop a cluster for good](lease-outlasted-by-its-renewal.md)
 - [A listing passed off a failure as absence](listings-hide-failures.md)
 - [A stranger flooded a node's log](log-flood.md)
 - [A process exits as superseded, although it has no running rival](lone-start-exits.md)
