@@ -3,6 +3,7 @@ package tollgate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 )
 
@@ -21,9 +22,7 @@ func (x *Index) SetWebhook(ctx context.Context, owner Owner, url, secret string)
 		URL    string `json:"url"`
 		Secret string `json:"secret,omitempty"`
 	}{url, secret}
-	err = x.questions.persist(ctx, func(send sender) error {
-		return send(http.MethodPost, ownerPath(owner, "webhooks"), body, &hook)
-	})
+	err = x.changeWebhooks(ctx, owner, http.MethodPost, "", body, &hook)
 	if err == nil && hook.Secret == "" {
 		err = errMisfit
 	}
@@ -45,11 +44,21 @@ func (x *Index) DeleteWebhook(ctx context.Context, owner Owner, id string) error
 	if err := fromHex(make([]byte, 16), []byte(id), "a webhook's ID"); err != nil {
 		return err
 	}
-	err := x.questions.persist(ctx, func(send sender) error {
-		return send(http.MethodDelete, ownerPath(owner, "webhooks/"+id), nil, nil)
-	})
+	err := x.changeWebhooks(ctx, owner, http.MethodDelete, "/"+id, nil, nil)
 	if refusal, ok := errors.AsType[*APIError](err); ok && refusal.Code == "no_such_webhook" {
 		return nil
 	}
 	return err
+}
+
+// changeWebhooks names the revision that the request follows, so a copy of it that comes late undoes nothing.
+func (x *Index) changeWebhooks(ctx context.Context, owner Owner, method, rest string, body, reply any) error {
+	path := ownerPath(owner, "webhooks")
+	return x.questions.persist(ctx, func(send sender) error {
+		var list struct{ Revision uint64 }
+		if err := send(http.MethodGet, path, nil, &list); err != nil {
+			return err
+		}
+		return send(method, fmt.Sprintf("%s%s?revision=%d", path, rest, list.Revision), body, reply)
+	})
 }

@@ -11,6 +11,7 @@ from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+import httpx
 import pytest
 from conftest import BINARY, Cluster
 
@@ -159,6 +160,22 @@ def test_webhooks_are_listed_and_deleted(cluster: Cluster, index: Index) -> None
     for _ in range(2):
         index.delete_webhook(address, gone.id)
     assert index.webhooks(address) == [kept]
+
+
+def test_late_copies_of_changes_to_webhooks_are_refused(
+    cluster: Cluster, index: Index, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    address, send, copies = SecretKey.generate().address, httpx.Client.send, []
+
+    def keep(client: httpx.Client, request: httpx.Request, **_: object) -> httpx.Response:
+        copies.append((client, request))
+        return send(client, request)
+
+    monkeypatch.setattr(httpx.Client, "send", keep)
+    index.set_webhook(address, cluster.index_url)
+    index.delete_webhook(address, index.webhooks(address)[0].id)
+    index.set_webhook(address, cluster.index_url)
+    assert {send(client, it).status_code for client, it in copies if it.method != "GET"} == {409}
 
 
 def test_the_wallet_waits_lists_and_refunds(cluster: Cluster, index: Index, tmp_path: Path) -> None:

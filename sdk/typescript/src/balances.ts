@@ -104,7 +104,8 @@ export class Index {
   ): Promise<Webhook & { secret: string }> {
     const path = pathOf(address, "webhooks");
     return this.#questions.persist(options, async (send) => {
-      const hook = (await send(path, { url, secret: options.secret })) as Webhook & { secret: string };
+      const query = revisionOf(await send(path));
+      const hook = (await send(path + query, { url, secret: options.secret })) as Webhook & { secret: string };
       if (!hook.secret) throw misfit();
       return hook;
     });
@@ -124,7 +125,8 @@ export class Index {
     const path = pathOf(address, `webhooks/${fromHex(id, 16, "a webhook's ID").toString("hex")}`);
     try {
       await this.#questions.persist(options, async (send) => {
-        if (await send(path, undefined, "DELETE")) throw misfit();
+        const query = revisionOf(await send(pathOf(address, "webhooks")));
+        if (await send(path + query, undefined, "DELETE")) throw misfit();
       });
     } catch (error) {
       if (!(error instanceof ApiError && error.code === "no_such_webhook")) throw error;
@@ -134,6 +136,11 @@ export class Index {
 
 function pathOf(address: string, route: string) {
   return `/v1/owners/${formatAddress(toOwner(address))}/${route}`;
+}
+
+/** A change names the revision of the list that it follows, so a copy of it that comes late undoes nothing. */
+function revisionOf(list: unknown): string {
+  return `?revision=${(list as { revision?: number }).revision ?? 0}`;
 }
 
 async function* pages(transport: Transport, address: string, first: Query, options: CallOptions) {

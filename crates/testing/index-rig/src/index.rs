@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use reqwest::{Certificate, Client, Method, RequestBuilder};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tollgate_local::LocalCluster;
 use tollgate_payment::{Address, PublicKey};
@@ -79,6 +80,15 @@ impl IndexProcess {
             _ = process.kill();
             _ = process.wait();
         }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        self.process.iter().for_each(|it| _ = kill_process(Pid::from_child(it), signal));
+    }
+
+    /// For its next start.
+    pub fn command(&mut self) -> &mut Command {
+        &mut self.command
     }
 
     /// Since its last start.

@@ -1,5 +1,6 @@
 //! What tests of the index need: its processes, PostgreSQL servers, and receivers of webhooks. All are real, and on loopback.
 
+mod disk;
 mod index;
 mod postgres;
 mod receiver;
@@ -7,6 +8,7 @@ mod receiver;
 use std::fs;
 use std::time::Duration;
 
+pub use disk::Disk;
 pub use index::{IndexApi, IndexProcess, number};
 pub use postgres::Postgres;
 pub use receiver::{Behaviour, Receiver};

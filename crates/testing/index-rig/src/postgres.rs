@@ -77,6 +77,22 @@ impl Postgres {
         self.process.as_ref().map_or(Duration::ZERO, |it| crate::cpu_time(it.id()))
     }
 
+    pub fn run(&self, sql: &str) -> Result<()> {
+        fs::write(self.folder.path().join("script"), sql)?;
+        self.client("psql", &["--set=ON_ERROR_STOP=1", "--file=script"]).map(drop)
+    }
+
+    /// What one of PostgreSQL's own clients prints.
+    pub fn client(&self, program: &str, arguments: &[&str]) -> Result<String> {
+        let output = Command::new(find(program)?)
+            .args(arguments)
+            .arg(self.url())
+            .current_dir(&self.folder)
+            .output()?;
+        ensure!(output.status.success(), "{program} has failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+
     pub fn log(&self) -> String {
         fs::read_to_string(self.folder.path().join("log")).unwrap_or_default()
     }

@@ -51,6 +51,11 @@ impl Receiver {
         self.record.lock().behaviour = behaviour;
     }
 
+    /// Forgets every request so far, and accepts from now on.
+    pub fn reset(&self) {
+        *self.record.lock() = Record::default();
+    }
+
     pub fn requests(&self) -> usize {
         self.record.lock().requests
     }

@@ -15,7 +15,7 @@ use crate::feed::{mint_to, read_to_now};
 use crate::support::{PATIENCE, TestCluster, eventually};
 
 /// Compiles a library to preload.
-fn shim(cluster: &TestCluster, source: &str) -> PathBuf {
+pub fn shim(cluster: &TestCluster, source: &str) -> PathBuf {
     let folder = cluster.local.dir();
     fs::write(folder.join("shim.c"), source).unwrap();
     let arguments = ["-shared", "-fPIC", "-o", "shim.so", "shim.c", "-ldl"];

@@ -95,7 +95,29 @@ impl Database {
             return transaction.commit().await.map(|()| None);
         }
         transaction.script(include_str!("schema.sql")).await?;
+        transaction.script(include_str!("queues.sql")).await?;
         Ok(Some(Creation { transaction, database: self }))
+    }
+
+    /// Adds the tables that a database of version 1.0.0 lacks. Each of its hooks has had its deliveries queued.
+    pub async fn upgrade(&self) -> Result<()> {
+        let mut look = self.pool.begin(Access::Read).await?;
+        let is_current = look.has_table("queues").await?;
+        look.commit().await?;
+        if is_current {
+            return Ok(());
+        }
+        let (mut transaction, _) = self.begin(Access::Exclusive).await?;
+        if !transaction.has_table("queues").await? {
+            transaction.script(include_str!("queues.sql")).await?;
+            transaction.script("INSERT INTO queues SELECT id, owner, 0, 0 FROM hooks").await?;
+        }
+        transaction.commit().await
+    }
+
+    /// Ends all writing, and leaves an SQLite file whole without its log.
+    pub async fn close(&self) -> Result<()> {
+        self.pool.close().await
     }
 
     pub(crate) async fn begin(&self, access: Access) -> Result<(Transaction<'_>, State)> {

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tollgate_feed::{FeedCursor, IdRange};
 
 use crate::sql::{Access, Transaction, Value, row};
-use crate::{Database, Posting, hooks};
+use crate::{Database, Posting, queues};
 
 /// A row of the inbox spans no more than this, so that settling reads few rows twice.
 const ROW_SPAN_US: u64 = 250_000;
@@ -74,7 +74,7 @@ impl Database {
         let sql = "SELECT CAST(sum(size) AS bigint) FROM inbox, partitions
             WHERE part = number AND earliest > settled AND earliest <= $1";
         let backlog = transaction.run(sql, row![complete]).await?[0][0].number();
-        hooks::enqueue(&mut transaction, &postings, now_us).await?;
+        queues::enqueue(&mut transaction, &postings, now_us).await?;
         transaction.commit().await.map(|()| Appended::Done { backlog })
     }
 }

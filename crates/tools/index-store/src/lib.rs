@@ -17,16 +17,21 @@ mod database;
 mod hooks;
 mod inbox;
 mod posting;
+mod queues;
+mod refill;
 mod rewind;
+mod rounds;
 mod settle;
 mod snapshot;
 mod sql;
 
 pub use database::{Creation, Database, Layout, Misfit, State};
-pub use hooks::{Delivery, Event, Hook, HookId, Outcome, Round};
+pub use hooks::{Hook, HookId, Overtaken};
 pub use inbox::{Appended, complete_time, reader_range};
 pub use posting::{Entry, Position, Posting, Totals};
+pub use queues::Event;
 pub use rewind::Rewind;
+pub use rounds::{Delivery, Health, Outcome, Retry, Round};
 pub use snapshot::{Page, Snapshot, Standing};
 
 /// Among how many SQLite files a folder divides the owners, since each has only one writer. Stored folders depend on it.

@@ -5,7 +5,7 @@ use tollgate_feed::FeedCursor;
 
 use crate::coins::CoinChanges;
 use crate::sql::{Access, Transaction, row};
-use crate::{Database, Posting, hooks, reader_range};
+use crate::{Database, Posting, State, queues, reader_range};
 
 const ENTRIES_AT_ONCE: u32 = 20_000;
 
@@ -40,21 +40,33 @@ impl Database {
             return transaction.commit().await;
         }
         let settled = transaction.run("SELECT min(settled) FROM partitions", row![]).await?[0][0].number();
-        let mut time_us = settled.min(cut_us.unwrap_or(u64::MAX));
-        // An export's balances cannot be undone.
-        if time_us < state.start_us || time_us == 0 {
-            transaction.script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked").await?;
-            (time_us, state.start_us) = (0, 0);
+        if let Some(cut_us) = cut_us.filter(|it| (1..settled).contains(it)) {
+            // A hook that was set after the cut must not miss the new epoch's payments, if their timestamps are behind.
+            transaction.run("UPDATE hooks SET since = $1 WHERE since > $1", row![cut_us]).await?;
         }
-        undo_after(&mut transaction, time_us).await?;
-        restart_at(&mut transaction, state.readers, time_us).await?;
-        hooks::rewind(&mut transaction, time_us, cut_us).await?;
-        let sql = "UPDATE state SET readers = $1, epoch = $2, cut = $3, start = $4";
-        transaction.run(sql, row![state.readers, state.epoch, state.cut_us, state.start_us]).await?;
-        transaction.commit().await?;
-        tracing::info!("the index has gone back to timestamp {time_us}, in epoch {}", state.epoch);
-        Ok(())
+        go_back(&mut transaction, state, settled.min(cut_us.unwrap_or(u64::MAX)), cut_us).await?;
+        transaction.commit().await
     }
+}
+
+/// The transaction must be exclusive.
+pub(crate) async fn go_back(
+    transaction: &mut Transaction<'_>,
+    mut state: State,
+    mut time_us: u64,
+    cut_us: Option<u64>,
+) -> Result<()> {
+    // An export's balances cannot be undone.
+    if time_us < state.start_us || time_us == 0 {
+        transaction.script("DELETE FROM entries; DELETE FROM coins; DELETE FROM unbacked").await?;
+        (time_us, state.start_us) = (0, 0);
+    }
+    tracing::info!("the index goes back to timestamp {time_us}, in epoch {}", state.epoch);
+    undo_after(transaction, time_us).await?;
+    restart_at(transaction, state.readers, time_us).await?;
+    queues::rewind(transaction, time_us, cut_us).await?;
+    let sql = "UPDATE state SET readers = $1, epoch = $2, cut = $3, start = $4";
+    transaction.run(sql, row![state.readers, state.epoch, state.cut_us, state.start_us]).await.map(drop)
 }
 
 async fn undo_after(transaction: &mut Transaction<'_>, time_us: u64) -> Result<()> {

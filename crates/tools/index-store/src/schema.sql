@@ -25,12 +25,13 @@ CREATE TABLE entries (
 CREATE TABLE unbacked (key {bytes} NOT NULL PRIMARY KEY) {clustered};
 
 -- `due` is null while a hook has no deliveries. `free` is when its lease or its pause ends.
-CREATE TABLE hooks (
+-- Operators back this table up by itself, so its columns are fixed, and it may be here before the others.
+CREATE TABLE IF NOT EXISTS hooks (
     id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, hook {bytes} NOT NULL, since bigint NOT NULL,
     due bigint, free bigint NOT NULL, failing bigint NOT NULL, trouble {bytes}
 );
-CREATE INDEX hooks_by_owner ON hooks (owner);
-CREATE INDEX hooks_by_due ON hooks (failing, due) WHERE due IS NOT NULL;
+CREATE INDEX IF NOT EXISTS hooks_by_owner ON hooks (owner);
+CREATE INDEX IF NOT EXISTS hooks_by_due ON hooks (failing, due) WHERE due IS NOT NULL;
 CREATE TABLE deliveries (
     key {bytes} NOT NULL PRIMARY KEY, hook {bytes} NOT NULL, time bigint NOT NULL, due bigint NOT NULL,
     attempts bigint NOT NULL, event {bytes} NOT NULL

@@ -15,9 +15,11 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use tokio::runtime::{self, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Endpoint, Error};
 use tollgate_index_store::{Database, Layout};
 use tollgate_payment::LedgerId;
@@ -33,6 +35,8 @@ const POLL_EVERY: Duration = Duration::from_millis(40);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A question to the cluster gets this long, which is enough to try another node.
 const ASK_WITHIN: Duration = Duration::from_secs(8);
+/// A stop waits no longer for the databases, since a kill is safe too.
+const CLOSE_WITHIN: Duration = Duration::from_secs(20);
 
 /// What the tasks of one process share.
 struct Index {
@@ -45,7 +49,7 @@ struct Index {
     guard: Guard,
 }
 
-/// Returns only if the index cannot go on. `export` is called only if a database is empty.
+/// Returns at SIGTERM or SIGINT, or if the index cannot go on. `export` is called only if a database is empty.
 pub async fn run(
     settings: Settings,
     endpoints: Vec<Endpoint>,
@@ -83,17 +87,25 @@ pub async fn run(
         for ((database, partition), _) in partitions.zip(0..).filter(|(_, turn)| is_mine(*turn)) {
             tasks.spawn(settle(index.clone(), database, partition));
         }
-        (0..index.databases.len())
-            .for_each(|database| _ = tasks.spawn(webhooks::run(index.clone(), database)));
+        for database in 0..index.databases.len() {
+            tasks.spawn(webhooks::run(index.clone(), database));
+            tasks.spawn(webhooks::watch(index.clone(), database));
+        }
     }
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // Reading and settling compute for milliseconds at a time, during which their runtime may not look at its sockets.
     let requests = runtime::Builder::new_multi_thread().thread_name("requests").enable_all().build()?;
     tasks.spawn_on(api::serve(index.clone(), listener, settings.allow_origin), requests.handle());
     let _requests = scopeguard::guard(requests, Runtime::shutdown_background);
     tokio::select! {
-        ended = tasks.join_next() => ended.context("there are no tasks")??,
-        () = index.clock.run() => Ok(()),
+        ended = tasks.join_next() => return ended.context("there are no tasks")??,
+        () = index.clock.run() => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
     }
+    tasks.abort_all();
+    let closed = timeout(CLOSE_WITHIN, join_all(index.databases.iter().map(Database::close))).await;
+    closed.context("a database does not close")?.into_iter().collect()
 }
 
 async fn ledger_of(client: &Client) -> Result<LedgerId> {

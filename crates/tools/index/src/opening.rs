@@ -31,6 +31,7 @@ pub(crate) async fn prepare(
             Ok(None) => empty.push(number),
             Ok(Some(state)) => {
                 check_ledger(index, &state).with_context(|| format!("cannot use {}", name(number)))?;
+                index.databases[number].upgrade().await?;
                 index.databases[number].rewind(Rewind::Readers(index.readers)).await?;
             }
             Err(error) if error.is::<Misfit>() || faults.len() + 1 == index.databases.len() => {
@@ -65,7 +66,7 @@ pub(crate) async fn open(index: &Index, number: usize) -> Result<State> {
             state.readers
         ))
     );
-    Ok(state)
+    database.upgrade().await.map(|()| state)
 }
 
 pub(crate) fn check_ledger(index: &Index, state: &State) -> Result<()> {

@@ -11,7 +11,7 @@ from urllib.parse import urlencode
 
 from ._balancer import USUAL_LINKS, spread
 from ._settings import Settings, url_of
-from ._transport import Json, Transport
+from ._transport import Json, Send, Transport
 from .addresses import parse_address
 from .coins import pay
 from .entries import Entry, read_coins
@@ -156,7 +156,7 @@ class Index:
 
     def set_webhook(self, address: str, url: str, *, secret: str | None = None) -> str:
         """Has the owner's later payments sent to `url`. Returns the secret, which is new unless you give it."""
-        return str(self._ask(_path(address, "webhooks"), {"url": url, "secret": secret})["secret"])
+        return str(self._change_webhooks(address, "POST", "", {"url": url, "secret": secret})["secret"])
 
     def webhooks(self, address: str) -> list[Webhook]:
         found = self._ask(_path(address, "webhooks"))["webhooks"]
@@ -166,8 +166,17 @@ class Index:
         """Removes one of `webhooks`, with all that it has yet to be sent. It succeeds if that is gone already."""
         if not re.fullmatch("[0-9a-f]{32}", webhook_id):
             raise ValueError("a webhook's ID has 32 hexadecimal digits")
-        path = _path(address, f"webhooks/{webhook_id}")
-        self._transport.persist(lambda send: send(path, None, "DELETE"), Unavailable)
+        self._change_webhooks(address, "DELETE", f"/{webhook_id}", None)
+
+    def _change_webhooks(self, address: str, method: str, rest: str, body: Json | None) -> Json:
+        """The request names the revision that it follows, so a copy of it that comes late undoes nothing."""
+        path = _path(address, "webhooks")
+
+        def attempt(send: Send) -> Json:
+            revision = send(path, None).get("revision", 0)
+            return send(f"{path}{rest}?revision={revision}", body, method)
+
+        return self._transport.persist(attempt, Unavailable)
 
     def _pages(self, address: str, route: str, query: Json) -> Iterator[Json]:
         query = query | {"limit": _PAGE}
@@ -181,8 +190,8 @@ class Index:
         given = {name: value for name, value in query.items() if value is not None}
         return self._ask(f"{_path(address, route)}?{urlencode(given)}")
 
-    def _ask(self, path: str, body: Json | None = None) -> Json:
-        return self._transport.persist(lambda send: send(path, body), Unavailable)
+    def _ask(self, path: str) -> Json:
+        return self._transport.persist(lambda send: send(path, None), Unavailable)
 
 
 def _path(address: str, route: str) -> str:

@@ -1,6 +1,7 @@
 //! `tollgate index` on real clusters and databases. `disasters/losses/indexed.rs` takes it through a restore.
 
 mod access;
+mod backups;
 mod moments;
 mod money;
 mod running;
@@ -36,6 +37,13 @@ async fn mint(cluster: &TestCluster, owner: &SecretKey, amounts: &[u64], referen
     let draft = Draft::mint(rand::random(), amounts.iter().map(|it| to(owner, *it)).collect());
     let mint = cluster.sign(&Draft { reference: reference.into(), ..draft });
     cluster.via(0).submit(&mint).await.map(|()| mint).unwrap()
+}
+
+/// Waits for its end, and returns its log.
+async fn exit_of(index: &mut IndexProcess) -> String {
+    let index = std::cell::RefCell::new(index);
+    eventually("the index to exit", async || index.borrow_mut().has_exited().then_some(())).await;
+    index.into_inner().log()
 }
 
 /// The status, and the error's code and field.

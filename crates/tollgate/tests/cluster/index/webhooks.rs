@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 
 use serde_json::json;
 use tollgate_client::{Endpoint, index::Index};
-use tollgate_index_rig::{Behaviour, Postgres, Receiver};
+use tollgate_index_rig::{Behaviour, Disk, Postgres, Receiver};
 use tollgate_payment::Address;
 
 use super::*;
+use crate::feed::mint_to;
+use crate::feed_command::shim;
 
-fn told(receiver: &Receiver) -> BTreeSet<String> {
+pub fn told(receiver: &Receiver) -> BTreeSet<String> {
     receiver.accepted().iter().map(|(_, it)| it["data"]["payment"]["id"].as_str().unwrap().into()).collect()
 }
 
@@ -113,4 +115,87 @@ async fn the_sdk_lists_and_deletes_webhooks() {
         sdk.delete_webhook(shop, listed).await.unwrap();
         assert_eq!(sdk.webhooks(shop).await.unwrap(), []);
     }
+}
+
+/// A proxy keeps a copy of each change, as a paused process of the index would.
+#[tokio::test(flavor = "multi_thread")]
+async fn late_copies_of_the_sdks_requests_undo_nothing() {
+    let (cluster, receiver) = (small_cluster().await, Receiver::start(Behaviour::Accept).await.unwrap());
+    let (index, shop) =
+        (index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK), Address(new_key().public()));
+    let (api, (keep, copies)) = (index.api.clone(), std::sync::mpsc::channel());
+    let forward = async move |method: Method, uri: axum::http::Uri, body: bytes::Bytes| {
+        let request = api
+            .request(method.clone(), &uri.to_string())
+            .header("content-type", "application/json")
+            .body(body);
+        if method != Method::GET {
+            keep.send(request.try_clone().unwrap()).unwrap();
+        }
+        let (status, body) = IndexApi::answer(request).await.unwrap();
+        (reqwest::StatusCode::from_u16(status).unwrap(), axum::Json(body))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sdk =
+        Index::new(Endpoint::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap()).unwrap();
+    let sdk = sdk.with_deadline(PATIENCE);
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(forward)).await });
+
+    sdk.set_webhook(shop, &receiver.url).await.unwrap();
+    sdk.delete_webhook(shop, &sdk.webhooks(shop).await.unwrap()[0]).await.unwrap();
+    let urls = ["", "/a", "/b"].map(|it| format!("{}{it}", receiver.url));
+    futures::future::try_join_all(urls.iter().map(|it| sdk.set_webhook(shop, it))).await.unwrap();
+    for copy in Vec::from_iter(copies.try_iter()) {
+        assert_eq!(describe(IndexApi::answer(copy).await.unwrap()), "409 webhooks_changed");
+    }
+    assert_eq!(sdk.webhooks(shop).await.unwrap().len(), 3);
+}
+
+/// To an index whose clock is four days ahead, it has been down for that long.
+#[tokio::test(flavor = "multi_thread")]
+async fn deliveries_outlast_a_failure_after_days_without_an_index_and_a_clock_that_is_set_back() {
+    let (cluster, receiver) = (small_cluster().await, Receiver::start(Behaviour::Fail).await.unwrap());
+    let mut index = index_on(&cluster, 0, &sqlite(&cluster, "index"), &LOOPBACK);
+    let (alice, offset) = (cluster.alice.public(), cluster.local.dir().join("offset"));
+    index.api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    index.kill();
+    mint_to(&cluster, &cluster.alice, 100).await;
+
+    std::fs::write(&offset, (4 * 86_400i64).to_ne_bytes()).unwrap();
+    let clock = shim(&cluster, include_str!("../../../../testing/chaos/src/faults/clock.c"));
+    index.command().env("LD_PRELOAD", clock).env("FAULT_SIZE_FILE", offset);
+    index.start().unwrap();
+    assert_eq!(balance(&index, alice).await, 1000);
+    let says_why = async || index.api.get(alice, "webhooks").await.unwrap().to_string().find("answered 500");
+    eventually("a failed round", says_why).await;
+
+    index.kill();
+    index.command().env_remove("LD_PRELOAD");
+    index.start().unwrap();
+    // What was signed with the wrong clock has all been read once this answers.
+    assert_eq!(balance(&index, alice).await, 1000);
+    receiver.reset();
+    eventually("every webhook", async || (told(&receiver).len() == 100).then_some(())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hung_receiver_with_thousands_of_webhooks_delays_no_other() {
+    let (cluster, disk) = (small_cluster().await, Disk::empty(true).await.unwrap());
+    let (hung, sound) =
+        (Receiver::start(Behaviour::Hang).await.unwrap(), Receiver::start(Behaviour::Accept).await.unwrap());
+    let (index, merchants) =
+        (index_on(&cluster, 0, &[disk.location()], &LOOPBACK), [(); 270].map(|()| new_key()));
+    for url in (0..8).map(|it| format!("{}/{it}", hung.url)) {
+        for some in merchants.chunks(30) {
+            let sets = some.iter().map(|it| index.api.set_webhook(it.public(), &url, Receiver::SECRET));
+            futures::future::try_join_all(sets).await.unwrap();
+        }
+    }
+    index.api.set_webhook(cluster.alice.public(), &sound.url, Receiver::SECRET).await.unwrap();
+    let payout = Draft::mint(rand::random(), merchants.iter().map(|it| to(it, 1)).collect());
+    cluster.accept_all(&[cluster.sign(&payout)]).await;
+    eventually("the first rounds", async || (hung.requests() > 100).then_some(())).await;
+    mint_to(&cluster, &cluster.alice, 1).await;
+    eventually("the shop's webhook", async || told(&sound).pop_first()).await;
+    assert!(hung.requests() < 2048, "it came only after the others had taken every round");
 }

@@ -16,8 +16,8 @@ use thiserror::Error;
 use tokio::time::{Instant, sleep};
 use tollgate_payment::{Address, Amount, Input, LedgerId, PaymentId, PaymentRequest};
 
-use self::replies::EntryPage;
 pub use self::replies::{Balance, Entry, ListedWebhook, OwnCoin, Webhook, Whole};
+use self::replies::{EntryPage, WebhookList};
 pub use self::webhook::{BadWebhook, Event};
 use crate::{ConnectionError, Endpoint, Timeouts};
 
@@ -48,6 +48,20 @@ pub enum IndexError {
         "the index began from an export at timestamp {0}, and the invoice may have been paid before that"
     )]
     MaybePaidEarlier(u128),
+}
+
+/// Why one attempt has failed, in the form of the index's errors.
+#[derive(Deserialize)]
+struct Failure {
+    code: String,
+    message: String,
+    retry: bool,
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        Self { code: String::new(), message: ConnectionError::root_cause(&error).to_string(), retry: true }
+    }
 }
 
 /// Clones share their connections.
@@ -160,24 +174,39 @@ impl Index {
 
     /// Has the owner's later payments sent to `url`. Keep the secret, for [`Event::verify`].
     pub async fn set_webhook(&self, owner: Address, url: &str) -> Result<Webhook, IndexError> {
-        self.ask(|| self.http.post(self.url(owner, "webhooks")).json(&json!({ "url": url }))).await
+        let request = |query: &str| {
+            self.http.post(self.url(owner, &format!("webhooks?{query}"))).json(&json!({ "url": url }))
+        };
+        self.change_webhooks(owner, request, Response::json).await
     }
 
     pub async fn webhooks(&self, owner: Address) -> Result<Vec<ListedWebhook>, IndexError> {
-        #[derive(Deserialize)]
-        struct List {
-            webhooks: Vec<ListedWebhook>,
-        }
-        self.ask(|| self.http.get(self.url(owner, "webhooks"))).await.map(|List { webhooks }| webhooks)
+        Ok(self.get::<WebhookList>(owner, "webhooks", &Vec::new()).await?.webhooks)
     }
 
     /// Removes a webhook, with all that it has yet to be sent. It succeeds if the webhook is gone already.
     pub async fn delete_webhook(&self, owner: Address, webhook: &ListedWebhook) -> Result<(), IndexError> {
-        let request = || self.http.delete(self.url(owner, &format!("webhooks/{}", webhook.id)));
-        match self.ask_and(request, |_| async { Ok(()) }).await {
+        let request =
+            |query: &str| self.http.delete(self.url(owner, &format!("webhooks/{}?{query}", webhook.id)));
+        match self.change_webhooks(owner, request, |_| async { Ok(()) }).await {
             Err(IndexError::Refused { code, .. }) if code == "no_such_webhook" => Ok(()),
             outcome => outcome,
         }
+    }
+
+    /// The request names the revision that it follows, so a copy of it that comes late undoes nothing.
+    async fn change_webhooks<T, F: Future<Output = reqwest::Result<T>>>(
+        &self,
+        owner: Address,
+        request: impl Fn(&str) -> RequestBuilder,
+        read: fn(Response) -> F,
+    ) -> Result<T, IndexError> {
+        self.persist(|| async {
+            let list: WebhookList =
+                self.send(self.http.get(self.url(owner, "webhooks")), Response::json).await?;
+            self.send(request(&format!("revision={}", list.revision)), read).await
+        })
+        .await
     }
 
     fn pages(&self, owner: Address, mut query: Query) -> impl Stream<Item = Result<EntryPage, IndexError>> {
@@ -206,35 +235,29 @@ impl Index {
     }
 
     async fn ask<T: DeserializeOwned>(&self, request: impl Fn() -> RequestBuilder) -> Result<T, IndexError> {
-        self.ask_and(request, Response::json).await
+        self.persist(|| self.send(request(), Response::json)).await
     }
 
-    async fn ask_and<T, F: Future<Output = reqwest::Result<T>>>(
+    async fn send<T, F: Future<Output = reqwest::Result<T>>>(
         &self,
-        request: impl Fn() -> RequestBuilder,
+        request: RequestBuilder,
         read: fn(Response) -> F,
+    ) -> Result<T, Failure> {
+        let request = self.endpoint.token().into_iter().fold(request, RequestBuilder::bearer_auth);
+        let response = request.timeout(POLL + Timeouts::default().patience).send().await?;
+        if response.status().is_success() { Ok(read(response).await?) } else { Err(response.json().await?) }
+    }
+
+    async fn persist<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn() -> F,
     ) -> Result<T, IndexError> {
-        #[derive(Deserialize)]
-        struct Refusal {
-            code: String,
-            message: String,
-            retry: bool,
-        }
         let deadline = Instant::now() + self.deadline;
         loop {
-            let attempt = async {
-                let request = self.endpoint.token().into_iter().fold(request(), RequestBuilder::bearer_auth);
-                let response = request.timeout(POLL + Timeouts::default().patience).send().await?;
-                match response.status().is_success() {
-                    true => read(response).await.map(Ok),
-                    false => response.json::<Refusal>().await.map(Err),
-                }
-            };
-            let why = match attempt.await {
-                Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(Refusal { retry: true, message, .. })) => message,
-                Ok(Err(Refusal { code, message, .. })) => return Err(IndexError::Refused { code, message }),
-                Err(error) => ConnectionError::root_cause(&error).to_string(),
+            let why = match attempt().await {
+                Ok(reply) => return Ok(reply),
+                Err(Failure { retry: true, message, .. }) => message,
+                Err(Failure { code, message, .. }) => return Err(IndexError::Refused { code, message }),
             };
             if Instant::now() + RETRY_AFTER >= deadline {
                 return Err(IndexError::Unavailable(self.endpoint.to_string(), why));

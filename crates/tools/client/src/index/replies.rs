@@ -91,3 +91,10 @@ pub(super) struct EntryPage {
     pub start_us: Whole,
     pub complete_until_us: Whole,
 }
+
+#[derive(Deserialize)]
+pub(super) struct WebhookList {
+    pub webhooks: Vec<ListedWebhook>,
+    #[serde(default)]
+    pub revision: u64,
+}

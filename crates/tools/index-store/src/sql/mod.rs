@@ -5,6 +5,7 @@
 mod checkpoints;
 mod postgres;
 mod sqlite;
+mod stale_log;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -141,6 +142,10 @@ impl Pool {
     /// it gains from more, though its other writers wait meanwhile. See `journal/decisions/index.md`.
     pub fn batch_rows(&self) -> u64 {
         if let Self::Sqlite(_) = self { 100_000 } else { 20_000 }
+    }
+
+    pub async fn close(&self) -> Result<()> {
+        if let Self::Sqlite(pool) = self { pool.close().await } else { Ok(()) }
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {

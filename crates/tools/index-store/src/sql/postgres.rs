@@ -34,6 +34,9 @@ const WORDS: &[(&str, &str)] = &[
 const SETTINGS: &str = "SET enable_seqscan = off; SET enable_hashjoin = off; SET enable_mergejoin = off;
     SET enable_sort = off; SET enable_memoize = off; SET jit = off; SET plan_cache_mode = force_generic_plan;
     SET client_min_messages = error; SET idle_in_transaction_session_timeout = '10s'";
+/// Any other value already waits for the disk, and may say how to wait for standbys.
+const SYNC_COMMIT: &str =
+    "SELECT set_config('synchronous_commit', 'on', true) WHERE current_setting('synchronous_commit') = 'off'";
 
 pub struct Pool {
     config: Config,
@@ -83,13 +86,13 @@ impl Pool {
             }
         };
         let write = "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT pg_advisory_xact_lock";
+        let partition = |n: u32| format!("{write}_shared({LOCKS}, -1), pg_advisory_xact_lock({LOCKS}, {n})");
         let begin = match access {
             Access::Glance => return Ok(Transaction { connection, home, access, _turn: turn }),
             Access::Read => "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY".into(),
             Access::Write => format!("{write}_shared({LOCKS}, -1)"),
-            Access::Partition(n) | Access::Durable(n) => {
-                format!("{write}_shared({LOCKS}, -1), pg_advisory_xact_lock({LOCKS}, {n})")
-            }
+            Access::Partition(n) => partition(n),
+            Access::Durable(n) => format!("{}; {SYNC_COMMIT}", partition(n)),
             // Loading an export waits for the archive in mid-transaction.
             Access::Exclusive => {
                 format!("{write}({LOCKS}, -1); SET LOCAL idle_in_transaction_session_timeout = '10min'")

@@ -7,10 +7,10 @@ use std::time::Duration;
 use anyhow::Result;
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, Statement, ToSql, params_from_iter};
-use tokio::sync::SemaphorePermit;
+use tokio::sync::{OnceCell, SemaphorePermit};
 use tokio::task::block_in_place;
 
-use super::{Access, Row, Value, checkpoints::Checkpoints, list, translate};
+use super::{Access, Row, Value, checkpoints::Checkpoints, list, stale_log, translate};
 
 const READERS: usize = 16;
 const WORDS: &[(&str, &str)] = &[
@@ -30,6 +30,7 @@ const WRITER_SETTINGS: &str =
 
 pub struct Pool {
     path: PathBuf,
+    log_is_checked: OnceCell<()>,
     readers: Connections,
     writer: Arc<Connections>,
     /// They begin with the first writer.
@@ -44,6 +45,8 @@ pub struct Transaction<'a> {
     home: &'a Connections,
     /// Set if it writes.
     checkpoints: Option<&'a Checkpoints>,
+    /// How many rows the connection had changed before it. `None` if it may change the schema too.
+    changes: Option<u64>,
     _turn: SemaphorePermit<'a>,
 }
 
@@ -51,6 +54,7 @@ impl Pool {
     pub fn new(path: PathBuf) -> Self {
         Self {
             path,
+            log_is_checked: OnceCell::new(),
             readers: Connections::new(READERS),
             writer: Connections::new(1).into(),
             checkpoints: OnceLock::new(),
@@ -58,6 +62,9 @@ impl Pool {
     }
 
     pub async fn begin(&self, access: Access) -> Result<Transaction<'_>> {
+        self.log_is_checked
+            .get_or_try_init(async || block_in_place(|| stale_log::refuse(&self.path)))
+            .await?;
         let writes = access.writes();
         let home = if writes { &*self.writer } else { &self.readers };
         let turn = home.turns.acquire().await?;
@@ -72,7 +79,15 @@ impl Pool {
             connection.execute_batch("BEGIN")?;
         }
         let checkpoints = self.checkpoints.get().filter(|_| writes);
-        Ok(Transaction { connection: Some(connection), home, checkpoints, _turn: turn })
+        let changes = (access != Access::Exclusive).then(|| connection.total_changes());
+        Ok(Transaction { connection: Some(connection), home, checkpoints, changes, _turn: turn })
+    }
+
+    pub async fn close(&self) -> Result<()> {
+        let _turn = self.writer.turns.acquire().await?;
+        self.writer.turns.close();
+        let Some(connection) = self.writer.idle.lock().pop() else { return Ok(()) };
+        Ok(block_in_place(|| connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)"))?)
     }
 
     fn connect(&self, writes: bool) -> Result<Connection> {
@@ -85,6 +100,10 @@ impl Pool {
         connection.execute_batch(SETTINGS)?;
         connection.execute_batch(if writes { WRITER_SETTINGS } else { "" })?;
         if writes && self.checkpoints.get().is_none() {
+            // A log's first commit must leave the schema as the file has it.
+            connection.execute_batch("BEGIN IMMEDIATE")?;
+            stale_log::count_commit(&connection)?;
+            connection.execute_batch("COMMIT")?;
             _ = self.checkpoints.set(Checkpoints::start(self.connect(false)?, self.writer.clone())?);
         }
         Ok(connection)
@@ -134,6 +153,9 @@ impl Transaction<'_> {
     pub fn commit(self) -> Result<()> {
         let commit = || self.connection().execute_batch("COMMIT");
         let Some(checkpoints) = self.checkpoints else { return Ok(commit()?) };
+        if self.changes != Some(self.connection().total_changes()) {
+            stale_log::count_commit(self.connection())?;
+        }
         block_in_place(commit)?;
         checkpoints.note_commit();
         Ok(())

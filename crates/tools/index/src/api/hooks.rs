@@ -1,6 +1,7 @@
 //! Setting, listing and removing an owner's webhooks.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use axum::Json;
 use axum::body::Bytes;
@@ -10,10 +11,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tollgate_api::ApiError;
-use tollgate_index_store::Hook;
-use utoipa::ToSchema;
+use tollgate_index_store::{Hook, Overtaken};
+use utoipa::{IntoParams, ToSchema};
 
 use super::caller::Caller;
+use super::request::Query;
 use super::{Failures, Reply, database_failed, request};
 
 const MAX_HOOKS: usize = 8;
@@ -41,16 +43,27 @@ pub(super) struct Webhook {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Webhooks {
     webhooks: Vec<Webhook>,
+    /// It rises with each request to set or remove one.
+    revision: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ChangeQuery {
+    /// The list's `revision`. The request is refused if another has been served since, so a late copy of it undoes nothing.
+    revision: Option<u64>,
 }
 
 /// Have the owner's payments sent to a URL
 ///
 /// Setting a URL again gives it this request's token and secret, and keeps what is yet to be sent. The bodies are `WebhookEvent`s.
-#[utoipa::path(post, path = "/v1/owners/{address}/webhooks", tag = "webhooks", params(("address" = String, Path)),
+#[utoipa::path(post, path = "/v1/owners/{address}/webhooks", tag = "webhooks", params(("address" = String, Path), ChangeQuery),
     request_body = NewWebhook,
     responses((status = 200, body = Webhook, description = "It is told of every payment that is accepted from now on."), Failures))]
 pub(super) async fn set_webhook(
     caller: Caller,
+    Query(query): Query<ChangeQuery>,
     headers: HeaderMap,
     body: Result<Bytes, BytesRejection>,
 ) -> Reply<Webhook> {
@@ -73,7 +86,7 @@ pub(super) async fn set_webhook(
     let hook = Hook { id, owner: caller.owner, url: url.into(), secret, token_sha256: caller.token_sha256 };
     // The body may have been held back until the token was revoked.
     caller.judge().await?;
-    if !caller.database().set_hook(&hook, MAX_HOOKS).await.map_err(database_failed)? {
+    if !caller.database().set_hook(&hook, MAX_HOOKS, query.revision).await.map_err(change_failed)? {
         let why = format!("an owner has at most {MAX_HOOKS} webhooks");
         return Err(ApiError::new(StatusCode::CONFLICT, "too_many_webhooks", why));
     }
@@ -86,30 +99,39 @@ pub(super) async fn set_webhook(
     responses((status = 200, body = Webhooks, description = "Without their secrets."), Failures))]
 pub(super) async fn get_webhooks(caller: Caller) -> Reply<Webhooks> {
     require_owner(&caller)?;
-    let hooks = caller.database().hooks(caller.owner).await.map_err(database_failed)?;
+    let (revision, hooks) = caller.database().hooks(caller.owner).await.map_err(database_failed)?;
     let show = |(hook, trouble): (Hook, _)| Webhook {
         id: hex::encode(hook.id),
         url: hook.url,
         secret: None,
         trouble,
     };
-    Ok(Json(Webhooks { webhooks: hooks.into_iter().map(show).collect() }))
+    Ok(Json(Webhooks { webhooks: hooks.into_iter().map(show).collect(), revision }))
 }
 
 /// Remove a webhook, with all that it has yet to be sent
 #[utoipa::path(delete, path = "/v1/owners/{address}/webhooks/{id}", tag = "webhooks",
-    params(("address" = String, Path), ("id" = String, Path)),
+    params(("address" = String, Path), ("id" = String, Path), ChangeQuery),
     responses((status = 204, description = "It is gone."), (status = 404, body = ApiError, description = "There is none."), Failures))]
 pub(super) async fn remove_webhook(
     caller: Caller,
+    Query(query): Query<ChangeQuery>,
     Path(path): Path<HashMap<String, String>>,
 ) -> Result<StatusCode, ApiError> {
     require_owner(&caller)?;
     let absent =
         || ApiError::new(StatusCode::NOT_FOUND, "no_such_webhook", "the owner has no webhook with this ID");
     let id = hex::FromHex::from_hex(&path["id"]).map_err(|_| absent())?;
-    let was_there = caller.database().remove_hook(caller.owner, id).await.map_err(database_failed)?;
+    let was_there =
+        caller.database().remove_hook(caller.owner, id, query.revision).await.map_err(change_failed)?;
     was_there.then_some(StatusCode::NO_CONTENT).ok_or_else(absent)
+}
+
+fn change_failed(error: anyhow::Error) -> ApiError {
+    match error.is::<Overtaken>() {
+        true => ApiError::new(StatusCode::CONFLICT, "webhooks_changed", error).retry_after(Duration::ZERO),
+        false => database_failed(error),
+    }
 }
 
 /// An auditor's token reads every owner, but must not change where a merchant is told of its payments.

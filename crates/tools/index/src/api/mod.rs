@@ -72,7 +72,7 @@ enum Failures {
     /// The credential lacks the `feed` scope, or is for other owners.
     #[response(status = 403)]
     Forbidden(ApiError),
-    /// The ledger has been restored since the first page, or the owner has too many webhooks.
+    /// The ledger has been restored since the first page, or the owner's webhooks are too many or have changed.
     #[response(status = 409)]
     Conflict(ApiError),
     /// The credential has too many requests under way.

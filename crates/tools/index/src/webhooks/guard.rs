@@ -5,6 +5,7 @@
 use std::collections::{HashMap, hash_map::Entry};
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::{FutureExt, channel::oneshot, future::Shared};
@@ -14,6 +15,8 @@ use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::{Client, Url, redirect::Policy};
 
 const MAX_URL_BYTES: usize = 2048;
+/// It is divided among a name's addresses, so one that is silent leaves time for the others.
+const CONNECT_WITHIN: Duration = Duration::from_secs(10);
 const PRIVATE: &str = "the address is not public";
 
 /// What IANA's registries of special addresses do not call globally reachable, with multicast, and the IPv6 ranges that
@@ -41,7 +44,7 @@ impl Guard {
     /// Its requests must go only to URLs that have passed [`Self::check`].
     pub fn client(&self) -> Result<Client> {
         let builder = Client::builder().no_proxy().redirect(Policy::none()).dns_resolver(self.clone());
-        Ok(builder.user_agent("Tollgate-Webhooks").build()?)
+        Ok(builder.connect_timeout(CONNECT_WITHIN).user_agent("Tollgate-Webhooks").build()?)
     }
 
     /// Judges all but the addresses of a name.

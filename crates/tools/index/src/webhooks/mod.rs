@@ -1,10 +1,12 @@
 //! Sending one database's webhooks.
 //!
 //! Each hook has one round under way at a time, in a task of its own. Hooks that are failing have their own share of the
-//! tasks, so however many receivers are dead, the others' rounds find room.
+//! tasks, and each receiver only a part of a share. So however many are dead, the others' rounds find room.
 
 mod guard;
 mod message;
+mod retries;
+mod share;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,91 +14,102 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use reqwest::{Client, StatusCode, Url};
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tollgate_index_store::{Delivery, Hook, Outcome, Round};
 use tollgate_proto::v1::access::Level;
 
 pub(crate) use self::guard::Guard;
 pub(crate) use self::message::Body;
+use self::share::Share;
 use crate::{Index, POLL_EVERY, RETRY_AFTER, name, now_us};
 
 const CHECK_WITHIN: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(15);
 /// A killed sender's hooks wait this long.
 const LEASE_US: u64 = (CHECK_WITHIN.as_secs() + ANSWER_WITHIN.as_secs() + 2) * 1_000_000;
-const FIRST_RETRY_US: u64 = 1_000_000;
-const LONGEST_RETRY_US: u64 = 3_600_000_000;
-const GIVE_UP_AFTER_US: u64 = 3 * 24 * 3_600_000_000;
-/// For hooks that work and for those that are failing: the most rounds at once, and the most deliveries in each.
-const SHARES: [(usize, u32); 2] = [(2048, 64), (512, 4)];
 
 pub(crate) async fn run(index: Arc<Index>, database: usize) -> Result<()> {
     let client = index.guard.client()?;
-    let mut rounds = [JoinSet::new(), JoinSet::new()];
+    let mut shares = [false, true].map(Share::new);
     loop {
-        if let Err(error) = turn(&index, database, &client, &mut rounds).await {
+        if let Err(error) = turn(&index, database, &client, &mut shares).await {
             tracing::warn!("cannot send the webhooks of {}: {error:#}", name(database));
             sleep(RETRY_AFTER).await;
         }
     }
 }
 
-/// Notes the rounds that have ended, and begins those that are due. If a round cannot be noted, it is repeated.
-async fn turn(
-    index: &Arc<Index>,
-    database: usize,
-    client: &Client,
-    rounds: &mut [JoinSet<(Round, Outcome)>; 2],
-) -> Result<()> {
-    let (database, mut ended) = (&index.databases[database], Vec::new());
-    tokio::select! {
-        Some(round) = rounds[0].join_next() => ended.push(round?),
-        () = sleep(POLL_EVERY) => {}
-    }
-    for rounds in rounds.iter_mut() {
-        while let Some(round) = rounds.try_join_next() {
-            ended.push(round?);
+/// Looks for hooks that were put back from a backup, or whose times are from before the clock was set back.
+pub(crate) async fn watch(index: Arc<Index>, number: usize) -> Result<()> {
+    let (database, mut last) = (&index.databases[number], None);
+    loop {
+        let step = async {
+            last = database.check_hooks(last, now_us() + 2 * LEASE_US).await?;
+            while database.refill(now_us()).await? {}
+            anyhow::Ok(())
+        };
+        if let Err(error) = step.await {
+            tracing::warn!("cannot check the webhooks of {}: {error:#}", name(number));
         }
+        sleep(RETRY_AFTER).await;
     }
-    if !ended.is_empty() {
-        database.end_rounds(ended).await?;
-    }
-    for ((rounds, (most, each)), is_failing) in rounds.iter_mut().zip(SHARES).zip([false, true]) {
-        let room = (most - rounds.len()) as u32;
-        for round in database.lease(is_failing, (room, each), now_us(), now_us() + LEASE_US).await? {
-            rounds.spawn(send_round(index.clone(), client.clone(), round));
-        }
-    }
-    Ok(())
 }
 
-async fn send_round(index: Arc<Index>, client: Client, round: Round) -> (Round, Outcome) {
-    let Round { hook, deliveries, .. } = &round;
-    let sent = match destination(&index, hook).await {
-        Ok(url) => join_all(deliveries.iter().map(|it| send(&client, url.clone(), hook, it))).await,
-        Err(error) => Vec::from_iter(deliveries.iter().map(|_| Err(anyhow::anyhow!("{error}")))),
+/// Notes the rounds that have ended, and begins those that are due. If a round cannot be noted, it is repeated.
+async fn turn(index: &Arc<Index>, database: usize, client: &Client, shares: &mut [Share; 2]) -> Result<()> {
+    let (database, mut ended) = (&index.databases[database], Vec::new());
+    tokio::select! {
+        Some(round) = shares[0].rounds.join_next() => ended.push(round?),
+        () = sleep(POLL_EVERY) => {}
+    }
+    for share in shares.iter_mut() {
+        ended.extend(share.take_ended()?);
+    }
+    database.end_rounds(ended).await?;
+    let mut put_off = Vec::new();
+    for share in shares {
+        let most = (share.room() as u32, share.deliveries);
+        for round in database.lease(share.is_failing, most, now_us(), now_us() + LEASE_US).await? {
+            let Some(seat) = share.seat(&round.hook.url) else {
+                let outcome = retries::put_off(&round, now_us() + rand::random_range(0..share.put_off_us));
+                put_off.push((round, outcome));
+                continue;
+            };
+            let (index, client) = (index.clone(), client.clone());
+            share.rounds.spawn(async move {
+                let (outcome, _seat) = (send_round(&index, &client, &round).await, seat);
+                (round, outcome)
+            });
+        }
+    }
+    database.end_rounds(put_off).await
+}
+
+async fn send_round(index: &Index, client: &Client, round: &Round) -> Outcome {
+    if round.deliveries.is_empty() {
+        return retries::after_sending(round, Vec::new(), now_us());
+    }
+    let url = match destination(index, round).await {
+        Ok(url) => url,
+        Err(error) => return retries::without_sending(round, error.to_string(), now_us()),
     };
-    let now_us = now_us();
-    let retry_us = |it: &Delivery| {
-        let pause_us = (FIRST_RETRY_US << it.attempts.min(20)).min(LONGEST_RETRY_US);
-        now_us + rand::random_range(pause_us / 2..=pause_us)
-    };
-    let retries_us =
-        deliveries.iter().zip(&sent).map(|(it, sent)| sent.is_err().then(|| retry_us(it))).collect();
-    let error = sent.first().filter(|_| sent.iter().all(Result::is_err)).and_then(|it| it.as_ref().err());
-    let trouble = error.map(|it| it.root_cause().to_string());
-    let next_us = if trouble.is_some() { now_us + FIRST_RETRY_US / 2 } else { now_us };
-    (round, Outcome { retries_us, trouble, next_us, oldest_us: now_us.saturating_sub(GIVE_UP_AFTER_US) })
+    let sent = join_all(round.deliveries.iter().map(|it| send(client, url.clone(), &round.hook, it))).await;
+    let errors = sent.into_iter().map(|it| Some(it.err()?.root_cause().to_string()));
+    retries::after_sending(round, errors.collect(), now_us())
 }
 
 /// The token is judged for every round, so a revoked one is told nothing more.
-async fn destination(index: &Index, hook: &Hook) -> Result<Url> {
-    let Ok(Ok(level)) = timeout(CHECK_WITHIN, index.client.access(hook.token_sha256, hook.owner)).await
+async fn destination(index: &Index, Round { hook, epoch, .. }: &Round) -> Result<Url> {
+    let Ok(Ok(access)) =
+        timeout(CHECK_WITHIN, index.client.lasting_access(hook.token_sha256, hook.owner)).await
     else {
         bail!("the cluster cannot be asked about the webhook's token");
     };
-    ensure!(level == Level::Owner, "the token that set this webhook is no longer valid; set it again");
+    ensure!(
+        access.level() == Level::Owner,
+        "the token that set this webhook is no longer valid; set it again"
+    );
+    ensure!(*epoch >= access.epoch, "the index has yet to read up to the ledger's last restore");
     index.guard.check(&hook.url)
 }
 

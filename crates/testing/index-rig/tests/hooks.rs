@@ -1,0 +1,56 @@
+//! Webhooks outlast an upgrade of the tables, and a crash of the database.
+
+use tollgate_index_rig::{Disk, Postgres};
+use tollgate_index_store::{Database, Event, Hook, Layout};
+use tollgate_payment::{LedgerId, PublicKey};
+
+const ALONE: Layout = Layout { number: 0, databases: 1 };
+
+async fn with_a_hook(location: &str) -> (Database, PublicKey) {
+    let (database, owner) = (Database::new(location, ALONE).unwrap(), PublicKey([2; 32]));
+    database.create().await.unwrap().unwrap().finish(LedgerId([1; 16]), 1, 0, 0).await.unwrap();
+    let hook =
+        Hook { id: [3; 16], owner, url: "http://127.0.0.1/".into(), secret: vec![4; 32], token_sha256: None };
+    assert!(database.set_hook(&hook, 8, None).await.unwrap());
+    (database, owner)
+}
+
+/// Version 1.0.0 made the file, which was then vacuumed. Its shop was told of a payment of 1, and refused one of 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_of_the_release_keeps_its_webhook_its_secret_and_just_its_queue() {
+    let disk = Disk::empty(false).await.unwrap();
+    std::fs::write(disk.location(), include_bytes!("1.0.0.sqlite")).unwrap();
+    let (database, later_us) = (Database::new(&disk.location(), ALONE).unwrap(), 1 << 60);
+    database.upgrade().await.unwrap();
+    database.check_hooks(None, later_us).await.unwrap();
+    while database.refill(0).await.unwrap() {}
+    let [round] = &database.lease(true, (8, 8), later_us, later_us).await.unwrap()[..] else {
+        panic!("one hook")
+    };
+    assert_eq!(round.hook.secret, b"only for the tests of Tollgate");
+    let [delivery] = &round.deliveries[..] else { panic!("one delivery") };
+    assert!(matches!(&delivery.event, Event::Payment(it) if it.received() == 20));
+    assert_eq!(database.standing(round.hook.owner, u64::MAX).await.unwrap().totals.balance, 21);
+    assert!(database.cursor(0).await.unwrap().complete_until() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn postgres_gets_the_tables_that_the_release_lacked() {
+    let disk = Disk::empty(true).await.unwrap();
+    let (_, owner) = with_a_hook(&disk.location()).await;
+    disk.run("DROP TABLE queues, refills, revisions").unwrap();
+    let database = Database::new(&disk.location(), ALONE).unwrap();
+    database.upgrade().await.unwrap();
+    database.check_hooks(None, u64::MAX).await.unwrap();
+    assert!(!database.refill(0).await.unwrap(), "its hook was taken for one that was put back");
+    assert_eq!(database.hooks(owner).await.unwrap().1.len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_confirmed_webhook_outlasts_a_kill_of_a_server_that_commits_lazily() {
+    let mut server = Postgres::new(&["synchronous_commit=off", "wal_writer_delay=10s"]).await.unwrap();
+    let (_, owner) = with_a_hook(&server.url()).await;
+    server.kill();
+    server.start().await.unwrap();
+    assert_eq!(Database::new(&server.url(), ALONE).unwrap().hooks(owner).await.unwrap().1.len(), 1);
+}

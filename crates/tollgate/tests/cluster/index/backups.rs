@@ -1,0 +1,102 @@
+//! Putting back a backup of the table `hooks`, or of a whole SQLite file.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use rustix::process::Signal;
+use tollgate_index_rig::{Behaviour, Disk, Receiver};
+use tollgate_known_bug::known_bug_async;
+
+use super::webhooks::told;
+use super::*;
+use crate::feed::mint_to;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_hooks_misses_no_payment_whenever_it_is_put_back_into_sqlite() {
+    hooks_are_put_back(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_hooks_misses_no_payment_whenever_it_is_put_back_into_postgres() {
+    hooks_are_put_back(true).await;
+}
+
+async fn hooks_are_put_back(is_postgres: bool) {
+    let settings = vec![("archive_interval_s".into(), "0.5".into())];
+    let cluster = TestCluster::start_as(Spec { settings, ..Spec::new(1) }).await;
+    let (receiver, alice) = (Receiver::start(Behaviour::Accept).await.unwrap(), cluster.alice.public());
+    let start =
+        |disk: &Disk, flags: &[&str]| index_on(&cluster, 0, &[disk.location()], &[&LOOPBACK, flags].concat());
+    let disk = Disk::empty(is_postgres).await.unwrap();
+    start(&disk, &[]).api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    let (table, rows) = disk.dump_hooks().unwrap();
+    let pay = async || {
+        BTreeSet::from_iter(mint_to(&cluster, &cluster.alice, 5).await.iter().map(|it| it.to_string()))
+    };
+    let all_come = async |when: &str, paid: BTreeSet<String>| {
+        eventually(when, async || paid.is_subset(&told(&receiver)).then_some(())).await;
+    };
+
+    let (disk, paid) = (Disk::empty(is_postgres).await.unwrap(), pay().await);
+    disk.run(&format!("{table}{rows}")).unwrap();
+    let index = start(&disk, &[]);
+    all_come("webhooks of a table that was there first", paid).await;
+
+    disk.run("DELETE FROM hooks").unwrap();
+    let paid = pay().await;
+    assert_eq!(balance(&index, alice).await, 100);
+    disk.run(&rows).unwrap();
+    all_come("webhooks of rows that were away", paid).await;
+    drop(index);
+
+    let (disk, paid) = (Disk::empty(is_postgres).await.unwrap(), pay().await);
+    let export = async || {
+        let printed = cluster.local.command().args(["export", "--once"]).output().unwrap().stdout;
+        String::from_utf8(printed).unwrap().find("150 in 15 coins")
+    };
+    eventually("an export", export).await;
+    let index = start(&disk, &["--from-export"]);
+    assert_eq!(balance(&index, alice).await, 150);
+    disk.run(&rows).unwrap();
+    all_come("webhooks from before the export", paid).await;
+    assert_eq!(balance(&index, alice).await, 150);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stopped_file_is_whole_and_a_killed_ones_log_is_never_laid_over_a_backup() {
+    let cluster = small_cluster().await;
+    let (database, alice) = (sqlite(&cluster, "index"), cluster.alice.public());
+    let beside = |ending: &str| format!("{}{ending}", database[0]);
+    let run = async |expected: i128, ending: Signal| {
+        let mut index = index_on(&cluster, 0, &database, &[]);
+        mint_to(&cluster, &cluster.alice, 1).await;
+        assert_eq!(balance(&index, alice).await, expected);
+        index.signal(ending);
+        exit_of(&mut index).await;
+    };
+    run(10, Signal::TERM).await;
+    fs::copy(&database[0], beside(".backup")).unwrap();
+    assert_eq!(fs::metadata(beside("-wal")).map_or(0, |it| it.len()), 0);
+    run(20, Signal::TERM).await;
+    run(30, Signal::KILL).await;
+    run(40, Signal::KILL).await;
+
+    fs::copy(beside(".backup"), &database[0]).unwrap();
+    let log = exit_of(&mut index_on(&cluster, 0, &database, &[])).await;
+    assert!(log.contains("is the log of another file"), "{log}");
+    ["-wal", "-shm"].into_iter().for_each(|it| fs::remove_file(beside(it)).unwrap());
+    run(50, Signal::KILL).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_webhook_outlasts_the_loss_of_its_database_without_a_backup() {
+    let (cluster, receiver) = (small_cluster().await, Receiver::start(Behaviour::Accept).await.unwrap());
+    let (start, alice) =
+        (|name| index_on(&cluster, 0, &sqlite(&cluster, name), &LOOPBACK), cluster.alice.public());
+    start("lost").api.set_webhook(alice, &receiver.url, Receiver::SECRET).await.unwrap();
+    let test = async {
+        let listed = start("empty").api.get(alice, "webhooks").await.unwrap();
+        assert_eq!(listed["webhooks"][0]["url"], receiver.url, "the webhook is gone");
+    };
+    known_bug_async("webhooks-newer-than-their-backup", "the webhook is gone", test).await;
+}

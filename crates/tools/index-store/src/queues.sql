@@ -1,0 +1,16 @@
+-- What this database knows of its hooks, beyond their rows. A database of version 1.0.0 gets these tables when it is opened.
+
+-- The hooks for which readers queue deliveries. The times are those of the first and the last of a run of failed rounds.
+CREATE TABLE queues (
+    id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, first_failure bigint NOT NULL, last_failure bigint NOT NULL
+);
+CREATE INDEX queues_by_owner ON queues (owner);
+
+-- A hook that was put back has yet to be queued its owner's entries after this position, up to `last_time`.
+CREATE TABLE refills (
+    id {bytes} NOT NULL PRIMARY KEY, owner {bytes} NOT NULL, time bigint NOT NULL, prefix bigint NOT NULL,
+    last_time bigint NOT NULL
+);
+
+-- How many requests to change an owner's hooks have been served.
+CREATE TABLE revisions (owner {bytes} NOT NULL PRIMARY KEY, revision bigint NOT NULL);
