@@ -15,6 +15,9 @@ use self::file::{Complete, ProposalFile};
 use crate::folders::write_text;
 use crate::operate::connect;
 
+/// A rotation that has finished waits this long for a node that has yet to hear of it.
+const NEWS_WITHIN: Duration = Duration::from_secs(10);
+
 const EXAMPLE: &str = "\
 Example:
   tollgate proposal pay <ADDRESS> 250 --from treasury.policy --out rent.json
@@ -129,10 +132,24 @@ async fn rotate(to: &ConnectArgs, rotation: &Rotation, deadline: Instant) -> Res
             Err(_) => tokio::time::sleep(Duration::from_millis(500)).await,
         }
     }
+    await_news(to, rotation.appointment.number as usize).await?;
     let (issuer, recovery) = (Address(rotation.appointment.issuer), Address(rotation.appointment.recovery));
     println!(
         "rotation {} has finished\nissuer    {issuer}\nrecovery  {recovery}",
         rotation.appointment.number
     );
+    Ok(())
+}
+
+/// The next command may ask any of the endpoints who the issuer is. One that is down or refuses is not waited for.
+async fn await_news(to: &ConnectArgs, number: usize) -> Result<()> {
+    let nodes = to.endpoints()?.into_iter().map(crate::last_resort::admin).collect::<Result<Vec<_>>>()?;
+    let waits = nodes.iter().map(async |node| {
+        while node.issuers().await.is_ok_and(|it| it.rotations.len() < number + usize::from(it.is_unfinished))
+        {
+            tokio::time::sleep(NEWS_WITHIN / 200).await;
+        }
+    });
+    _ = tokio::time::timeout(NEWS_WITHIN, futures::future::join_all(waits)).await;
     Ok(())
 }

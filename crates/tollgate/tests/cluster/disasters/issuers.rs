@@ -1,5 +1,6 @@
 //! A rotation of the issuer holds for imports, in a drill, and after going back to a time before it.
 
+use std::sync::{Arc, Mutex};
 use std::{fs, time::Duration};
 
 use tollgate_payment::{Address, Appointment, Draft, Issuer, Ledger, Rotation};
@@ -95,4 +96,28 @@ async fn a_rotation_that_the_stores_lose_or_damage_is_written_again() {
     fs::remove_file(&files[0]).unwrap();
     fs::write(&files[1], vec![0; sound.len()]).unwrap();
     eventually("the file to be back in both stores", are_sound).await;
+}
+
+/// The last endpoint stands for a node that hears of the rotation only after it has been asked twice.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rotation_is_reported_as_finished_once_every_endpoint_knows_of_it() {
+    let cluster = TestCluster::start_as(spec(1)).await;
+    let (node, before) = (cluster.admin(0), cluster.admin(0).issuers().await.unwrap());
+    let stale = Arc::new(Mutex::new(vec![serde_json::json!(before); 2]));
+    let left = stale.clone();
+    let answer = async move || {
+        let old = left.lock().unwrap().pop();
+        axum::Json(old.unwrap_or(serde_json::json!(node.issuers().await.unwrap())))
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoints =
+        format!("--endpoints={},http://{}", cluster.endpoints[0].url(), listener.local_addr().unwrap());
+    tokio::spawn(async { axum::serve(listener, axum::Router::new().fallback(answer)).await });
+
+    run(&cluster, &format!("proposal rotate --recovery {} --out it.json", Address(key(1).public())), &[])
+        .unwrap();
+    run(&cluster, "proposal sign it.json --key", &[cluster.local.issuer_path().display().to_string()])
+        .unwrap();
+    run(&cluster, "proposal submit it.json", &[endpoints]).unwrap();
+    assert!(stale.lock().unwrap().is_empty(), "the next command may be told the old issuer");
 }
