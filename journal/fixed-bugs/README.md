@@ -9,6 +9,7 @@
 - [A replay stops at a split that was applied, and that the lost history never had](applied-split-stops-the-replay.md)
 - [The archive's checks ran at the pace of its uploads, however quick or slow](archive-checks-follow-uploads.md)
 - [The audit passed with wrong totals while shards were stalled](audit-of-stalled-shards.md)
+- [The documented backup of `hooks` could not be put back without losing deliveries](backup-of-hooks.md)
 - [Bugs that the fault tests found](before-f27bd9e.md)
 - [A benchmark minted into the operator's ledger, to keys that a stranger could find](bench-mints-real-money.md)
 - [A hung process that reaches only a new shard can still take its stand-in with it](both-twins-exit-after-a-cut.md)
@@ -30,6 +31,7 @@
 - [One flipped bit made a node discard all its replicas, so two bits lost the whole ledger](damage-costs-every-replica.md)
 - [A flipped bit in a validator reached every replica](damaged-commit.md)
 - [After a power cut, a last write that was damaged in both places passed for a torn one](damaged-write-passes-for-torn.md)
+- [A dead receiver with thousands of webhooks delayed other merchants](dead-receiver-with-many-webhooks.md)
 - [One election under load stopped a shard for the rest of an outage](deposed-leader-in-an-outage.md)
 - [Alarms advised giving up a disk that was still needed](disk-said-to-be-gone.md)
 - [Doomed rivals passed their dry runs, and kept a coin from its owner](doomed-rivals-pass-dry-runs.md)
@@ -96,6 +98,7 @@
 - [Nothing notices if every store loses the last second's marks](last-marks-lost-everywhere.md)
 - [Disks that went back by less than a second could spend a coin twice](last-second.md)
 - [A very late Commit from a validator whose clock was ahead used a claim that a restore had lost](late-commit-passes-the-fence.md)
+- [A late copy of a request deleted a confirmed webhook, or gave it a secret that nobody knew](late-copy-undoes-a-webhook.md)
 - [A Settle that arrived during a replay could get its own payment rejected](late-settle-names-the-wrong-spender.md)
 - [A vouch that was carried out late covered a process that nobody had vouched for](late-vouch.md)
 - [`raft` 0.7 lacks two later fixes](later-fixes-of-raft.md)
@@ -224,6 +227,7 @@
 - [A snapshot could replace a released entry unnoticed, in an outage](snapshot-replaces-a-released-entry.md)
 - [A snapshot began again and again if a disk took over 5 s for one piece](snapshot-restarts-on-a-slow-disk.md)
 - [A snapshot could use up the reserve of a full disk](snapshots-use-the-reserve.md)
+- [A SQLite backup that was put back gave old balances as current](sqlite-backup-under-a-stale-log.md)
 - [Voters that restarted together on old disks answered without a round](stale-proof-of-a-run.md)
 - [After an accepted loss, a deposed leader accepted payments that had been rejected](stale-tail-outlives-a-loss.md)
 - [A voter's word that it had saved a revocation outlived its disk](stale-word-of-a-saved-revocation.md)
@@ -263,6 +267,7 @@
 - [After a false vouch, a replica stops for entries of which no client was told](unreleased-fork-needs-an-operator.md)
 - [After a power cut, loss in the last 250 ms of a log went unseen, and a vouch in good faith spent a coin twice](unseen-end-of-log.md)
 - [Thirteen guards could be deleted without failing a test](untested-guards.md)
+- [After a long outage of the index, one failed round dropped deliveries that were never tried](untried-deliveries-are-dropped.md)
 - [`up` overwrote a plan, disturbed a running cluster, and named only one node](up.md)
 - [Three urgent snapshots from slow disks displaced each other for ever](urgent-snapshots-displace-each-other.md)
 - [A variable could send both stores to one server](variable-overrides-endpoint.md)
@@ -275,4 +280,6 @@
 - [A vouch for a clone forked the shard when the first process woke](vouched-twin.md)
 - [Leaders that waited behind another's hung round did not hand over](waiting-behind-a-hung-round.md)
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
+- [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
+- [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)

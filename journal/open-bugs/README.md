@@ -15,3 +15,4 @@
 - [Valid rivals have no winner for over 10 s on slow disks](rivals-on-slow-disks.md)
 - [After a surge, nodes spent minutes on stale copies of payments](stale-copies-pile-up.md)
 - [A copy is not read if the other store is lost before the two have been compared](store-lost-before-a-copy-is-believed.md)
+- [A webhook that is newer than the backup of its database is lost with that database](webhooks-newer-than-their-backup.md)
