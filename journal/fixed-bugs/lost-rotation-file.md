@@ -17,4 +17,4 @@ folder, and cannot tell that the last is missing. From that store alone, it woul
 
 The directory has every rotation, so its members check each store's files against it, and write again those that are absent or damaged. Comparing the stores would not have helped a single store, or two that both lose the file.
 
-A file that is lost after the cluster's last round is still not missed. `restore plan` prints the issuer that it has found.
+A file that is lost after the last round was [a further bug](restore-misses-the-last-rotation.md).

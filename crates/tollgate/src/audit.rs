@@ -64,11 +64,10 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn of_cluster(args: &Args) -> Result<()> {
-    let began = tollgate_process::wall_clock().0;
     let (mut audit, is_under_load) = look(&connect(&args.connect).await?, args.wait).await?;
     let mut books = None;
     if is_under_load {
-        match books_at_watermark(args, began).await {
+        match books_at_watermark(args).await {
             Ok(found @ Books { totals, .. }) => {
                 (audit.minted, audit.redeemed) = (totals.minted + totals.covered, totals.redeemed);
                 (audit.unspent, audit.coins) = (totals.unspent(), totals.coins());
@@ -164,18 +163,21 @@ impl Looks {
     }
 }
 
-/// Old books would pass whatever has happened since, so the watermark must reach the time at which the audit `began`.
-async fn books_at_watermark(args: &Args, began: u64) -> Result<Books> {
+/// Old books would pass whatever has happened since, so the watermark must reach the shards' present one. No clock can say
+/// what that is, since ledger time lags after a stop.
+async fn books_at_watermark(args: &Args) -> Result<Books> {
     let source = Source::open(stores::open(&args.stores.locations()?)?, None).await?;
-    let ledger = Client::new(args.connect.endpoints()?)?.ledger().await?.id;
+    let client = Client::new(args.connect.endpoints()?)?;
+    let ledger = client.ledger().await?.id;
     ensure!(
         source.signing_ledger(u64::MAX) == ledger,
         "it is that of ledger {}, but the cluster's is {ledger}",
         source.ledger()
     );
+    let (_, present) = client.present().await?.latest();
     let deadline = Instant::now() + ARCHIVED_WITHIN;
     while let reached = source.lowest_watermark().await?
-        && reached < began
+        && reached < present
     {
         ensure!(Instant::now() < deadline, "it is complete only up to {}", show_time(reached));
         sleep(Duration::from_secs(1)).await;
@@ -193,6 +195,13 @@ async fn of_archive(args: &Args) -> Result<()> {
     for location in &locations {
         let found = gaps(location, &source).await.unwrap_or_else(|error| vec![error.to_string()]);
         problems.extend(found.iter().map(|problem| format!("at {location}, {problem}")));
+    }
+    for location in &locations {
+        let found = damaged_files(location, &source).await.unwrap_or_else(|error| vec![error]);
+        let found = Vec::from_iter(
+            found.iter().map(|it| format!("at {location}, {it}")).filter(|it| !problems.contains(it)),
+        );
+        problems.extend(found);
     }
     let audited = audit_history(&source, issuer, &args.scratch, Limits::default()).await;
     let books = audited.inspect_err(|error| problems.push(error.to_string())).ok();
@@ -250,6 +259,15 @@ async fn gaps(location: &ArchiveLocation, source: &Source) -> tollgate_archive::
         );
     }
     Ok(gaps)
+}
+
+/// The history needs no sealed file, and only one copy of each segment.
+async fn damaged_files(
+    location: &ArchiveLocation,
+    source: &Source,
+) -> tollgate_archive::Result<Vec<tollgate_archive::Error>> {
+    let store = location.store()?.with_only_proved_damage();
+    Archive::open(store, source.ledger(), 0, ArchiveLimits::default()).await?.damaged_files().await
 }
 
 fn books_as_json(Books { epoch, time, totals }: Books) -> Value {

@@ -79,6 +79,12 @@ impl Epoch {
         require(end == Some(1 << 32), "an epoch's shards must cover every ID once, in order")
     }
 
+    /// The time at which this epoch cuts its predecessor, if that one's stream is known to be complete up to it at `position`.
+    pub fn cut_reached_at(&self, shard: u32, position: u64) -> Option<u64> {
+        let EpochCut::Time(cut) = self.predecessor.as_ref()?.cut else { return None };
+        (position >= *self.opening.as_ref()?.old_ends.get(&shard)?).then_some(cut)
+    }
+
     /// The first expiry for which this epoch's own sealed files answer.
     pub fn ids_from(&self) -> u32 {
         self.predecessor.as_ref().map_or(0, |predecessor| predecessor.ids_from)

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tollgate_payment::{Expiry, Input, LedgerId, PaymentId, Rotation};
@@ -28,6 +30,10 @@ pub struct Opening {
     /// Those of all earlier epochs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<Rotation>,
+    /// For each stream of the predecessor, a position from which on every record is beyond the cut. Its idle mark says so too,
+    /// but an old node that wakes up may replace that. It is empty in an epoch that 1.0.0 began.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub old_ends: BTreeMap<u32, u64>,
 }
 
 /// What a replica of a root must have loaded before it may start.

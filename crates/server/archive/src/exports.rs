@@ -113,6 +113,12 @@ impl fmt::Display for CoinFileName {
     }
 }
 
+/// What all tries at writing a file have in common. That is its whole name, unless it is a file of coins.
+pub(crate) fn without_random_part(name: &str) -> &str {
+    let parts = name.rsplit_once('-').filter(|_| name.starts_with(&Folder::Coins.to_string()));
+    parts.map_or(name, |(stamped, _)| stamped)
+}
+
 /// A file that is ready to be written to any store.
 #[derive(Debug, Clone)]
 pub struct Encoded {

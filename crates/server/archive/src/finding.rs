@@ -29,6 +29,22 @@ impl<T> Finding<T> {
         finding
     }
 
+    /// Asks one store after another, for a file that is too large to read twice. It reports damage only if every store has
+    /// answered, since one that is down may have a sound copy.
+    pub async fn ask_in_turn(asks: impl IntoIterator<Item: Future<Output = Result<Option<T>>>>) -> Self {
+        let mut errors = Vec::new();
+        for ask in asks {
+            match ask.await {
+                Ok(Some(it)) => return Self::Found(it),
+                answer => errors.extend(answer.err()),
+            }
+        }
+        errors
+            .into_iter()
+            .min_by_key(|it| matches!(it, Error::Damaged { .. }))
+            .map_or(Self::AbsentInAll, Self::Unknown)
+    }
+
     /// What two stores say together. Of two errors it keeps one that needs an operator, and otherwise the first.
     pub fn or(self, other: Self) -> Self {
         match (self, other) {

@@ -1,16 +1,12 @@
 //! What a restore reads and writes, besides an epoch and its streams.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_archive_rules::{ExpirySpan, StreamCursor, names};
 use tollgate_topology::FineRange;
 
 use crate::{Archive, Error, IdleMark, Result, Store, frame};
 
 const DRILL: &str = "drill";
-const COPIES_AT_ONCE: usize = 16;
 
 /// The restores that mean to begin one epoch. A store may let two racing creates succeed, so each has a file of its own.
 pub struct RestoreClaims<'a> {
@@ -29,7 +25,7 @@ impl<'a> RestoreClaims<'a> {
     }
 
     pub async fn make(&self, own: &str, plan: Bytes) -> Result<()> {
-        self.store.create(&self.name(own), plan).await.map(drop)
+        create_for_certain(self.store, &self.name(own), plan).await
     }
 
     pub async fn withdraw(&self, own: &str) -> Result<()> {
@@ -48,7 +44,7 @@ impl Archive {
     }
 
     pub async fn declare_drill(store: &Store) -> Result<()> {
-        store.create(DRILL, Bytes::new()).await.map(drop)
+        create_for_certain(store, DRILL, Bytes::new()).await
     }
 
     /// The streams of this epoch that have any file.
@@ -86,30 +82,16 @@ impl Archive {
         }
     }
 
-    /// Gives `target` the files of the ledger and its exports that it lacks. Those that are damaged here are left to another store.
-    pub async fn copy_into(&self, target: &Store, on_file: impl Fn()) -> Result<()> {
-        let mut lacking = vec![names::MANIFEST.to_owned()];
-        for folder in [names::EPOCHS, "exports"] {
-            let held = BTreeSet::from_iter(target.list(folder).await?);
-            let is_wanted = |name: &str| {
-                folder != names::EPOCHS || names::is_permanent(name) || name.ends_with("/watermark")
-            };
-            let listed = self.store.list(folder).await?;
-            lacking.extend(listed.into_iter().filter(|name| is_wanted(name) && !held.contains(name)));
-        }
-        let copies = stream::iter(&lacking).map(|name| self.copy_file(name, target));
-        copies.buffer_unordered(COPIES_AT_ONCE).inspect(|_| on_file()).try_collect().await
+    /// Where a stream of this epoch begins, once anything of it has been uploaded.
+    pub async fn origin_of(&self, shard: u32) -> Result<Option<StreamCursor>> {
+        self.read_small(&names::origin(self.epoch().number, shard)).await
     }
+}
 
-    async fn copy_file(&self, name: &str, target: &Store) -> Result<()> {
-        let file = match names::is_permanent(name) {
-            true => self.checked_file(name).await.map(|file| file.map(|(bytes, _)| bytes)),
-            false => self.store.get(name).await,
-        };
-        match file {
-            Ok(Some(bytes)) => target.create(name, bytes).await.map(drop),
-            Ok(None) | Err(Error::Damaged { .. }) => Ok(()),
-            Err(error) => Err(error),
-        }
+/// A bucket may refuse a create as if the name were taken, and have stored nothing.
+async fn create_for_certain(store: &Store, name: &str, bytes: Bytes) -> Result<()> {
+    match store.create(name, bytes).await? || store.stamp(name).await?.is_some() {
+        true => Ok(()),
+        false => Err(Error::unwritable(format!("{name} was refused, but is not there"))),
     }
 }

@@ -7,9 +7,10 @@ use tollgate_archive_rules::{
     Accepted, AcceptedId, BrokenRule, Coverage, Epoch, Segment, SegmentHeader, StreamCursor, names,
 };
 
-use crate::{Archive, Error, IdleMark, Result, archive::compute, table};
+use crate::{Archive, Error, IdleMark, Result, archive::compute, store::Listed, table};
 
 const STREAMS_AT_ONCE: usize = 8;
+const MOST_FAULTS: usize = 100;
 
 /// How much of each segment a survey reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -105,6 +106,24 @@ impl Archive {
             Ok(Some(segment))
         })
         .await
+    }
+
+    /// Reads every permanent file of every epoch whole, and returns what is wrong with the first few that are damaged.
+    pub async fn damaged_files(&self) -> Result<Vec<Error>> {
+        let files = self.store.pages(names::EPOCHS).map_ok(|page| stream::iter(page).map(Ok)).try_flatten();
+        let check = |file: Listed| async move {
+            if !names::is_permanent(&file.name) {
+                return Ok(None);
+            }
+            match self.checked_file(&file.name).await {
+                Err(error) if error.is_transient() => Err(error),
+                checked => Ok(checked.err()),
+            }
+        };
+        let faults =
+            files.map_ok(check).try_buffer_unordered(STREAMS_AT_ONCE).try_filter_map(async |it| Ok(it));
+        let faults = faults.take(MOST_FAULTS).try_collect().await?;
+        self.check_present().await.map(|()| faults)
     }
 
     /// Walks every stream of this epoch, which takes a request for each segment. Uploads may go on

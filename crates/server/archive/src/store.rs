@@ -21,7 +21,7 @@ use crate::connections::{Connections, on_new_connections};
 use crate::error::with_causes;
 use crate::host_names::{Resolve, ask_the_system};
 use crate::short_calls::ShortCalls;
-use crate::{Error, Result, Tails, Traffic, archive::compute, cache::Cache, directory, s3};
+use crate::{Error, Result, Tails, Traffic, archive::compute, cache::Cache, directory, exports, s3};
 
 /// The largest upload then gets through a link of 20 kB/s.
 const MAX_DOUBLINGS: u32 = 5;
@@ -63,6 +63,8 @@ pub struct Store {
     threads: Option<Arc<Semaphore>>,
     short_calls: Arc<ShortCalls>,
     pub(crate) discards_tables: bool,
+    /// See [`Self::unless_rotten`].
+    suspects_rot: bool,
     /// By file and by folder, how often the time limit for moving a whole file has been doubled.
     doublings: Arc<Cache<u32>>,
     traffic: Arc<Mutex<Traffic>>,
@@ -84,6 +86,7 @@ impl Store {
             threads: None,
             short_calls: Arc::default(),
             discards_tables: false,
+            suspects_rot: true,
             doublings,
             traffic: Arc::default(),
         }
@@ -130,6 +133,11 @@ impl Store {
     /// For measurements: every call first waits this long, as if the store were far away.
     pub fn with_delay(self, delay: Duration) -> Self {
         Self { delay, ..self }
+    }
+
+    /// For a command whose user may delete what it calls damaged. Only wrong bytes are damage then, and never a failed read.
+    pub fn with_only_proved_damage(self) -> Self {
+        Self { suspects_rot: false, ..self }
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -271,7 +279,7 @@ impl Store {
     {
         let outcome = read().await;
         // An overloaded store can fool this, so it is only for files that can be replaced without loss.
-        let is_replaceable = names::is_permanent(name) || names::is_scrub(name);
+        let is_replaceable = self.suspects_rot && (names::is_permanent(name) || names::is_scrub(name));
         let is_suspect = matches!(outcome, Err(Error::Unreadable { .. })) && is_replaceable;
         if !is_suspect || self.folders(folder_of(name)).await.is_err() {
             return outcome;
@@ -397,13 +405,13 @@ impl Store {
         if !name.ends_with(".parquet") && !Tails::is_file(name) {
             return self.timed(name, call).await;
         }
-        let folder = folder_of(name);
-        let [own, last] = [name, folder].map(|key| self.doublings.get(key).map_or(0, |it| *it));
+        let (file, folder) = (exports::without_random_part(name), folder_of(name));
+        let [own, last] = [file, folder].map(|key| self.doublings.get(key).map_or(0, |it| *it));
         let (doublings, began) = (own.max(last), Instant::now());
         let result = within(self.limit * (1 << doublings), name, call).await;
         let needed = (0..doublings).find(|it| began.elapsed() < self.limit * (1 << it)).unwrap_or(doublings);
         if result.is_err() {
-            self.doublings.insert(name, Arc::new(MAX_DOUBLINGS.min(doublings + 1)), 0);
+            self.doublings.insert(file, Arc::new(MAX_DOUBLINGS.min(doublings + 1)), 0);
         } else if needed != last {
             self.doublings.insert(folder, Arc::new(needed), 0);
         }
@@ -514,6 +522,19 @@ mod tests {
             outcomes.push(store.create(&format!("stream/{segment}.parquet"), "rows".into()).await.is_ok());
         }
         assert_eq!(outcomes, [false, false, true, true, true]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_file_of_coins_gets_through_a_slow_link_although_each_try_has_a_new_name() {
+        let (link, store) = slow_store();
+        link.config_mut(|config| config.wait_put_per_call = 3 * LIMIT);
+        let (stamp, mut outcomes) =
+            (exports::Stamp { epoch: 0, time: 1, stage: exports::Stage::Export }, Vec::new());
+        for _ in 0..3 {
+            let file = exports::Encoded::coins(tollgate_payment::LedgerId([0; 16]), stamp, &[]);
+            outcomes.push(store.replace(file.name(), "rows".into()).await.is_ok());
+        }
+        assert_eq!(outcomes, [false, false, true]);
     }
 
     /// A leader must read back a segment that is already there, as after an upload that ended just too late.

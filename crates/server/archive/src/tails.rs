@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use sha2::{Digest, Sha256};
 use tollgate_archive_rules::Accepted;
 use tollgate_payment::LedgerId;
-use tollgate_topology::IdRange;
+use tollgate_topology::{IdRange, LogHash, Membership, Position, ReplicaId};
 
 use crate::{Error, Result, Store, frame};
 
@@ -37,6 +37,20 @@ impl Tail {
     pub const FILE_BYTES: usize = 16 << 20;
 }
 
+/// How a salvaged replica's log ends, where no witness can say how much of it was committed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogEnd {
+    pub replica: ReplicaId,
+    /// The shard's range at the last entry.
+    pub range: IdRange,
+    pub last: Position,
+    pub hash: LogHash,
+    /// Each one from the last entry that is known to be committed on.
+    pub memberships: Vec<Membership>,
+    /// The payments that the entries after that one would accept.
+    pub tails: Vec<Tail>,
+}
+
 /// The tails of one epoch in one store, which need not hold an archive.
 #[derive(Clone)]
 pub struct Tails {
@@ -53,8 +67,7 @@ impl Tails {
     /// Stores a file that is of no use once the archive is complete up to `time`. It may be repeated.
     pub async fn write(&self, tails: &[Tail], time: u64) -> Result<()> {
         let bytes = frame::encode(self.ledger, &tails);
-        let hash = u128::from_be_bytes(*Sha256::digest(&bytes).first_chunk().expect("a digest is longer"));
-        let name = format!("{}/{time:020}-{hash:032x}", self.files());
+        let name = format!("{}/{time:020}-{}", self.files(), hash_of(&bytes));
         // Writing it again mends a damaged file.
         self.replace(&name, bytes.into()).await
     }
@@ -102,6 +115,20 @@ impl Tails {
         Ok(())
     }
 
+    /// It may be repeated.
+    pub async fn write_log_end(&self, end: &LogEnd) -> Result<()> {
+        let bytes = frame::encode(self.ledger, end);
+        self.replace(&format!("{}/logs/{}", self.folder, hash_of(&bytes)), bytes.into()).await
+    }
+
+    pub async fn list_log_ends(&self) -> Result<Vec<String>> {
+        self.store.list(&format!("{}/logs", self.folder)).await
+    }
+
+    pub async fn read_log_end(&self, name: &str) -> Result<Option<LogEnd>> {
+        self.store.get(name).await?.map(|bytes| frame::decode(name, self.ledger, &bytes)).transpose()
+    }
+
     /// Notes a follower's cursor of the feed. Any that was ever noted stays true, so followers may overwrite each other's.
     pub async fn write_cursor(&self, cursor: &[u8]) -> Result<()> {
         self.replace(&cursor_name(self.ledger), frame::encode(self.ledger, &cursor).into()).await
@@ -147,4 +174,8 @@ fn cursor_name(ledger: LedgerId) -> String {
 
 fn time_of(name: &str) -> Option<u64> {
     name.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
+}
+
+fn hash_of(bytes: &[u8]) -> String {
+    hex::encode(&Sha256::digest(bytes)[..16])
 }

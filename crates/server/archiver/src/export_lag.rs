@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 use tollgate_lane::Phase;
-use tollgate_topology::GroupId;
+use tollgate_topology::{GroupId, Timestamp};
 
 use crate::archiver::Archiver;
 
@@ -20,11 +20,10 @@ pub(super) async fn run(archiver: Arc<Archiver>) {
     sleep(LATE_AFTER.min(FIRST_LOOK_AFTER * interval)).await;
     loop {
         let replicas = archiver.lanes.replicas().await;
-        let mut led =
-            replicas.iter().filter(|it| it.status.phase == Phase::Leading).map(|it| it.status.group);
-        let lag = match led.any(|group| group != GroupId::DIRECTORY && group.first() == 0) {
-            true => longest_lag(&archiver, started).await,
-            false => Duration::ZERO,
+        let mut led = replicas.iter().filter(|it| it.status.phase == Phase::Leading);
+        let lag = match led.find(|it| it.status.group != GroupId::DIRECTORY && it.status.group.first() == 0) {
+            Some(shard) => longest_lag(&archiver, started, shard.ledger_time).await,
+            None => Duration::ZERO,
         };
         *archiver.export_lag.lock() = (lag > LATE_AFTER).then_some(lag);
         sleep(LATE_AFTER.min(LOOK_EVERY * interval)).await;
@@ -32,14 +31,14 @@ pub(super) async fn run(archiver: Arc<Archiver>) {
 }
 
 /// A store with no manifest of this epoch has lagged for as long as this process has run.
-async fn longest_lag(archiver: &Archiver, started: Instant) -> Duration {
+async fn longest_lag(archiver: &Archiver, started: Instant, ledger_time: Timestamp) -> Duration {
     let mut longest = Duration::ZERO;
     for store in archiver.archive.stores.stores() {
         // An outage has its own alarm.
         let Some(archive) = store.opened() else { continue };
         let Ok(stamps) = archive.exports().manifests().await else { continue };
         let latest = stamps.iter().filter(|it| it.epoch == archive.epoch().number).map(|it| it.time).max();
-        let since = |time| Duration::from_micros(tollgate_process::wall_clock().0.saturating_sub(time));
+        let since = |time| Duration::from_micros(ledger_time.0.saturating_sub(time));
         longest = longest.max(latest.map_or(started.elapsed(), since));
     }
     longest

@@ -5,7 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_directory::{JoinInfo, NodeProfile, View};
+use tollgate_directory::{Genesis, JoinInfo, NodeProfile, View};
 use tollgate_process::{Build, die};
 use tollgate_storage::{
     Failure, FailureKind, Storage, has_been_opened,
@@ -169,11 +169,7 @@ impl DataDir {
                 return Ok(());
             }
             if own.genesis != join_info.genesis {
-                let data = self.0.display();
-                let why = format!(
-                    "{data} holds the data of a cluster from before the restore; give this node an empty `data_dir`"
-                );
-                return Err(std::io::Error::other(why).into());
+                return Err(self.holds_earlier_cluster());
             }
         }
         remove_durably(&original).map_err(|error| {
@@ -186,14 +182,29 @@ impl DataDir {
         })
     }
 
+    fn holds_earlier_cluster(&self) -> Failure {
+        let data = self.0.display();
+        let why = format!(
+            "{data} holds the data of a cluster from before the restore; give this node an empty `data_dir`"
+        );
+        std::io::Error::other(why).into()
+    }
+
     /// `None` if the directory has never been assigned to a node.
     pub fn load(&self) -> Result<Option<JoinInfo>, Failure> {
         let (identity, used) = (self.pair(IDENTITY), has_been_opened(&self.0)?);
-        let saved =
+        let saved: Option<(NodeId, Genesis)> =
             decode(if used { identity.load(VERSION) } else { small_file::load(&identity.main, VERSION) })?;
         let Some((node, genesis)) = saved else {
             return if used { Err(damaged("the identity file is missing")) } else { Ok(None) };
         };
+        // A restored node's folder has been copied over an old one's, which replaces the identity but not its spare.
+        if used
+            && let Ok(Some((_, own))) = load::<(NodeId, Genesis)>(&identity.spare)
+            && own.epoch != genesis.epoch
+        {
+            return Err(self.holds_earlier_cluster());
+        }
         let view = match load(&self.0.join(VIEW)) {
             Ok(Some(view)) => view,
             Err(failure) if failure.kind != FailureKind::Corrupt => return Err(failure),

@@ -36,6 +36,9 @@ pub struct Args {
     /// Keep the payments that descend from lost ones, and have the issuer make the coins that they lack
     #[arg(long, conflicts_with = "until")]
     cover: bool,
+    /// Go on although every store has lost a rotation. The issuer that it replaced can then mint again
+    #[arg(long)]
+    without_lost_rotation: bool,
     /// The store of a `tollgate follow`, as one more source of payments. It may be repeated
     #[arg(long, value_name = "URL|DIR")]
     follower: Vec<String>,
@@ -71,7 +74,14 @@ pub async fn run(args: Args) -> Result<()> {
     let make = async |old_cluster, testimony: &Testimony| {
         let (max_lifetime, clock) =
             (Duration::from_secs(args.max_lifetime_s.into()), tollgate_process::wall_clock());
-        let choice = Choice { issuer, until: args.until, covers: args.cover, max_lifetime, clock };
+        let choice = Choice {
+            issuer,
+            until: args.until,
+            covers: args.cover,
+            does_without_rotation: args.without_lost_rotation,
+            max_lifetime,
+            clock,
+        };
         Plan::make(&old, (old_cluster, testimony), choice, &args.files.scratch).await
     };
 

@@ -19,7 +19,7 @@ pub struct Args {
     /// The node's data directory [default: that of --config]
     #[arg(long, value_name = "DIR", required_unless_present = "config")]
     data_dir: Option<PathBuf>,
-    /// The witnesses are lost, so take only what the disk knows to be committed. That may leave out its last acks
+    /// The witnesses are lost, so a shard's last acks are kept only if most of its disks are salvaged
     #[arg(long)]
     without_witnesses: bool,
     /// Where to keep a copy of the data directory meanwhile [default: the folder for temporary files]
@@ -50,6 +50,10 @@ pub async fn run(args: Args) -> Result<()> {
     let disk = salvage.await.with_context(|| format!("cannot salvage {}", data_dir.display()))?;
     for shard in &disk.shards {
         let rest = if shard.is_complete() { "up to its last" } else { "and another disk may have more" };
+        let rest = match disk.unproved(shard.group) {
+            0 => rest.to_owned(),
+            more => format!("and {more} that need most of the shard's disks"),
+        };
         println!("{}  {} payments, {rest}", shard.group, shard.payments());
     }
     disk.damaged

@@ -49,6 +49,13 @@ async fn an_audit_passes_under_load_and_an_offline_one_finds_a_gap() {
         })
         .await;
         assert!(report["unspent"] == "640" && report["archive"]["payments"].as_u64() >= Some(64), "{report}");
+        // A clock that is ahead stands for a ledger time that is behind, as it is after a stop.
+        let clock = crate::feed::clock_an_hour_ahead(cluster.local.dir());
+        eventually("an audit by watermark while ledger time lags", async || {
+            let output = tollgate(&cluster, "audit --wait 0s").envs(clock.clone()).output().await.unwrap();
+            String::from_utf8_lossy(&output.stdout).contains("The archive's books balance").then_some(())
+        })
+        .await;
         eventually("an audit that fails for want of the archive", async || {
             let (has_passed, report) = audit(&cluster, "--wait 0s --archive nowhere").await;
             (!has_passed && report["problems"].to_string().contains("nowhere is not there")).then_some(())

@@ -104,22 +104,25 @@ async fn wait_until_no_replica_lags(cluster: &TestCluster) {
     cluster.audit().await;
 }
 
+/// The variables that give a process such a clock.
+pub fn clock_an_hour_ahead(folder: &std::path::Path) -> [(&'static str, std::path::PathBuf); 2] {
+    fs::write(folder.join("clock.c"), include_str!("../../../testing/chaos/src/faults/clock.c")).unwrap();
+    let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
+    assert!(std::process::Command::new("cc").current_dir(folder).args(arguments).status().unwrap().success());
+    fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
+    [("LD_PRELOAD", folder.join("clock.so")), ("FAULT_SIZE_FILE", folder.join("offset"))]
+}
+
 /// A reader's clock that is ahead stands for a ledger time that is behind, as it is after an outage.
 #[tokio::test]
 async fn since_now_gives_every_later_payment_to_a_reader_whose_clock_is_ahead() {
     let cluster = TestCluster::start().await;
-    let folder = cluster.local.dir();
-    fs::write(folder.join("clock.c"), include_str!("../../../testing/chaos/src/faults/clock.c")).unwrap();
-    let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
-    assert!(Command::new("cc").current_dir(folder).args(arguments).status().await.unwrap().success());
-    fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
-
     mint_to(&cluster, &cluster.alice, 20).await;
     wait_until_no_replica_lags(&cluster).await;
 
     let mut feed = Command::from(cluster.local.command());
     feed.args(["feed", "--since", "now", "--json", "--endpoint", cluster.endpoints[0].url()]);
-    feed.env("LD_PRELOAD", folder.join("clock.so")).env("FAULT_SIZE_FILE", folder.join("offset"));
+    feed.envs(clock_an_hour_ahead(cluster.local.dir()));
     let mut feed = feed.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut lines = BufReader::new(feed.stdout.take().unwrap()).lines();
     let mut read = Vec::new();

@@ -7,7 +7,7 @@ use tollgate_payment::{Ledger, PublicKey};
 use tollgate_topology::FineRange;
 
 use crate::tasks::spawn;
-use crate::{Books, Coins, Limits, Result, Source, Tally, Unspent, Violation};
+use crate::{Books, Coins, Limits, Result, Source, Tally, Totals, Unspent, Violation};
 
 /// Checks that each spend since the latest export has its coin, and that the coins that are left add up.
 pub async fn audit_books(source: &Source, scratch: &Path, limits: Limits) -> Result<Books> {
@@ -40,7 +40,7 @@ pub async fn audit_history(
     totals.check(
         over_all_ranges(limits, |range| compare(verified.range(range), exported.range(range))).await?,
     )?;
-    if exported.totals() != totals {
+    if (Totals { last_issuer: totals.last_issuer, ..exported.totals() }) != totals {
         return Err(Violation::WrongExport.into());
     }
     Ok(Books { epoch: source.epoch().number, time, totals })

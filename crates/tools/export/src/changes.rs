@@ -16,7 +16,7 @@ use crate::merge::order_within_places;
 use crate::run::{RunWriter, Sink};
 use crate::tasks::spawn;
 use crate::walk::Walk;
-use crate::{Error, Result, Source, Totals, Violation};
+use crate::{Error, LastIssuer, Result, Source, Totals, Violation};
 
 /// In each share, so that one segment is checked while others are on their way.
 const STREAMS_AT_ONCE: usize = 3;
@@ -144,6 +144,7 @@ fn rows_of(
         rows.extend(payment.inputs().map(|coin| CoinRow::new(coin, true)));
         rows.extend((0..payment.output_count()).map(|index| CoinRow::new(payment.spend(index), false)));
         totals.payments += 1;
+        totals.last_issuer += LastIssuer::of(payment, timestamp);
         totals.longest_lifetime +=
             Highest(u64::from(id.expiry().0).saturating_sub(Timestamp(timestamp).seconds()));
         totals.coins_spent += u64::from(payment.input_count());

@@ -46,6 +46,8 @@ pub enum Violation {
         "rotation {0} is not signed by the recovery owner, or the issuer that was given is not the founding one"
     )]
     ForgedRotation(u32),
+    #[error("the issuer in ledger.json or --issuer is not the founding one: it did not sign the mint {0}")]
+    NotFounder(PaymentId),
     #[error("the unspent coins are {found}, but the payments add up to {expected}")]
     Unbalanced { found: Tally, expected: Tally },
     #[error("the latest export and its changes do not have the coins that the payments leave")]

@@ -29,6 +29,7 @@ mod walk;
 pub use audit::{audit_books, audit_history};
 pub use error::{Error, Result, Violation, show_time};
 pub use exporter::{Exporter, Worker};
+pub use issuers::LastIssuer;
 pub use manifest::{Books, Highest, Tally, Totals};
 pub use payments::StreamEnd;
 pub use source::Source;

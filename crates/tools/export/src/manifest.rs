@@ -8,7 +8,7 @@ use tollgate_archive::exports::{Stage, Stamp};
 use tollgate_payment::{Amount, PaymentId};
 use tollgate_topology::{FineRange, IdRange};
 
-use crate::Violation;
+use crate::{LastIssuer, Violation};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -106,6 +106,9 @@ pub struct Totals {
     pub covered: u128,
     /// The most seconds from a payment's timestamp to its expiry. A restore reads that far back for IDs.
     pub longest_lifetime: Highest,
+    /// It leaves out the payments that 1.0.0 has exported.
+    #[serde(default)]
+    pub last_issuer: LastIssuer,
 }
 
 /// A number whose sum is the maximum.

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tollgate_archive::exports::Stamp;
 use tollgate_archive::{
-    Archive, Epoch, EpochCut, Error as ArchiveError, Segment, Store, StreamCursor, names,
+    Archive, ArchiveManifest, Epoch, EpochCut, Error as ArchiveError, Segment, Store, StreamCursor, names,
 };
 use tollgate_payment::{Input, LedgerId};
+use tollgate_topology::IdRange;
 
 use crate::manifest::{Frontier, Manifest, Place};
 use crate::stores::{Stores, any_of};
@@ -34,6 +35,21 @@ impl Source {
     /// Opens `epoch`, or else the latest. It writes nothing, and needs only one of the stores to answer.
     pub async fn open(stores: Vec<Store>, epoch: Option<u32>) -> Result<Self> {
         let described = any_of(join_all(stores.iter().map(Archive::describe)).await)?;
+        Self::described(described, stores, epoch)
+    }
+
+    /// Like [`Self::open`], for a caller that acts on what is absent. It fails, now and later, rather than do without a store.
+    pub async fn open_all(stores: Vec<Store>, epoch: Option<u32>) -> Result<Self> {
+        let source =
+            Self::described(try_join_all(stores.iter().map(Archive::describe)).await?, stores, epoch)?;
+        Ok(Self { stores: source.stores.needing_all(), ..source })
+    }
+
+    fn described(
+        described: Vec<(ArchiveManifest, Vec<Epoch>)>,
+        stores: Vec<Store>,
+        epoch: Option<u32>,
+    ) -> Result<Self> {
         let missing = || ArchiveError::Missing { name: names::MANIFEST.into() };
         let expected = described.first().ok_or_else(missing)?.0.ledger;
         if let Some(found) = described.iter().map(|it| it.0.ledger).find(|ledger| *ledger != expected) {
@@ -62,6 +78,7 @@ impl Source {
             };
             lineage.insert(0, (epoch.clone(), cut));
         }
+        let stores = stores.with_epochs(lineage.iter().map(|(epoch, _)| epoch.clone()));
         Ok(Self { stores, lineage: lineage.into() })
     }
 
@@ -86,10 +103,30 @@ impl Source {
 
     /// The time up to which the archive has every payment of the epoch. It reads the headers since the last manifest.
     pub async fn lowest_watermark(&self) -> Result<u64> {
-        let latest = self.latest_manifest(u64::MAX, &BTreeSet::new()).await?.map(|it| it.frontier);
-        let from =
-            latest.filter(|it| it.epoch == self.epoch().number).unwrap_or_else(|| self.roots(self.epoch()));
-        walk::reach(&self.stores, &from, u64::MAX, 0).await
+        walk::reach(&self.stores, &self.exported_until(u64::MAX).await?, u64::MAX, 0).await
+    }
+
+    /// The same, by the streams of these stores alone. An export may have been made from a store that had more.
+    pub async fn lowest_stream_watermark(&self) -> Result<u64> {
+        let mut from = self.exported_until(u64::MAX).await?;
+        loop {
+            let claimed = walk::reach(&self.stores, &from, u64::MAX, 0).await?;
+            if from.time == 0 {
+                return Ok(claimed);
+            }
+            match self.visit_payments(IdRange::ALL, claimed..=claimed, drop).await {
+                Err(Error::Incomplete { watermark, .. }) => {
+                    from = self.exported_until(watermark.min(from.time - 1)).await?
+                }
+                read => return read.map(|_| claimed),
+            }
+        }
+    }
+
+    /// Where the epoch's last manifest up to `time` ends, or else where the epoch begins.
+    async fn exported_until(&self, time: u64) -> Result<Frontier> {
+        let latest = self.latest_manifest(time, &BTreeSet::new()).await?.map(|it| it.frontier);
+        Ok(latest.filter(|it| it.epoch == self.epoch().number).unwrap_or_else(|| self.roots(self.epoch())))
     }
 
     /// Where the history goes on after `reached`, or where it begins.

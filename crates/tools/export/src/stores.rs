@@ -1,4 +1,4 @@
-//! Several stores as one. Work goes on while any of them answers.
+//! Several stores as one. Work goes on while any of them answers, unless it [needs all](Stores::needing_all).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
 use tollgate_archive::exports::{Encoded, Folder};
-use tollgate_archive::{Archive, ArchiveLimits, Error, Result, Store};
+use tollgate_archive::{Archive, ArchiveLimits, Epoch, Error, Finding, Result, Store, StreamCursor};
 use tollgate_payment::LedgerId;
 
 /// A store that has failed is left alone for this long, unless all have. Otherwise every call would wait for it.
@@ -20,6 +20,9 @@ pub(crate) struct Stores {
     ledger: LedgerId,
     members: Arc<[Member]>,
     reads: Arc<Semaphore>,
+    needs_all: bool,
+    /// The epochs of the history that is being read.
+    epochs: Arc<[Epoch]>,
 }
 
 struct Member {
@@ -35,19 +38,48 @@ impl Stores {
         let member =
             |(store, number)| Member { number, store, archive: OnceCell::new(), failed: None.into() };
         let members = stores.into_iter().zip(1..).map(member).collect();
-        Self { ledger, members, reads: Semaphore::new(READS_AT_ONCE).into() }
+        Self {
+            ledger,
+            members,
+            reads: Semaphore::new(READS_AT_ONCE).into(),
+            needs_all: false,
+            epochs: [].into(),
+        }
+    }
+
+    /// A file is then absent only if every store has said so, and any other outage is an error.
+    pub fn needing_all(self) -> Self {
+        Self { needs_all: true, ..self }
+    }
+
+    pub fn with_epochs(self, epochs: impl Iterator<Item = Epoch>) -> Self {
+        Self { epochs: epochs.collect(), ..self }
+    }
+
+    /// The cut of the cursor's epoch, if the next epoch says that the stream is complete up to that time there.
+    pub fn cut_reached_at(&self, cursor: &StreamCursor) -> Option<u64> {
+        let follows = |next: &&Epoch| next.predecessor.as_ref().is_some_and(|it| it.epoch == cursor.epoch);
+        self.epochs.iter().find(follows)?.cut_reached_at(cursor.shard(), cursor.position)
     }
 
     pub fn ledger(&self) -> LedgerId {
         self.ledger
     }
 
-    /// The first sound copy. If there is none, damage counts for more than absence, and absence for more than an outage.
+    /// The first sound copy. Unless all stores are needed, absence counts for more than an outage, and damage for more
+    /// than that. So `None` then proves nothing, and may only delay the caller or have it compute a file again.
     pub async fn find<'a, T, F>(&'a self, read: impl Fn(&'a Archive) -> F) -> Result<Option<T>>
     where
         F: Future<Output = Result<Option<T>>>,
     {
         let _turn = self.reads.acquire().await;
+        if self.needs_all {
+            let mut asks = Vec::new();
+            for member in self.working() {
+                asks.push(self.call(member, &read));
+            }
+            return Finding::ask_in_turn(asks).await.known();
+        }
         let mut outcomes = Vec::new();
         for member in self.working() {
             match self.call(member, &read).await {
@@ -59,7 +91,7 @@ impl Stores {
         outcomes.into_iter().max_by_key(|(rank, _)| *rank).expect("there is a store").1
     }
 
-    /// What each store answered. It fails only if none did.
+    /// What each store answered. It fails if none did, or one that is needed is out.
     pub async fn on_each<'a, T, F>(&'a self, call: impl Fn(&'a Archive) -> F) -> Result<Vec<T>>
     where
         F: Future<Output = Result<T>>,
@@ -68,7 +100,13 @@ impl Stores {
         for member in self.working() {
             calls.push(self.call(member, &call));
         }
-        any_of(join_all(calls).await)
+        let mut answers = join_all(calls).await;
+        if self.needs_all
+            && let Some(outage) = answers.iter().position(|it| it.as_ref().is_err_and(is_outage))
+        {
+            answers.swap_remove(outage)?;
+        }
+        any_of(answers)
     }
 
     pub async fn write(&self, file: &Encoded) -> Result<()> {
@@ -83,7 +121,7 @@ impl Stores {
     fn working(&self) -> Vec<&Member> {
         let is_rested = |member: &&Member| member.failed.lock().is_none_or(|at| at.elapsed() > REST);
         let rested = Vec::from_iter(self.members.iter().filter(is_rested));
-        if rested.is_empty() { self.members.iter().collect() } else { rested }
+        if self.needs_all || rested.is_empty() { self.members.iter().collect() } else { rested }
     }
 
     async fn call<'a, T, F>(&self, member: &'a Member, call: &impl Fn(&'a Archive) -> F) -> Result<T>

@@ -40,7 +40,8 @@ impl<'a> Walk<'a> {
 
     fn arrive(&mut self, Place { cursor, watermark }: Place) {
         let here = self.marks.iter().flatten().filter(|mark| mark.at == cursor);
-        self.place = Place { cursor, watermark: here.map(|mark| mark.watermark).fold(watermark, u64::max) };
+        let proved = here.map(|mark| mark.watermark).chain(self.stores.cut_reached_at(&cursor));
+        self.place = Place { cursor, watermark: proved.fold(watermark, u64::max) };
     }
 }
 

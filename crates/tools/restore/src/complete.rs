@@ -49,7 +49,10 @@ impl Plan {
         issuer: PublicKey,
         scratch: &Path,
     ) -> Result<Self> {
-        let ends = old.survivors((old.source.lowest_watermark().await?, issuer), |_| false).await?.archived;
+        let ends = old
+            .survivors((old.source.lowest_watermark().await?, issuer), OldCluster::StatedStopped, |_| false)
+            .await?
+            .archived;
         let found = ends.iter().map(|it| (it.cursor.range, it.cursor.serial));
         ensure!(
             found.eq(contents.streams.iter().copied()),
@@ -78,7 +81,13 @@ async fn plan_without_witnesses(
     time: u64,
     scratch: &Path,
 ) -> Result<Plan> {
-    let choice =
-        Choice { issuer, until: None, covers: false, max_lifetime: Duration::ZERO, clock: Timestamp(time) };
+    let choice = Choice {
+        issuer,
+        until: None,
+        covers: false,
+        does_without_rotation: false,
+        max_lifetime: Duration::ZERO,
+        clock: Timestamp(time),
+    };
     Plan::make(old, (OldCluster::StatedStopped, &Testimony::default()), choice, scratch).await
 }

@@ -32,7 +32,7 @@ impl Plan {
         let is_kept = |it: &Accepted| {
             self.carried > 0 && self.stream_of(&it.id).held.has(it.serial) && !self.dropped.contains(&it.id)
         };
-        let kept = old.survivors((self.cut, self.ledger.issuer), is_kept).await?;
+        let kept = old.survivors((self.cut, self.ledger.issuer), self.old_cluster, is_kept).await?;
         ensure!(
             kept.wanted.len() as u64 == self.carried,
             "the stores no longer have the payments that the plan keeps"

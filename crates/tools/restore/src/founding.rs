@@ -94,7 +94,7 @@ impl<'a> Founding<'a> {
 
         let Survivors { wanted: kept, archived: old_ends, ends, .. } = plan.read_carried(old).await?;
         let has_changed = plan.streams.iter().map(|it| &it.held).ne(ends.iter().map(|it| &it.held))
-            || plan.rotations != old.rotations(plan.ledger.issuer).await?;
+            || plan.rotations != old.source.rotations(plan.ledger.issuer).await?;
         let is_plan_stale = has_changed && !plan.is_drill();
         let root = |range: IdRange| {
             let serials =
@@ -123,6 +123,7 @@ impl<'a> Founding<'a> {
             rotations: plan.rotations.clone(),
             drill: plan.drill_ledger(),
             shards,
+            old_ends: plan.archived_ends.clone(),
         };
         let predecessor =
             Predecessor { epoch: plan.epoch, cut: EpochCut::Time(plan.cut), ids_from: plan.ids_from };
@@ -157,9 +158,8 @@ impl<'a> Founding<'a> {
             if self.plan.is_drill() {
                 Archive::declare_drill(store).await?;
             }
-            for archive in &self.old.archives {
-                archive.copy_into(store, || progress.inc(1)).await?;
-            }
+            let copy = Archive::copy_all(&self.old.archives, store, || progress.inc(1));
+            copy.await.context("the archive is not copied whole; run the same command again")?;
         }
         drop(progress);
         let progress = step(&format!("Beginning epoch {}", self.epoch.number), "stores");

@@ -16,6 +16,7 @@
 mod closure;
 mod complete;
 mod counting;
+mod election;
 mod ends;
 mod follower;
 mod founding;

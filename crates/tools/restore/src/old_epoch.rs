@@ -1,14 +1,16 @@
 //! What the archive holds of the epoch that a restore ends. A file counts if any store has it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use tollgate_archive::{Accepted, Archive, ArchiveLimits, Error, Store, Tails};
-use tollgate_export::{Limits, Source, Unspent};
+use tollgate_archive::{
+    Accepted, Archive, ArchiveLimits, Error, Finding, Segment, Store, StreamCursor, Tail, Tails,
+};
+use tollgate_export::{Limits, Source, StreamEnd, Unspent};
 use tollgate_multiraft::LastMarks;
-use tollgate_payment::{LedgerId, Payment, PublicKey, Rotation, SignedPayment};
+use tollgate_payment::{LedgerId, Payment, SignedPayment};
 use tollgate_topology::Timestamp;
 
 use crate::progress::step;
@@ -32,8 +34,9 @@ pub(crate) struct Traces {
 impl OldEpoch {
     /// Opens `epoch`, or else the latest. Every store must answer, since each may have payments that the others lack.
     pub async fn open(stores: Vec<(String, Store)>, epoch: Option<u32>) -> Result<Self> {
-        let (names, stores): (Vec<_>, Vec<_>) = stores.into_iter().unzip();
-        let (source, mut archives) = (Source::open(stores.clone(), epoch).await?, Vec::new());
+        let (names, stores): (Vec<_>, Vec<_>) =
+            stores.into_iter().map(|(name, store)| (name, store.with_only_proved_damage())).unzip();
+        let (source, mut archives) = (Source::open_all(stores.clone(), epoch).await?, Vec::new());
         for (name, store) in names.iter().zip(&stores) {
             let open = Archive::open(
                 store.clone(),
@@ -49,17 +52,6 @@ impl OldEpoch {
             archives.push(archive);
         }
         Ok(Self { names, stores, archives, source, followers: Vec::new() })
-    }
-
-    /// The issuer's rotations. A store that does not answer may be the only one with the last, so that is an error.
-    pub(crate) async fn rotations(&self, founding: PublicKey) -> Result<Vec<Rotation>> {
-        let lasts = try_join_all(self.archives.iter().map(|it| it.last_rotation(self.number()))).await?;
-        let all = self.source.rotations(founding).await?;
-        ensure!(
-            lasts.iter().all(|&last| last as usize <= all.len()),
-            "a store has stopped answering; try again"
-        );
-        Ok(all)
     }
 
     /// Makes a follower's store one more source of payments.
@@ -133,6 +125,25 @@ impl OldEpoch {
             }
         }
         Ok(streams)
+    }
+
+    /// Reads the streams that no `attached` one leads to. A new shard may upload to a store before its source has stored the split
+    /// there. Returns their payments, and where each ends.
+    pub(crate) async fn unattached(&self, attached: &[StreamEnd]) -> Result<(Vec<Tail>, Vec<StreamCursor>)> {
+        let names = try_join_all(self.archives.iter().map(Archive::stream_names)).await?;
+        let mut shards = BTreeSet::from_iter(names.concat());
+        attached.iter().for_each(|end| _ = shards.remove(&end.cursor.shard()));
+        let (mut tails, mut ends) = (Vec::new(), Vec::new());
+        for shard in shards {
+            let origin = Finding::ask_in_turn(self.archives.iter().map(|it| it.origin_of(shard))).await;
+            let Some(mut cursor) = origin.known()? else { continue };
+            while let Some(Segment { header, payments }) = self.source.segment_at(&cursor).await? {
+                tails.push(Tail { range: cursor.range, after: cursor.serial, payments, is_last: false });
+                cursor = header.end;
+            }
+            ends.push(cursor);
+        }
+        Ok((tails, ends))
     }
 
     pub(crate) async fn unspent(&self, cut: u64, scratch: &Path) -> Result<Unspent> {

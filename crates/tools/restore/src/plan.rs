@@ -1,17 +1,19 @@
 //! The plan of a restore: which payments are kept, and which IDs may be lost. It is also the report of the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tollgate_archive::Hole;
-use tollgate_export::{StreamEnd, show_time};
+use tollgate_archive::{Hole, StreamCursor, names};
+use tollgate_export::{LastIssuer, StreamEnd, show_time};
 use tollgate_payment::{Expiry, Input, Ledger, PaymentId, PublicKey, Rotation};
 use tollgate_topology::{IdRange, Timestamp, timeouts::MOST_CLOCK_DOUBT};
 
+use crate::closure::Survivor;
 use crate::ends::{End, Held};
 use crate::old_epoch::Traces;
 use crate::progress::step;
@@ -27,6 +29,8 @@ pub struct Choice {
     /// Keep no payment with a later timestamp.
     pub until: Option<u64>,
     pub covers: bool,
+    /// Go on although a payment shows that a rotation is lost.
+    pub does_without_rotation: bool,
     /// The old cluster's setting, and this machine's clock. They stand in for the marks, unless it is retired.
     pub max_lifetime: Duration,
     pub clock: Timestamp,
@@ -73,6 +77,12 @@ pub struct Plan {
     /// All are kept, even those after the cut, so that going back in time revives no stolen key.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(crate) rotations: Vec<Rotation>,
+    /// The position at which each archived stream ends.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) archived_ends: BTreeMap<u32, u64>,
+    /// The number of payments that are left out because too few of their shard's disks are salvaged.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) unproved: Option<NonZeroU64>,
 }
 
 /// The end of an old shard's stream.
@@ -93,8 +103,9 @@ impl Plan {
         choice: Choice,
         scratch: &Path,
     ) -> Result<Self> {
+        old.source.check_founder(choice.issuer).await?;
         let (traces, marks) = (old.traces().await?, testimony.marked());
-        let complete = old.source.lowest_watermark().await?;
+        let complete = old.source.lowest_stream_watermark().await?;
         let cut = choose_cut(old, complete, choice.until)?;
 
         let (mut count, mut latest, mut longest) = (0, cut, 0);
@@ -104,10 +115,10 @@ impl Plan {
             longest = lifetime.max(longest);
             choice.until.is_none()
         };
-        let Survivors { wanted: survivors, archived, ends, unarchived } =
-            old.survivors((cut, choice.issuer), is_candidate).await?;
+        let Survivors { wanted: survivors, archived, unattached, ends, unarchived, unproved } =
+            old.survivors((cut, choice.issuer), old_cluster, is_candidate).await?;
         if choice.until.is_none() {
-            check_gaps(&traces, &archived, complete)?;
+            check_gaps(&traces, archived.iter().map(|it| it.cursor).chain(unattached), complete)?;
         }
         let is_retired = old_cluster == OldCluster::Retired;
         if is_retired && testimony.check_retired().is_ok() {
@@ -120,7 +131,7 @@ impl Plan {
         }));
         let times = streams.iter().map(|it| it.watermark).chain(marks.iter().map(|it| it.bounds.time.0));
         let times = times.chain(traces.values().map(|it| it.watermark));
-        let rotations = old.rotations(choice.issuer).await?;
+        let rotations = old.source.rotations(choice.issuer).await?;
         let times = times.chain(rotations.iter().filter_map(|it| it.since_us));
         let time = times.chain((!is_retired).then_some(choice.clock.0)).fold(latest, u64::max);
 
@@ -145,7 +156,12 @@ impl Plan {
             is_covered: false,
             dropped: BTreeSet::new(),
             rotations,
+            archived_ends: archived.iter().map(|it| (it.cursor.shard(), it.cursor.position)).collect(),
+            unproved: NonZeroU64::new(unproved),
         };
+        if !choice.does_without_rotation {
+            plan.check_rotations(totals.last_issuer, &survivors)?;
+        }
         let mut lost = closure::suspects(&survivors, |parent| match plan.stream_of(parent) {
             Stream { missing: Some(0), .. } => u64::MAX,
             stream => stream.watermark,
@@ -165,6 +181,17 @@ impl Plan {
             .saturating_add(MOST_CLOCK_DOUBT);
         plan.holes = plan.find_holes(&marks, choice.until.is_some(), lifetime);
         Ok(plan)
+    }
+
+    fn check_rotations(&self, mut last: LastIssuer, survivors: &[Survivor]) -> Result<()> {
+        survivors.iter().for_each(|it| last += LastIssuer::of(&it.payment, it.timestamp));
+        let Some(issuer) = last.unexplained_by(&self.ledger, &self.rotations) else { return Ok(()) };
+        bail!(
+            "a rotation is lost: {issuer} has acted as the issuer, but no store has {}. Put that file back from a copy of \
+             the archive. Otherwise give --without-lost-rotation, after which {} can mint again",
+            names::rotation(self.epoch, self.rotations.len() as u32 + 1),
+            self.issuer()
+        )
     }
 
     /// Without marks, a lost payment may expire as much as `lifetime` after the plan's time.
@@ -268,11 +295,15 @@ fn choose_cut(old: &OldEpoch, complete: u64, until: Option<u64>) -> Result<u64> 
     Ok(cut)
 }
 
-fn check_gaps(traces: &BTreeMap<u32, Traces>, ends: &[StreamEnd], complete: u64) -> Result<()> {
-    let reached = BTreeMap::from_iter(ends.iter().map(|end| (end.cursor.shard(), end.cursor.position)));
+fn check_gaps(
+    traces: &BTreeMap<u32, Traces>,
+    ends: impl Iterator<Item = StreamCursor>,
+    complete: u64,
+) -> Result<()> {
+    let reached = BTreeMap::from_iter(ends.map(|end| (end.shard(), end.position)));
     for (shard, traces) in traces {
         ensure!(
-            reached.get(shard) >= Some(&traces.position),
+            *reached.get(shard).unwrap_or(&0) >= traces.position,
             "the archive has a gap: no store has {}, although later files exist. Put that file back from a copy of \
              the archive, or give up all that follows with --until {}",
             match reached.get(shard) {

@@ -18,6 +18,12 @@ impl fmt::Display for Plan {
         if self.unarchived > 0 {
             writeln!(f, "salvaged  {} payments that only disks or followers had", self.unarchived)?;
         }
+        if let Some(unproved) = self.unproved {
+            writeln!(
+                f,
+                "unproved  {unproved} payments are left out until most of their shard's disks are salvaged"
+            )?;
+        }
         let why = if self.dropped.is_empty() { "" } else { ", which descend from lost ones" };
         writeln!(f, "dropped   {} payments{why}", survivors - carried)?;
         match self.streams.iter().map(|it| it.missing).sum::<Option<u64>>() {

@@ -4,11 +4,11 @@ use std::path::Path;
 use std::sync::mpsc;
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_archive::{Accepted, Record, Tail, compute};
+use tollgate_archive::{Accepted, LogEnd, Record, Tail, compute};
 use tollgate_directory::Genesis;
 use tollgate_ledger::{LedgerTuning, Shard, SpoolStart};
 use tollgate_multiraft::disk::Disk;
-use tollgate_multiraft::{FoundingGroup, LastMarks, Salvage, SalvagedShard};
+use tollgate_multiraft::{FoundingGroup, LastMarks, Salvage, SalvageExtent, SalvagedShard};
 use tollgate_storage::{LaneDisk, Storage, StorageOptions};
 use tollgate_topology::{GroupId, NodeId};
 
@@ -20,6 +20,8 @@ pub struct Salvaged {
     pub group: GroupId,
     /// The shard's spool, up to its end.
     tails: Vec<Tail>,
+    /// Where that was in its log. It has no tails of its own.
+    end: Option<LogEnd>,
 }
 
 impl Salvaged {
@@ -37,11 +39,32 @@ pub struct SalvagedDisk {
     pub shards: Vec<Salvaged>,
     /// The shards that it held, of which nothing can be read.
     pub damaged: Vec<GroupId>,
+    /// Empty unless there are no marks.
+    log_ends: Vec<LogEnd>,
+}
+
+impl SalvagedDisk {
+    /// How many further payments the shard's log has, which only its other disks can prove.
+    pub fn unproved(&self, group: GroupId) -> usize {
+        let ends = self.log_ends.iter().filter(|it| it.range.first == group.first());
+        ends.flat_map(|it| &it.tails).map(|it| it.payments.len()).sum()
+    }
+
+    /// What the `whole` log of a shard adds to its proved part.
+    fn log_end(&self, whole: Salvaged) -> Option<LogEnd> {
+        let proved = self.shards.iter().find(|it| it.group == whole.group).and_then(|it| it.tails.last());
+        let serial = proved.map_or(0, |it| it.after + it.payments.len() as u64);
+        let rest = |mut tail: Tail| {
+            tail.payments.retain(|it| it.serial > serial);
+            Some(Tail { after: tail.payments.first()?.serial - 1, ..tail })
+        };
+        Some(LogEnd { tails: whole.tails.into_iter().filter_map(rest).collect(), ..whole.end? })
+    }
 }
 
 impl OldEpoch {
     /// Reads the `data_dir` of `node`, and stores what it finds in every store. It stores nothing if it refuses the disk. Without
-    /// `marks`, it takes only what the disk knows to be committed.
+    /// `marks`, what the disk does not know to be committed is stored apart, for [the plan to judge](crate::election).
     pub async fn salvage(
         &self,
         (genesis, node): (&Genesis, NodeId),
@@ -55,8 +78,15 @@ impl OldEpoch {
         let (genesis, data_dir, path) = (genesis.clone(), data_dir.to_owned(), copy.path().to_owned());
         let disk = compute(move || {
             drop(step("Copying the disk", ""));
-            tollgate_storage::copy(&data_dir, &path)?;
-            read_copy(&genesis, node, &marks, &path)
+            for failure in tollgate_storage::copy(&data_dir, &path)? {
+                eprintln!("{failure}. Going on with what can be read");
+            }
+            let mut disk = read_copy(&genesis, node, SalvageExtent::Proved(&marks), &path)?;
+            if marks.is_empty() {
+                let whole = read_copy(&genesis, node, SalvageExtent::WholeLog, &path)?.shards;
+                disk.log_ends = whole.into_iter().filter_map(|it| disk.log_end(it)).collect();
+            }
+            anyhow::Ok(disk)
         });
         let disk = disk.await?;
         let progress = step("Storing its payments", "files");
@@ -64,6 +94,12 @@ impl OldEpoch {
             for (name, tails) in self.names.iter().zip(self.tails()) {
                 let write = tails.write(std::slice::from_ref(tail), u64::MAX);
                 write.await.with_context(|| format!("cannot write to {name}"))?;
+            }
+            progress.inc(1);
+        }
+        for end in &disk.log_ends {
+            for (name, tails) in self.names.iter().zip(self.tails()) {
+                tails.write_log_end(end).await.with_context(|| format!("cannot write to {name}"))?;
             }
             progress.inc(1);
         }
@@ -89,7 +125,7 @@ impl OldEpoch {
     }
 }
 
-fn read_copy(genesis: &Genesis, node: NodeId, marks: &LastMarks, copy: &Path) -> Result<SalvagedDisk> {
+fn read_copy(genesis: &Genesis, node: NodeId, extent: SalvageExtent, copy: &Path) -> Result<SalvagedDisk> {
     ensure!(tollgate_storage::has_been_opened(copy)?, "no node has ever run on it");
     // Some damage shows only when it is read. The next opening then checks everything, and drops the replicas that it has hit.
     for _ in 0..2 {
@@ -97,7 +133,7 @@ fn read_copy(genesis: &Genesis, node: NodeId, marks: &LastMarks, copy: &Path) ->
         // A replay must not wait for pages to be written, since the thread that writes them may have failed.
         let options = StorageOptions { page_backlog_bytes: usize::MAX, ..StorageOptions::default() };
         let storage = Storage::open(copy, options, move |it| _ = report.send(it))?;
-        let read = std::thread::scope(|it| it.spawn(|| read_shards(genesis, node, marks, &storage)).join());
+        let read = std::thread::scope(|it| it.spawn(|| read_shards(genesis, node, extent, &storage)).join());
         // This waits for its threads, one of which may have yet to report why a read has failed.
         drop(storage);
         match (failure.try_recv(), read) {
@@ -112,7 +148,7 @@ fn read_copy(genesis: &Genesis, node: NodeId, marks: &LastMarks, copy: &Path) ->
 fn read_shards(
     genesis: &Genesis,
     node: NodeId,
-    marks: &LastMarks,
+    extent: SalvageExtent,
     storage: &Storage,
 ) -> Result<SalvagedDisk> {
     let (disk, progress) = (storage.lane(0, 1, drop), step("Replaying its logs", "shards"));
@@ -126,12 +162,16 @@ fn read_shards(
     let founding =
         routes.map(|it| FoundingGroup { route: it.clone(), machine: new_shard(it.range) }).collect();
     let (mut salvage, mut shards) =
-        (Salvage::begin(disk.clone(), (founding, new_shard), marks, rand::random())?, Vec::new());
+        (Salvage::begin(disk.clone(), (founding, new_shard), extent, rand::random())?, Vec::new());
     while let Some(shard) = salvage.next_shard()? {
-        shards.push(Salvaged { group: shard.group, tails: read_spool(genesis, &shard, storage)? });
+        let tails = read_spool(genesis, &shard, storage)?;
+        let SalvagedShard { group, replica, range, last: (last, hash), memberships, .. } = shard;
+        let end =
+            replica.map(|replica| LogEnd { replica, range, last, hash, memberships, tails: Vec::new() });
+        shards.push(Salvaged { group, tails, end });
         progress.inc(1);
     }
-    Ok(SalvagedDisk { shards, damaged })
+    Ok(SalvagedDisk { shards, damaged, log_ends: Vec::new() })
 }
 
 fn read_spool(

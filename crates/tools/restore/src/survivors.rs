@@ -1,19 +1,20 @@
 //! Reading the payments beyond the cut, from the archive and from the tails that salvage and followers have stored.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
-use tollgate_archive::{Accepted, Tail, Tails};
+use futures::{StreamExt, future::try_join_all, stream};
+use tollgate_archive::{Accepted, Error, Finding, LogEnd, StreamCursor, Tail, Tails};
 use tollgate_export::StreamEnd;
 use tollgate_payment::{Backend, Ledger, PaymentId, PublicKey, SignedPayment, Verifier};
 use tollgate_topology::IdRange;
 
-use crate::OldEpoch;
 use crate::closure::Survivor;
+use crate::election::Election;
 use crate::ends::{self, End, Span};
 use crate::old_epoch::decode;
 use crate::progress::step;
+use crate::{OldCluster, OldEpoch};
 
 const FILES_AT_ONCE: usize = 16;
 
@@ -21,9 +22,13 @@ pub(crate) struct Survivors {
     /// In the order of their timestamps.
     pub wanted: Vec<Survivor>,
     pub archived: Vec<StreamEnd>,
+    /// The ends of the streams whose splits are not archived.
+    pub unattached: Vec<StreamCursor>,
     pub ends: Vec<End>,
     /// How many payments only tails have.
     pub unarchived: u64,
+    /// How many are left out because too few of their shard's disks are salvaged.
+    pub unproved: u64,
 }
 
 /// The payments beyond the cut that have been read, by which each further source is checked.
@@ -40,6 +45,7 @@ impl OldEpoch {
     pub(crate) async fn survivors(
         &self,
         (cut, issuer): (u64, PublicKey),
+        old_cluster: OldCluster,
         mut is_wanted: impl FnMut(&Accepted) -> bool,
     ) -> Result<Survivors> {
         let (progress, mut wanted) = (step("Reading the payments beyond the cut", "payments"), Vec::new());
@@ -54,15 +60,26 @@ impl OldEpoch {
             visit(it);
         });
         let archived = read.await?;
+        let (unattached_tails, unattached) = self.unattached(&archived).await?;
+        // The marks of a retired cluster know better.
+        let Election { taken, undecided } = match old_cluster {
+            OldCluster::StatedStopped => Election::among(self.log_ends().await?),
+            OldCluster::Retired | OldCluster::LeftRunning => Election::default(),
+        };
+        let others =
+            [("a stream whose split is not archived", unattached_tails), ("a file of tails/*/*/logs", taken)];
 
         let (mut seen, mut spans) =
             (Seen { cut, archived: &archived, serials, ids: HashMap::new() }, Vec::new());
         let ledger = Ledger { id: self.source.signing_ledger(u64::MAX), issuer };
         let mut verifier = Verifier::new(ledger, Backend::fastest(), rand::random());
         let read = async |(name, copies): &(String, Vec<Tails>)| (name.clone(), read_any(name, copies).await);
-        let mut files = stream::iter(&files).map(read).buffered(FILES_AT_ONCE);
+        let mut files = stream::iter(&files)
+            .map(read)
+            .buffered(FILES_AT_ONCE)
+            .chain(stream::iter(others.map(|(name, tails)| (name.to_owned(), Ok(tails)))));
         while let Some((name, tails)) = files.next().await {
-            let take = |tails: Vec<Tail>| {
+            let mut take = |tails: Vec<Tail>| {
                 // A drill's cluster has the same ledger ID and epoch as a real restore would, but other signatures.
                 if let Some(last) =
                     tails.iter().filter_map(|it| it.payments.last()).max_by_key(|it| it.timestamp)
@@ -81,10 +98,10 @@ impl OldEpoch {
                 }
                 Ok(())
             };
-            tails.and_then(take).with_context(|| {
-                format!("cannot use {name}. Salvage its disk again, or delete it from every store to go on without it")
-            })?;
+            take(tails.map_err(|error| unreadable(&name, error))?).with_context(|| unusable(&name))?;
         }
+        let undecided = undecided.iter().flat_map(|it| &it.payments).filter(|it| !seen.has(it));
+        let unproved = HashSet::<_>::from_iter(undecided.map(|it| it.id)).len() as u64;
 
         let (unarchived, ends) = (seen.ids.len() as u64, ends::join(&archived, spans));
         wanted.sort_unstable_by_key(|it| (it.timestamp, it.id));
@@ -92,8 +109,10 @@ impl OldEpoch {
         Ok(Survivors {
             wanted: wanted.into_iter().map(survivor).collect::<Result<_>>()?,
             archived,
+            unattached,
             ends,
             unarchived,
+            unproved,
         })
     }
 
@@ -107,23 +126,46 @@ impl OldEpoch {
         }
         Ok(files.into_iter().collect())
     }
+
+    async fn log_ends(&self) -> Result<Vec<LogEnd>> {
+        let (stores, mut ends) = (Vec::from_iter(self.tails()), Vec::new());
+        for name in BTreeSet::from_iter(try_join_all(stores.iter().map(Tails::list_log_ends)).await?.concat())
+        {
+            let found = Finding::ask_in_turn(stores.iter().map(|it| it.read_log_end(&name))).await;
+            ends.extend(found.known().map_err(|error| unreadable(&name, error))?);
+        }
+        Ok(ends)
+    }
 }
 
-async fn read_any(name: &str, copies: &[Tails]) -> Result<Vec<Tail>> {
-    let mut read = Ok(Vec::new());
-    for copy in copies {
-        read = copy.read(name).await;
-        if read.is_ok() {
-            break;
-        }
-    }
-    Ok(read?)
+async fn read_any(name: &str, copies: &[Tails]) -> Result<Vec<Tail>, Error> {
+    let read = async |copy: &Tails| Ok(Some(copy.read(name).await?).filter(|it| !it.is_empty()));
+    Ok(Finding::ask_in_turn(copies.iter().map(read)).await.known()?.unwrap_or_default())
+}
+
+/// Nobody is told to delete a file because its store has failed for a moment.
+fn unreadable(name: &str, error: Error) -> anyhow::Error {
+    let advice = if error.is_transient() { format!("cannot read {name}; try again") } else { unusable(name) };
+    anyhow::Error::new(error).context(advice)
+}
+
+fn unusable(name: &str) -> String {
+    format!("cannot use {name}. Salvage its disk again, or delete it from every store to go on without it")
 }
 
 impl Seen<'_> {
+    fn archived_end(&self, id: &PaymentId) -> StreamEnd {
+        self.archived[self.archived.partition_point(|it| it.cursor.range.last < id.prefix())]
+    }
+
+    fn has(&self, payment: &Accepted) -> bool {
+        payment.serial <= self.archived_end(&payment.id).cursor.serial
+            || self.serials.contains_key(&payment.id)
+    }
+
     /// It fails if the payment, which a shard of this `range` accepted, cannot be of one history with the others.
     fn is_new(&mut self, range: IdRange, &Accepted { id, serial, timestamp, .. }: &Accepted) -> Result<bool> {
-        let end = self.archived[self.archived.partition_point(|it| it.cursor.range.last < id.prefix())];
+        let end = self.archived_end(&id);
         let (known, is_archived) = (self.serials.get(&id).copied(), serial <= end.cursor.serial);
         let fits = match is_archived {
             true => timestamp <= self.cut || known == Some(serial),

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_topology::{GroupId, IdRange, LogHash, Now, Position};
+use tollgate_topology::{GroupId, IdRange, LogHash, Membership, Now, Position, ReplicaId};
 use tollgate_witness_rules::Mark;
 
 use super::recover::{FOUNDED_AT, FoundingGroup};
@@ -15,22 +15,38 @@ use crate::StateMachine;
 use crate::disk::{Author, Authors, Corrupt, Disk, Roster, StoredGroup};
 use crate::hashes::Stamp;
 use crate::piece_chain::contents_of;
-use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica};
+use crate::replica::{AppliedState, GroupEntry, SavedGroup, SavedReplica, changed};
 
 /// Each group's marks of the highest precedence, from a quorum of retired witnesses.
 pub type LastMarks = BTreeMap<GroupId, Vec<Mark>>;
+
+/// How much of each log to apply.
+#[derive(Clone, Copy)]
+pub enum SalvageExtent<'a> {
+    /// What these marks cover, or the disk knows to be committed.
+    Proved(&'a LastMarks),
+    /// Every entry. The caller must find out from other disks whether this one could have led.
+    WholeLog,
+}
 
 pub struct SalvagedShard<M> {
     pub group: GroupId,
     pub machine: M,
     /// It has reached the furthest mark, so no other disk has more.
     pub is_complete: bool,
+    /// `None` if the disk has no such replica yet, or it has stopped for another history.
+    pub replica: Option<ReplicaId>,
+    pub range: IdRange,
+    /// The last entry that was applied, and the log's hash there.
+    pub last: (Position, LogHash),
+    /// Each one from the last entry that the disk knows to be committed on.
+    pub memberships: Vec<Membership>,
 }
 
 /// Rebuilds the shards of a disk on which no lane runs, one at a time. It writes to the disk as a start does.
 pub struct Salvage<'a, M, D, N> {
     disk: D,
-    marks: &'a LastMarks,
+    extent: SalvageExtent<'a>,
     new_machine: N,
     stored: BTreeMap<GroupId, (SavedReplica, StoredGroup)>,
     /// The first states of the founding groups, and of the new shards that splits have made so far.
@@ -55,7 +71,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
     pub fn begin(
         disk: D,
         (founding, new_machine): (Vec<FoundingGroup<M>>, N),
-        marks: &'a LastMarks,
+        extent: SalvageExtent<'a>,
         seed: u64,
     ) -> Result<Self, Corrupt> {
         let mut stored = BTreeMap::new();
@@ -68,7 +84,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
             }
         }
         let (first_states, last_author) = (BTreeMap::new(), Author(seed));
-        let mut salvage = Self { disk, marks, new_machine, stored, first_states, last_author };
+        let mut salvage = Self { disk, extent, new_machine, stored, first_states, last_author };
         for FoundingGroup { route, mut machine } in founding {
             if salvage.stored.contains_key(&route.group) {
                 machine.open_history(Authors::default(), salvage.new_author());
@@ -117,14 +133,37 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
         {
             (log.commit, log.last, log.terms) = (saved.commit.clamp(applied.index, *last), *last, terms);
         }
-        let marks = self.marks.get(&group).map_or(&[][..], Vec::as_slice);
         let contradiction = || Corrupt(format!("{group} has committed what its witnesses never marked"));
-        let (end, is_complete) = log.proved_end(marks).ok_or_else(contradiction)?;
-        self.replay(group, &mut state, end)?;
-        Ok(Some(SalvagedShard { group, machine: state.machine, is_complete }))
+        let (end, is_complete) = match self.extent {
+            SalvageExtent::Proved(marks) => {
+                log.proved_end(marks.get(&group).map_or(&[], Vec::as_slice)).ok_or_else(contradiction)?
+            }
+            SalvageExtent::WholeLog => (log.last, false),
+        };
+        self.replay(group, &mut state, log.commit)?;
+        let mut memberships = vec![state.membership.clone()];
+        memberships.extend(self.replay(group, &mut state, end)?);
+        let replica = stored.filter(|(saved, _)| !saved.has_met_fork).map(|(saved, _)| saved.id);
+        let (range, last) = (state.range, (state.applied, state.hash));
+        Ok(Some(SalvagedShard {
+            group,
+            machine: state.machine,
+            is_complete,
+            replica,
+            range,
+            last,
+            memberships,
+        }))
     }
 
-    fn replay(&mut self, group: GroupId, state: &mut AppliedState<M>, end: u64) -> Result<(), Corrupt> {
+    /// Returns the memberships that the entries make.
+    fn replay(
+        &mut self,
+        group: GroupId,
+        state: &mut AppliedState<M>,
+        end: u64,
+    ) -> Result<Vec<Membership>, Corrupt> {
+        let mut memberships = Vec::new();
         while state.applied.index < end {
             for entry in self.disk.entries(group, state.applied.index + 1, end + 1, REPLAY_BYTES) {
                 state.advance_to(&entry);
@@ -137,7 +176,11 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
                         (state.range, new.hash) = (lower, state.hash);
                         self.first_states.insert(group.new_shard_at(at), new);
                     }
-                    Some(_) => {}
+                    Some(GroupEntry::CloseSplit | GroupEntry::Witnesses(_)) => {}
+                    Some(change) => {
+                        changed(&mut state.membership, change, state.applied);
+                        memberships.push(state.membership.clone());
+                    }
                     None => state.apply_writes((group, &self.disk), Now::ZERO, &entry, false),
                 }
                 if state.machine.has_forked() {
@@ -145,7 +188,7 @@ impl<'a, M: StateMachine, D: Disk, N: Fn(IdRange) -> M> Salvage<'a, M, D, N> {
                 }
             }
         }
-        Ok(())
+        Ok(memberships)
     }
 
     fn new_author(&mut self) -> Author {

@@ -100,7 +100,7 @@ impl<M: StateMachine, D: Disk> Replica<M, D> {
 }
 
 /// Makes the change, and returns the same one in `raft`'s terms.
-pub(super) fn changed(membership: &mut Membership, change: GroupEntry, at: Position) -> ConfChangeV2 {
+pub(crate) fn changed(membership: &mut Membership, change: GroupEntry, at: Position) -> ConfChangeV2 {
     use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
     membership.version += 1;
     membership.made_by = at;

@@ -133,3 +133,18 @@ async fn a_store_whose_listings_are_late_is_refused() {
     let store = Store::new(Arc::new(Faulty { lists_late: true, ..Faulty::default() }));
     assert!(Archive::test_store(&store).await.unwrap_err().to_string().contains("listings"));
 }
+
+#[tokio::test]
+async fn a_copy_fails_for_a_file_that_no_store_can_read_and_does_not_call_it_damaged() {
+    let (servers, _, name) = with_a_segment().await;
+    let open = |store: Store| Archive::open(store.with_only_proved_damage(), LEDGER, 0, Default::default());
+    let sources =
+        futures::future::try_join_all(servers.clone().map(|it| open(Store::new(it)))).await.unwrap();
+    let target = Store::new(Arc::new(InMemory::new()));
+    servers.iter().for_each(|server| _ = server.rotten.lock().insert(name.clone()));
+    assert!(Archive::copy_all(&sources, &target, || ()).await.unwrap_err().is_transient());
+
+    servers[1].rotten.lock().clear();
+    Archive::copy_all(&sources, &target, || ()).await.unwrap();
+    assert!(open(target).await.unwrap().segment_at(&origin()).await.unwrap().is_some());
+}

@@ -54,6 +54,7 @@ async fn serve(
             filter,
             opening_filter,
             cut,
+            next_epoch,
             reads: Semaphore::new(READS_AT_ONCE),
         };
         let open = cursor.places().filter(|place| !place.is_ended);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
-use tollgate_archive::{EpochCut, OpenSegment, StreamCursor};
+use tollgate_archive::{Epoch, EpochCut, OpenSegment, StreamCursor};
 use tollgate_feed::{FeedBatch, FeedError, FeedFilter, FeedPlace};
 use tollgate_topology::{ClientId, NodeId};
 
@@ -41,6 +41,8 @@ pub(super) struct ServedFeedCall<'a> {
     pub opening_filter: &'a FeedFilter,
     /// Set if the epoch is over, and so is all in the archive.
     pub cut: Option<&'a EpochCut>,
+    /// The epoch that has made that cut.
+    pub next_epoch: Option<&'a Epoch>,
     pub reads: Semaphore,
 }
 
@@ -248,6 +250,11 @@ impl<'a> StreamReader<'a> {
         let (archive, place @ FeedPlace { epoch, position, serial, .. }) =
             (&feed.archiver.archive.stores, self.place);
         let unavailable = |error: tollgate_archive::Error| FeedError::Unavailable(error.to_string());
+        if let Some((next, cut)) = self.call.next_epoch.zip(cut)
+            && let Some(time) = next.cut_reached_at(place.shard(), position)
+        {
+            return Ok(place.end(time, cut));
+        }
         if self.segment.is_none() {
             read.count_search();
             let search = pin!(archive.segment_holding(epoch, place.shard(), position, serial));

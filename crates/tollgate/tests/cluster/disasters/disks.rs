@@ -4,7 +4,7 @@ use std::fs;
 
 use futures::future::join_all;
 use tollgate_client::PaymentState;
-use tollgate_payment::{Draft, Input};
+use tollgate_payment::{Draft, Input, SignedPayment};
 
 use super::*;
 use crate::support::{new_key, to, with_home};
@@ -80,9 +80,9 @@ async fn no_ack_is_lost_under_load_and_splits_if_two_disks_of_three_survive() {
     assert!(audit.status.success(), "{audit:?}");
 }
 
-/// A leader stores a payment that reaches no other replica, and its successor accepts a rival.
-#[tokio::test]
-async fn a_deposed_leaders_disk_gives_no_payment_that_lost() {
+/// A leader stores a payment that reaches no other replica, and its successor accepts a rival. Returns the nodes, that
+/// leader first, and the two payments.
+async fn depose_a_leader() -> (TestCluster, [usize; 3], SignedPayment, SignedPayment) {
     let mut old = unarchived(3).await;
     let shard = old.shards().await.remove(0);
     let coin = old.coin_on(&shard, &old.alice).await;
@@ -99,7 +99,70 @@ async fn a_deposed_leaders_disk_gives_no_payment_that_lost() {
     others.iter().for_each(|&node| old.local.node_mut(node).start().unwrap());
     old.via(others[0]).submit(&winner).await.unwrap();
     old.local.kill_all();
+    (old, [leader, others[0], others[1]], loser, winner)
+}
 
+#[tokio::test]
+async fn without_witnesses_two_disks_of_three_give_the_last_ack_and_no_payment_that_lost() {
+    let (mut old, [leader, other, _], loser, winner) = depose_a_leader().await;
+    old.local.cut_power();
+    let folder = old.local.dir();
+    try_salvage(folder, &old.local.node(leader).data_dir(), "--without-witnesses").unwrap();
+    assert!(Plan::make(folder, "--old-cluster-is-stopped").json["unarchived"].as_u64() <= Some(1));
+    try_salvage(folder, &old.local.node(other).data_dir(), "--without-witnesses").unwrap();
+    let plan = Plan::make(folder, "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(new.via(0).status(winner.id()).await.unwrap(), PaymentState::Accepted);
+    assert_ne!(new.via(0).status(loser.id()).await.unwrap(), PaymentState::Accepted);
+    assert_eq!(new.audit().await.unspent, 10);
+}
+
+#[tokio::test]
+async fn without_witnesses_no_ack_is_lost_under_load_and_splits_if_two_disks_of_three_survive() {
+    let mut old = unarchived(3).await;
+    let coins = old.coins(64).await;
+    let (acked, _) = under_load::destroy_under_load(&mut old, coins).await;
+    old.local.cut_power();
+    for node in 1..3 {
+        try_salvage(old.local.dir(), &old.local.node(node).data_dir(), "--without-witnesses").unwrap();
+    }
+    let plan = Plan::make(old.local.dir(), "--old-cluster-is-stopped");
+    let new = start(plan.found(spec(1), &[]).unwrap(), &old.issuer, &old.alice).await;
+    assert_eq!(under_load::check_acks(&new, &acked).await.len(), acked.len());
+    assert_eq!(new.audit().await.unspent, 640);
+}
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_costs_no_shard_that_can_do_without_it() {
+    let mut old = unarchived(1).await;
+    old.coins(8).await;
+    old.local.kill_all();
+    let (folder, disk) = (old.local.dir(), old.local.node(0).data_dir());
+    // A link to itself fails as a bad inode does.
+    fs::remove_file(disk.join("view-spare")).unwrap();
+    std::os::unix::fs::symlink("view-spare", disk.join("view-spare")).unwrap();
+    Plan::make(folder, "--retire");
+    try_salvage(folder, &disk, "").unwrap();
+    assert_eq!(Plan::make(folder, "").json["unarchived"], 8);
+}
+
+#[tokio::test]
+async fn a_restored_node_refuses_the_old_data_that_its_folder_was_copied_over() {
+    let mut old = unarchived(1).await;
+    old.local.kill_all();
+    let mut new = Plan::make(old.local.dir(), "--retire").found(spec(1), &[]).unwrap();
+    let disk = old.local.node(0).data_dir();
+    copy(&new.node(0).data_dir().join("."), &disk);
+    fs::remove_dir_all(new.node(0).data_dir()).unwrap();
+    std::os::unix::fs::symlink(disk, new.node(0).data_dir()).unwrap();
+    new.node_mut(0).start().unwrap();
+    let refuses = async || new.node(0).log_tail(5).contains("from before the restore").then_some(());
+    eventually("the node to refuse", refuses).await;
+}
+
+#[tokio::test]
+async fn a_deposed_leaders_disk_gives_no_payment_that_lost() {
+    let (old, [leader, others @ ..], loser, winner) = depose_a_leader().await;
     let folder = old.local.dir();
     Plan::make(folder, "--retire");
     try_salvage(folder, &old.local.node(leader).data_dir(), "").unwrap();

@@ -11,6 +11,7 @@ use tollgate_payment::Input;
 
 use super::disks::{states, unarchived};
 use super::*;
+use crate::feed::clock_an_hour_ahead;
 
 fn follow_command(cluster: &TestCluster) -> tokio::process::Command {
     let folder = cluster.local.dir();
@@ -89,15 +90,8 @@ async fn a_follower_saves_what_it_had_read_and_a_gap_in_its_files_is_a_hole() {
 #[tokio::test]
 async fn a_follower_whose_clock_is_ahead_of_ledger_time_stores_every_payment() {
     let cluster = unarchived(1).await;
-    let folder = cluster.local.dir();
-    fs::write(folder.join("clock.c"), include_str!("../../../../testing/chaos/src/faults/clock.c")).unwrap();
-    let arguments = ["-shared", "-fPIC", "-o", "clock.so", "clock.c", "-ldl"];
-    assert!(Command::new("cc").current_dir(folder).args(arguments).status().unwrap().success());
-    fs::write(folder.join("offset"), 3600i64.to_ne_bytes()).unwrap();
-
     let earlier = cluster.coins(8).await;
-    let shifted = [("LD_PRELOAD", folder.join("clock.so")), ("FAULT_SIZE_FILE", folder.join("offset"))];
-    let _follower = follow_command(&cluster).envs(shifted).spawn().unwrap();
+    let _follower = follow_command(&cluster).envs(clock_an_hour_ahead(cluster.local.dir())).spawn().unwrap();
     wait_until_stored(&cluster, 0, &[earlier, cluster.coins(8).await].concat()).await;
     wait_until_logged(&cluster, "is up to date").await;
     wait_until_stored(&cluster, 0, &cluster.coins(8).await).await;

@@ -81,7 +81,6 @@ async fn a_rotation_holds_for_imports_and_drills_and_after_going_back_in_time() 
     assert_says(refusal.to_string(), "is not the issuer now");
 }
 
-/// A restore cannot tell that the last rotation is missing, and would let the old issuer mint again.
 #[tokio::test]
 async fn a_rotation_that_the_stores_lose_or_damage_is_written_again() {
     let cluster = TestCluster::start_as(spec(1)).await;
@@ -120,4 +119,40 @@ async fn a_rotation_is_reported_as_finished_once_every_endpoint_knows_of_it() {
         .unwrap();
     run(&cluster, "proposal submit it.json", &[endpoints]).unwrap();
     assert!(stale.lock().unwrap().is_empty(), "the next command may be told the old issuer");
+}
+
+#[tokio::test]
+async fn a_restore_survives_the_loss_of_a_rotations_file_and_notices_that_of_its_copy_too() {
+    let mut old = TestCluster::start_as(spec(1)).await;
+    let (store, new_issuer) = (old.local.archive_dir(), Issuer::from(&key(1)));
+    old.admin(0).rotate(&rotation(old.ledger, 1, &(&old.issuer).into(), &new_issuer)).await.unwrap();
+    let mint =
+        Draft::mint(0, vec![crate::support::to(&old.alice, 1)]).expiring(old.via(0).expiry().await.unwrap());
+    old.via(0).submit(&new_issuer.propose(old.ledger, mint.seal().unwrap()).finish().unwrap()).await.unwrap();
+    wait_until_archived(std::slice::from_ref(&store)).await;
+    old.local.kill_all();
+
+    let (folder, flags) = (old.local.dir(), "--retire --archive archive");
+    fs::remove_dir_all(store.join("epochs/000000/issuers")).unwrap();
+    assert_eq!(Plan::make(folder, flags).json["rotations"][0]["appointment"]["number"], 1);
+    fs::remove_file(store.join(tollgate_archive::names::rotation_copy(0, 1))).unwrap();
+    assert_says(try_plan(folder, flags).unwrap_err(), "a rotation is lost");
+    run(&old, "export --once", &[]).unwrap();
+    assert_says(try_plan(folder, flags).unwrap_err(), "a rotation is lost");
+    try_plan(folder, &format!("{flags} --without-lost-rotation")).unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_refuses_an_issuer_that_did_not_sign_the_first_mints() {
+    let old = TestCluster::start_as(spec(1)).await;
+    old.coins(1).await;
+    wait_until_archived(&old.local.archive_dirs()).await;
+    let plan = |issuer: &SecretKey| {
+        try_restore(
+            old.local.dir(),
+            &format!("plan --drill --admin-dir lost --archive archive --issuer {}", issuer.public()),
+        )
+    };
+    assert_says(plan(&key(1)).unwrap_err(), "is not the founding one");
+    plan(&old.issuer).unwrap();
 }

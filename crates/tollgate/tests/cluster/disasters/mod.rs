@@ -9,6 +9,7 @@ mod issuers;
 mod losses;
 mod mishaps;
 mod old_archives;
+mod stores;
 mod under_load;
 
 use std::path::{Path, PathBuf};

@@ -97,3 +97,17 @@ async fn each_segment_is_read_from_the_store_that_has_it_sound() {
         Unspent::at(&model.source().await, model.now, model.folder.path(), SMALL).await.err().unwrap();
     assert!(refused.to_string().contains("is damaged"), "{refused}");
 }
+
+#[tokio::test]
+async fn a_restores_source_never_takes_a_stores_outage_for_absence() {
+    let mut model = Model::new(2).await;
+    model.pay(20).await;
+    let (first, away) = (model.archives().await[0].roots()[0], model.root(0).with_extension("away"));
+    fs::remove_file(model.root(1).join(tollgate_archive::names::segment(&first))).unwrap();
+    let source = tollgate_export::Source::open_all(model.stores.clone(), None).await.unwrap();
+
+    fs::rename(model.root(0), &away).unwrap();
+    assert!(source.segment_at(&first).await.is_err());
+    fs::rename(&away, model.root(0)).unwrap();
+    assert!(source.segment_at(&first).await.unwrap().is_some());
+}

@@ -1,0 +1,87 @@
+//! Copying an archive for a restore. The old stores may be given up afterwards, so the copy is whole, or it fails.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_archive_rules::names;
+
+use crate::{Archive, ArchiveLimits, Error, Finding, Result, Store};
+
+const EXPORTS: &str = "exports";
+const COPIES_AT_ONCE: usize = 16;
+
+impl Archive {
+    /// Gives `target` each file of the ledger and its exports that any of the `sources` has.
+    pub async fn copy_all(sources: &[Self], target: &Store, on_file: impl Fn()) -> Result<()> {
+        for name in [names::MANIFEST, &names::epoch(0)] {
+            copy_file(sources, name, target).await?;
+        }
+        let copy = Self::open(target.clone(), sources[0].ledger(), 0, ArchiveLimits::default()).await?;
+        for folder in [names::EPOCHS, EXPORTS] {
+            let held = sizes(&copy, folder).await?;
+            let mut differing = BTreeSet::new();
+            for source in sources {
+                let listed = sizes(source, folder).await?.into_iter();
+                differing
+                    .extend(listed.filter(|(name, size)| held.get(name) != Some(size)).map(|(name, _)| name));
+            }
+            let copies = stream::iter(&differing).map(async |name| match held.contains_key(name) {
+                true => mend_file(sources, name, &copy).await,
+                false => copy_file(sources, name, target).await,
+            });
+            copies.buffer_unordered(COPIES_AT_ONCE).inspect(|_| on_file()).try_collect::<()>().await?;
+            if folder == names::EPOCHS && !differing.is_empty() {
+                let held = sizes(&copy, folder).await?;
+                if let Some(name) = differing.iter().find(|name| !held.contains_key(*name)) {
+                    return Err(Error::unwritable(format!("{name} was copied, but is not there")));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those of the files below `folder` that a copy needs.
+async fn sizes(archive: &Archive, folder: &str) -> Result<BTreeMap<String, u64>> {
+    let mut sizes = BTreeMap::new();
+    let note = |name: String, size| {
+        if folder == EXPORTS || names::is_permanent(&name) || name.ends_with("/watermark") {
+            sizes.insert(name, size);
+        }
+    };
+    // A mount point that has lost its mount lists nothing.
+    archive.check_present().await?;
+    archive.store.visit(folder, note).await?;
+    archive.check_present().await.map(|()| sizes)
+}
+
+async fn copy_file(sources: &[Archive], name: &str, target: &Store) -> Result<()> {
+    match sound_copy(sources, name).await.known()? {
+        Some(bytes) => target.create(name, bytes).await.map(drop),
+        // A running exporter deletes what is out of date.
+        None if name.starts_with(EXPORTS) => Ok(()),
+        None => Err(Error::missing(name)),
+    }
+}
+
+/// For a file of another size than a source's, as after a copy by hand that was cut short.
+async fn mend_file(sources: &[Archive], name: &str, copy: &Archive) -> Result<()> {
+    match read(copy, name).await {
+        Err(damage @ Error::Damaged { .. }) => {
+            copy.store.replace(name, sound_copy(sources, name).await.known()?.ok_or(damage)?).await
+        }
+        outcome => outcome.map(drop),
+    }
+}
+
+async fn sound_copy(sources: &[Archive], name: &str) -> Finding<Bytes> {
+    Finding::ask_in_turn(sources.iter().map(|source| read(source, name))).await
+}
+
+async fn read(archive: &Archive, name: &str) -> Result<Option<Bytes>> {
+    match names::is_permanent(name) {
+        true => Ok(archive.checked_file(name).await?.map(|(bytes, _)| bytes)),
+        false => archive.store.get(name).await,
+    }
+}
