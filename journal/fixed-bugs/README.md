@@ -18,6 +18,7 @@
 - [A checkpoint restarted the snapshot that its shard was waiting for](checkpoint-restarts-snapshot.md)
 - [Claims lasted over 10 s when the nodes' stores became unshared copies](claims-beside-copied-stores.md)
 - [Claims outlast 10 s when a voter is down and the archive is slow](claims-on-a-slow-archive.md)
+- [`audit` failed on a sound cluster after a long stop](clock-taken-for-ledger-time.md)
 - [Two temporary clusters could get the same addresses](clusters-share-addresses.md)
 - [Each query of a coin scanned all of its shard's claims](coin-reads-scan-claims.md)
 - [The comparison of the stores made a node's marks seem lost](comparison-loses-empty-marks.md)
@@ -41,6 +42,7 @@
 - [Two elections in a row stopped a shard while the archive was down](elections-in-an-outage.md)
 - [One empty disk and one restart stall a shard, with every node running](empty-disk-and-restart.md)
 - [A node with an empty disk exits while one store is unmounted](empty-disk-with-a-store-down.md)
+- [The exporter never finished if an upload took over 30 s](exporter-on-a-slow-link.md)
 - [One read or `stat` that failed during a start cut or erased a sound log](failed-read-taken-for-damage.md)
 - [A vouch that failed did not say what it had vouched for](failed-vouch-hides-its-effect.md)
 - [`archive_unusable` rose when a replica was merely behind](false-archive-alarm.md)
@@ -129,6 +131,7 @@
 - [A shard could stay without a leader if its majority needed a disk that takes seconds to sync](no-leader-beside-a-very-slow-disk.md)
 - [After an accepted loss, a node that had stayed up rejected an accepted payment](node-remembers-a-lost-spend.md)
 - [Peers that object in turn prolong the wait for a store without limit](objections-in-turn.md)
+- [`audit --offline` passed with every sealed file zeroed](offline-audit-skips-sealed-files.md)
 - [One witness on an old disk and one on an empty disk can hide a payment](old-and-empty-witnesses.md)
 - [Disks that went back to a moment in an outage of the archive could spend coins twice](old-disks-in-an-outage.md)
 - [After a restore or an upgrade, one store's outage stopped every new reader of the feed](old-epochs-need-every-store.md)
@@ -187,8 +190,14 @@
 - [A restore can leave more money than was minted](restore-creates-money.md)
 - [A cluster that was restored from a backup could not be brought back](restore-has-no-way-out.md)
 - [A cluster that is restored while its archive is down takes revoked tokens](restore-in-an-outage-revives-tokens.md)
+- [A restore without the last rotation's file let the replaced issuer mint](restore-misses-the-last-rotation.md)
 - [A restore loses acks that surviving disks still have](restore-reads-no-disk.md)
+- [A restore refused a sound store that was only behind](restore-refuses-a-store-that-is-behind.md)
+- [`restore found` left out files that it could not read, and said "Restored"](restore-skips-files.md)
+- [A restore took any key for the founding issuer](restore-takes-any-issuer.md)
+- [A restore took a passing error for a gap or for damage, and advised dropping payments](restore-takes-outages-for-loss.md)
 - [A cluster that was restored beside an archive without its marks spent coins twice](restore-without-marks.md)
+- [A restored node ran the old cluster's logs, and stopped the new cluster](restored-node-runs-old-data.md)
 - [A node that came back after the directory had moved never found it](returning-node.md)
 - [After the directory had gone back, nodes ignored its revocations](reused-view-versions.md)
 - [Machines that are all reverted to a moment in an outage take the shortcut at first](reverted-into-an-outage.md)
@@ -205,6 +214,8 @@
 - [A revoked admin came back through a node that had been down](revoked-admin.md)
 - [A revoked token can pay at a node that reaches nobody who knows of the revocation](revoked-token-pays.md)
 - [A losing fork's payments counted on a node that never noticed the fork](rows-of-a-lost-history.md)
+- [Salvage refused a whole disk for one file that it could not read](salvage-stops-at-a-bad-file.md)
+- [Salvage without witnesses dropped acks that every disk held](salvage-without-witnesses-drops-acks.md)
 - [Fault scenarios failed when several clusters shared one disk](scenarios-share-one-disk.md)
 - [The way back from a copy that was named the archive left out its sealed IDs](seals-in-a-named-copy.md)
 - [A second restore, of a newer disk, could pass over spends that followed the first](second-restore-skips-spends.md)
@@ -282,4 +293,5 @@
 - [A wallet with only its key, or an old backup, said `balance 0`](wallet-says-balance-zero.md)
 - [With `synchronous_commit=off`, a confirmed webhook was lost when PostgreSQL was killed](webhook-is-not-synced.md)
 - [Webhooks stopped after the index's clock was set back](webhooks-stop-after-a-clock-step.md)
+- [An old node that woke after a restore broke the ended epoch in every store](woken-node-reopens-an-epoch.md)
 - [One simulated run answered `not_found` wrongly after an accepted loss](wrong-not-found-in-one-seed.md)
